@@ -1,0 +1,229 @@
+/* ferry: one-sided remote memory that survives the loss of a node.
+ *
+ * The ranks of a job allocate segments together. Each rank then puts, gets and accumulates into any rank's part of a
+ * segment, while that rank does nothing. docs/model.md has the exact memory and failure model; in short:
+ *
+ *  - A write (put, accumulate, atomic) completes twice: locally, when its buffer is free again, and remotely, when a
+ *    flush, a fence or a collective returns. It is then visible to everyone, and on a second node.
+ *  - One rank's writes to one target apply in the order issued, exactly once, and its later gets see them.
+ *  - A get shows another rank's write only once no single crash can take it back.
+ *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
+ *  - A wait on another node ends after FERRY_TIMEOUT without progress. Only collectives and ferry_lock wait longer,
+ *    and only for ranks that have not failed.
+ *
+ * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
+ * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
+ * no call may overlap ferry_init or ferry_finalize, nor the freeing or sealing of a segment that it names. */
+#ifndef FERRY_H
+#define FERRY_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+/* ---- Statuses ---- */
+
+/* Every status says what became of the operation. */
+typedef enum ferry_status {
+  FERRY_OK = 0,
+  /* Refused: nothing was applied, and nothing ever will be. */
+  FERRY_ERR_ARGUMENT, /* null, misaligned, unknown rank or type, freed segment, mistyped setting */
+  FERRY_ERR_BOUNDS,   /* outside the target's part of the segment, or sizes that overflow */
+  FERRY_ERR_STATE,    /* not initialised, or a write to a sealed segment */
+  FERRY_ERR_NO_MEMORY,
+  FERRY_ERR_UNREACHABLE, /* timed out before it was accepted, or a blocking get timed out: safe to issue again */
+  /* Accepted but not confirmed in time. The library still owns it and applies it at most once.
+   * Do not issue it again: wait or flush again, and FERRY_OK then means exactly once. */
+  FERRY_ERR_TIMEOUT,
+  /* Done, and results are valid, but with a warning. A later one in this list outranks an earlier one. */
+  FERRY_ERR_UNPROTECTED,  /* no second node is left to mirror on */
+  FERRY_ERR_INEXACT,      /* an exact sum left its range */
+  FERRY_ERR_RANKS_FAILED, /* a collective completed among the survivors; ranks have failed since the previous one */
+  /* Final. */
+  FERRY_ERR_LOST,    /* every copy of the target's memory is gone */
+  FERRY_ERR_EXPELLED /* the job went on without this node; its unfenced operations may be lost */
+} ferry_status;
+
+/* The enumerator's name, such as "FERRY_ERR_BOUNDS". */
+const char *ferry_status_name(ferry_status status);
+/* This thread's last failure: which call, target and node, and what to do. Valid until the thread's next failure. */
+const char *ferry_last_error(void);
+
+/* ---- Types ---- */
+
+typedef enum ferry_type {
+  FERRY_INT32, FERRY_INT64, FERRY_FLOAT, FERRY_DOUBLE, FERRY_COMPLEX_FLOAT, FERRY_COMPLEX_DOUBLE
+} ferry_type;
+typedef enum ferry_reduction { FERRY_SUM, FERRY_MIN, FERRY_MAX } ferry_reduction;
+typedef enum ferry_access { FERRY_READ, FERRY_WRITE } ferry_access;
+
+typedef struct ferry_segment { uint64_t id; } ferry_segment; /* the same value on every rank, and never reused */
+typedef struct ferry_request { uint64_t id; } ferry_request; /* an id of 0 is a request that has completed */
+typedef struct ferry_address { ferry_segment segment; int rank; size_t offset; /* bytes */ } ferry_address;
+
+/* A patch of up to 8 dimensions. count[0] is the length of a contiguous row in bytes; for d >= 1 there
+ * are count[d] repetitions, stride[d] bytes apart. stride[0] is not used, nor a stride whose count is 1. */
+typedef struct ferry_shape { int dimensions; size_t count[8], local_stride[8], remote_stride[8]; } ferry_shape;
+
+/* One piece of a vector transfer. offset is added to the offset of the call's address. */
+typedef struct ferry_piece { void *local; size_t offset, bytes; } ferry_piece;
+
+/* ---- The job ---- */
+
+/* Joins the job that `ferry run` started. Started without a launcher, a program is a job of one rank.
+ * ferry_mpi.h adds ferry_init_mpi(MPI_Comm). */
+ferry_status ferry_init(void);
+
+/* How another launcher's processes can talk to each other for the length of ferry_init_with. */
+typedef struct ferry_bootstrap {
+  size_t size; /* sizeof(ferry_bootstrap) */
+  int rank, ranks;
+  void *context;
+  /* Collective; both return 0 on success. allgather fills `all` with `bytes` from each rank, in rank order. */
+  int (*allgather)(void *context, const void *mine, void *all, size_t bytes);
+  int (*broadcast)(void *context, void *data, size_t bytes, int root);
+} ferry_bootstrap;
+/* Collective. Finds the nodes and starts one agent on each. */
+ferry_status ferry_init_with(const ferry_bootstrap *bootstrap);
+
+/* Collective, and a barrier. Frees every segment. A rank that exits without it has failed. */
+ferry_status ferry_finalize(void);
+int ferry_rank(void);        /* -1 outside a job */
+int ferry_size(void);        /* failed ranks included; 0 outside a job */
+int ferry_node_of(int rank); /* where the rank was started, counted from 0; -1 if there is no such rank */
+
+/* ---- Segments ---- */
+
+/* How floating-point accumulates are summed. Integer sums wrap round, are exact in any order, and always merge. */
+typedef enum ferry_sums {
+  FERRY_SUMS_SERIAL, /* one at a time: the bits of some serial order, on either path */
+  /* Both terms of every sum are rounded to a multiple of quantum: they merge, and the bits never vary. Sums must stay
+   * below 2^53 quanta (2^24 for floats), or the next flush warns with FERRY_ERR_INEXACT. A put has no type, so what it
+   * stores is rounded by the first accumulate. */
+  FERRY_SUMS_EXACT,
+  FERRY_SUMS_RELAXED /* they merge, and the caller accepts that rounding depends on how */
+} ferry_sums;
+typedef struct ferry_alloc_options {
+  size_t size;    /* sizeof(ferry_alloc_options); in every other field zero means the default */
+  int unmirrored; /* one copy, which never moves: it waits for a paused node, and is lost with a failed one */
+  ferry_sums sums;
+  double quantum; /* a power of two; the default is 2^-30 */
+} ferry_alloc_options;
+
+/* Collective. Sizes may differ between ranks and may be 0; options may be NULL, and must agree. Memory is zeroed,
+ * aligned to 4096 bytes and reserved, the mirror's too. If any rank's part is refused, every rank gets that error. */
+ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options *options, ferry_segment *segment);
+/* The same among `count` distinct ranks, the caller included, who all pass the same set. Only they take part in it and
+ * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time. */
+ferry_status ferry_alloc_group(const int *ranks, int count, size_t bytes, const ferry_alloc_options *options,
+                               ferry_segment *segment);
+/* Collective, and a barrier. */
+ferry_status ferry_free(ferry_segment segment);
+/* Collective, and a barrier. A sealed segment refuses writes, so each node may cache what it reads. */
+ferry_status ferry_seal(ferry_segment segment);
+ferry_status ferry_unseal(ferry_segment segment);
+/* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */
+ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t *bytes);
+
+/* Optional local buffers that the agent can reach. They are aligned to 4096 bytes, and a get into whole pages of one
+ * saves the copy through a bounce buffer. */
+ferry_status ferry_buffer_alloc(size_t bytes, void **buffer);
+ferry_status ferry_buffer_free(void *buffer);
+
+/* ---- Transfers ----
+ *
+ * With request == NULL a call returns when the local buffer is free again (put, accumulate) or filled (get).
+ * Otherwise it returns once accepted, and ferry_wait marks that moment. A write is accepted whole or not at all, and
+ * one that returns FERRY_ERR_TIMEOUT has been copied: its buffer is free. Remote completion takes a flush.
+ *
+ * An accumulate adds *scale times each element; scale points to one element, and NULL means 1. Its lengths are whole
+ * elements, and its remote offsets and strides are aligned like the type (like one component, if it is complex). */
+ferry_status ferry_put(ferry_address to, const void *from, size_t bytes, ferry_request *request);
+ferry_status ferry_get(void *to, ferry_address from, size_t bytes, ferry_request *request);
+ferry_status ferry_accumulate(ferry_address to, const void *from, size_t bytes, ferry_type type,
+                              const void *scale, ferry_request *request);
+ferry_status ferry_put_strided(ferry_address to, const void *from, const ferry_shape *shape, ferry_request *request);
+ferry_status ferry_get_strided(void *to, ferry_address from, const ferry_shape *shape, ferry_request *request);
+ferry_status ferry_accumulate_strided(ferry_address to, const void *from, const ferry_shape *shape, ferry_type type,
+                                      const void *scale, ferry_request *request);
+/* Pieces apply in order, and may overlap. The array itself is not needed after the call. */
+ferry_status ferry_put_vector(ferry_address to, const ferry_piece *pieces, size_t count, ferry_request *request);
+ferry_status ferry_get_vector(ferry_address from, const ferry_piece *pieces, size_t count, ferry_request *request);
+ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece *pieces, size_t count, ferry_type type,
+                                     const void *scale, ferry_request *request);
+
+/* FERRY_INT32 or FERRY_INT64, aligned. The old value is handed out only once the update is mirrored; old may be NULL.
+ * If a blocking call returns FERRY_ERR_TIMEOUT, *old must stay valid until ferry_resume's request is waited for. */
+ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t *old, ferry_request *request);
+ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t *old, ferry_request *request);
+ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t *old,
+                                ferry_request *request);
+
+/* A request that completes, or is abandoned, gets the id 0. */
+ferry_status ferry_wait(ferry_request *request); /* after FERRY_ERR_TIMEOUT the request is still live */
+ferry_status ferry_test(ferry_request *request, int *done);
+ferry_status ferry_abandon(ferry_request *request); /* gives the buffer back; a write still goes ahead */
+ferry_status ferry_resume(ferry_request *request);  /* the request of this thread's blocking atomic that timed out */
+
+/* ---- Completion ---- */
+
+/* On FERRY_OK every earlier write of this rank to the target is visible to everyone, and mirrored. A warning, or
+ * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. */
+ferry_status ferry_flush(int rank);
+ferry_status ferry_fence(void); /* every target */
+
+/* A collective begins with a fence, and can time out only there, before it has entered: call it again.
+ * Once entered, all survivors get the same outcome and the same failed ranks. That outcome is the worst that any
+ * survivor's fence met, so FERRY_ERR_LOST too means that the collective itself was carried out. Once a rank is
+ * reported as failed, nothing more that it wrote will appear. Ranks whose calls differ all get FERRY_ERR_ARGUMENT. */
+ferry_status ferry_barrier(void);
+/* Combines the values of the ranks not reported as failed. Complex values have no minimum or maximum. */
+ferry_status ferry_allreduce(void *values, size_t count, ferry_type type, ferry_reduction reduction);
+int ferry_rank_failed(int rank); /* as of the last collective */
+
+/* ---- Direct access ---- */
+
+/* Load and store directly: in place where this node serves the range, otherwise in a private copy.
+ * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
+ * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
+ * If ending returns FERRY_ERR_UNREACHABLE the access is still open: end it again. */
+ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void **pointer);
+ferry_status ferry_access_end(void *pointer);
+
+/* A pointer that lasts until the segment is freed. The segment must be unmirrored, since no mirror would hear of the
+ * stores, and the rank must be on the caller's node. Order loads and stores with collectives. */
+ferry_status ferry_pointer(ferry_address at, void **pointer);
+
+/* ---- Mutexes ---- */
+
+/* A mutex is a zeroed, aligned 8-byte word of exposed memory. Unlocking begins with a fence.
+ * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held.
+ * After FERRY_ERR_UNREACHABLE or FERRY_ERR_TIMEOUT from either, make the same call again. */
+ferry_status ferry_lock(ferry_address mutex);
+ferry_status ferry_unlock(ferry_address mutex);
+
+/* ---- Counters ---- */
+
+/* Totals for the caller's node since the job began. */
+typedef struct ferry_counters {
+  size_t size;                       /* sizeof(ferry_counters), set by the caller */
+  uint64_t agent_cpu_ns;             /* user and kernel time of the node's agent */
+  uint64_t requests_served;          /* gets and writes that the agent served as a primary */
+  uint64_t bytes_sent;               /* by the agent, mirroring included */
+  uint64_t cache_hits, cache_misses; /* blocks of sealed segments on other nodes */
+  uint64_t merges;                   /* accumulates that were added into another before they travelled */
+  uint64_t retries;                  /* times that unconfirmed operations were sent again */
+  uint64_t failovers;                /* shards, in the whole job, that were taken over or lost their mirror */
+  uint64_t shards_at_risk;           /* shards, in the whole job, that are waiting for a mirror right now */
+} ferry_counters;
+ferry_status ferry_node_counters(ferry_counters *counters);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,42 @@
+// How an agent is started, by `ferry run` or by the first rank of a node in ferry_init_with.
+//
+// `ferry-agent` takes no arguments. Settings come from its environment, and it inherits:
+//   descriptor 3, the lifeline: a stream socket that carries one JSON object a line.
+//       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
+//       from the agent: {"store": {"address": A, "port": P}} once, if it hosts the store.
+//   descriptor 4: a listening SOCK_SEQPACKET Unix socket with an abstract name, on which its ranks arrive.
+// A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.
+//
+// The agent exits with 0 when the job is over, with kExpelledStatus some time after it was expelled, and with 1 after a
+// message on stderr if it cannot run or its lifeline closes early.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "base/ids.h"
+
+namespace ferry {
+
+inline constexpr int kLifelineFd = 3, kRankListenerFd = 4;
+inline constexpr int kExpelledStatus = 3;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
+
+struct AgentConfig {
+  std::string job, secret;
+  std::uint32_t node = 0;
+  std::uint64_t incarnation = 0;       // Random, and not 0.
+  std::uint64_t machine = 0;           // Equal for the nodes of one machine.
+  std::vector<std::uint32_t> node_of;  // For every rank of the job. Every node has at least one.
+  Endpoint listen;                     // Port 0 lets the system choose.
+  Endpoint store;                      // Port 0: this agent hosts the store, on listen.address.
+  // Under a launcher the agent ends with its lifeline. Otherwise that only means that its first rank has gone.
+  bool supervised = true;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, job, secret, node, incarnation, machine, node_of, listen, store,
+                                   supervised)
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+// The job's history. Events are appended to one totally ordered log, and everybody folds that log into the same View.
+// An event states its own precondition and is void if that no longer holds, which makes appending a compare-and-swap.
+// Appending an event twice is harmless.
+#pragma once
+
+#include <cstdint>
+#include <type_traits>
+
+#include "base/clock.h"
+#include "base/endpoint.h"
+#include "base/ids.h"
+
+namespace ferry {
+
+enum class EventKind : std::uint32_t {
+  // Appended by agents, and void unless (author, incarnation) is a live agent.
+  join,         // The author has started. An earlier agent of its node has thereby failed.
+  expel,        // `subject` has been silent for too long.
+  rank_failed,  // `rank` exited without finalising, and its node has delivered all that it wrote.
+  node_done,    // Every rank of the author has gone. The job is over once every live node has said so.
+  promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
+  remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
+  hand_over,    // The author, its primary, has stopped serving and changes places with the mirror.
+  repaired,     // The author, its mirror, now holds a whole copy.
+  // Appended by launchers.
+  agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
+  node_gone,     // So have all its ranks: nobody needs to wait out its leases.
+  abort,         // The job must end everywhere with `status`, because of `rank` or else of `subject`.
+};
+
+// What all agents must agree on. The first join of node 0 decides.
+struct JobRules {
+  std::uint32_t lanes = 1, mirror_width = 16;
+  Duration lease = 2s, expel = 30s;
+};
+
+struct Event {
+  EventKind kind{};
+  NodeId author = kNoNode;
+  Incarnation incarnation{};
+  NodeId subject = kNoNode;
+  Rank rank{};
+  Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
+  std::uint32_t epoch = 0;            // The shard's epoch, which must not have changed.
+  std::int32_t status = 0;
+  // For join.
+  Endpoint endpoint;
+  std::uint64_t machine = 0;  // Nodes with equal values fail together.
+  JobRules rules;
+
+  bool operator==(const Event& other) const { return __builtin_memcmp(this, &other, sizeof other) == 0; }
+};
+static_assert(std::has_unique_object_representations_v<Event>, "events are stored as their bytes");
+
+}  // namespace ferry

@@ -1,0 +1,44 @@
+#include "net/secret.h"
+
+#include <sodium.h>
+
+#include "base/check.h"
+
+namespace ferry {
+namespace {
+
+void start_sodium() { FERRY_CHECK(sodium_init() >= 0); }
+const unsigned char* octets(const void* data) { return static_cast<const unsigned char*>(data); }
+
+}  // namespace
+
+Nonce random_nonce() {
+  start_sodium();
+  Nonce nonce;
+  randombytes_buf(nonce.data(), nonce.size());
+  return nonce;
+}
+
+Secret::Secret(std::string_view text, std::string_view job) {
+  start_sodium();
+  const std::string material = std::string(job) + '\0' + std::string(text);
+  crypto_generichash(key_.data(), key_.size(), octets(material.data()), material.size(), nullptr, 0);
+}
+
+std::string Secret::random_text() {
+  const std::array nonces{random_nonce(), random_nonce()};
+  char hex[2 * sizeof nonces + 1];
+  return sodium_bin2hex(hex, sizeof hex, octets(&nonces), sizeof nonces);
+}
+
+Signature Secret::sign(Bytes message) const {
+  Signature signature;
+  crypto_auth(reinterpret_cast<unsigned char*>(signature.data()), octets(message.data()), message.size(), key_.data());
+  return signature;
+}
+
+bool Secret::verify(Bytes message, const Signature& signature) const {
+  return crypto_auth_verify(octets(signature.data()), octets(message.data()), message.size(), key_.data()) == 0;
+}
+
+}  // namespace ferry

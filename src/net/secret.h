@@ -1,0 +1,30 @@
+// The job's secret. Whoever can sign a fresh challenge with it is a member of the job.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace ferry {
+
+using Nonce = std::array<std::byte, 16>;
+using Signature = std::array<std::byte, 32>;
+
+Nonce random_nonce();
+
+class Secret {
+ public:
+  // Any text will do. It is hashed with the job's name, so jobs that share a secret file are still strangers.
+  Secret(std::string_view text, std::string_view job);
+  static std::string random_text();
+
+  Signature sign(Bytes message) const;
+  bool verify(Bytes message, const Signature& signature) const;
+
+ private:
+  std::array<unsigned char, 32> key_;
+};
+
+}  // namespace ferry

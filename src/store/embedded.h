@@ -1,0 +1,32 @@
+// The log as agents reach it: over TCP, from a server in their launcher (or, under MPI, in node 0's agent).
+#pragma once
+
+#include <memory>
+
+#include "base/endpoint.h"
+#include "net/secret.h"
+#include "store/event_log.h"
+
+namespace ferry {
+
+using LogFactory = std::function<std::unique_ptr<EventLog>(EventLog::Listener)>;
+
+// A log that lives in this process.
+std::unique_ptr<EventLog> make_memory_log(EventLog::Listener listener);
+
+// A log that a LogServer offers. It reconnects by itself.
+std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, EventLog::Listener listener);
+
+// Offers the log that `backing` makes to members of the job, from a thread of its own.
+class LogServer {
+ public:
+  LogServer(Endpoint listen, const Secret& secret, const LogFactory& backing);
+  ~LogServer();  // First hands its clients what they have not yet seen, without waiting for a stalled one.
+  Endpoint endpoint() const;
+
+ private:
+  class Loop;
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace ferry
