@@ -1,0 +1,97 @@
+#include "net/socket.h"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <fstream>
+#include <memory>
+#include <sstream>
+
+namespace ferry {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+sockaddr_in address_of(Endpoint endpoint) {
+  return {.sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.address)}};
+}
+
+void enable(int fd, int level, int option) {
+  const int on = 1;
+  setsockopt(fd, level, option, &on, sizeof on);
+}
+
+std::string default_route_interface() {
+  std::ifstream routes("/proc/net/route");
+  for (std::string line, name, destination; std::getline(routes, line);)
+    if (std::istringstream(line) >> name >> destination && destination == "00000000") return name;
+  return "";
+}
+
+}  // namespace
+
+Fd listen_tcp(Endpoint at) {
+  const std::string what = "cannot listen on " + to_string(at);
+  Fd fd(or_throw(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0), what));
+  if (at.port != 0) enable(fd.get(), SOL_SOCKET, SO_REUSEADDR);
+  const sockaddr_in address = address_of(at);
+  or_throw(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
+  or_throw(listen(fd.get(), 65535), what);
+  return fd;
+}
+
+Endpoint local_endpoint(int fd) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size);
+  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
+}
+
+Fd dial_tcp(Endpoint to) {
+  Fd fd(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
+  if (!fd) return {};
+  enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
+  const sockaddr_in address = address_of(to);
+  if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0 && errno != EINPROGRESS)
+    return {};
+  return fd;
+}
+
+Fd accept_tcp(int listener) {
+  for (;;) {
+    Fd fd(accept4(listener, nullptr, nullptr, kSocketFlags));
+    if (fd) enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
+    if (fd || (errno != ECONNABORTED && errno != EINTR)) return fd;
+  }
+}
+
+std::string to_string(Endpoint endpoint) {
+  const in_addr address{htonl(endpoint.address)};
+  char text[INET_ADDRSTRLEN];
+  return inet_ntop(AF_INET, &address, text, sizeof text) + (':' + std::to_string(endpoint.port));
+}
+
+std::uint32_t interface_address(const std::string& name) {
+  if (in_addr literal; inet_pton(AF_INET, name.c_str(), &literal) == 1) return ntohl(literal.s_addr);
+  ifaddrs* first = nullptr;
+  or_throw(getifaddrs(&first), "cannot list the network interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+
+  const std::string wanted = name.empty() ? default_route_interface() : name;
+  std::uint32_t fallback = kLoopback;
+  std::string known;
+  for (const ifaddrs* it = first; it; it = it->ifa_next) {
+    if (!it->ifa_addr || it->ifa_addr->sa_family != AF_INET || !(it->ifa_flags & IFF_UP)) continue;
+    const std::uint32_t address = ntohl(reinterpret_cast<const sockaddr_in*>(it->ifa_addr)->sin_addr.s_addr);
+    if (it->ifa_name == wanted) return address;
+    if (fallback == kLoopback && !(it->ifa_flags & IFF_LOOPBACK)) fallback = address;
+    known.append(" ").append(it->ifa_name);
+  }
+  if (name.empty()) return fallback;
+  throw std::runtime_error("no interface " + name + " is up with an IPv4 address; these are:" + known);
+}
+
+}  // namespace ferry

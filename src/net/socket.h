@@ -1,0 +1,25 @@
+// TCP sockets. All are non-blocking and close on exec, and connections send without delay.
+#pragma once
+
+#include <string>
+
+#include "base/endpoint.h"
+#include "base/fd.h"
+
+namespace ferry {
+
+inline constexpr std::uint32_t kLoopback = 0x7f000001;
+
+Fd listen_tcp(Endpoint at);  // Port 0 lets the system choose. Throws std::system_error.
+Endpoint local_endpoint(int fd);
+// The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
+Fd dial_tcp(Endpoint to);
+Fd accept_tcp(int listener);  // Empty, with errno set, if there is nobody to accept.
+
+std::string to_string(Endpoint endpoint);
+
+// The IPv4 address that FERRY_INTERFACE names: an interface, an address, or (if empty) the interface of the default
+// route, else the first that is up and not loopback, else loopback. Throws std::runtime_error.
+std::uint32_t interface_address(const std::string& name);
+
+}  // namespace ferry
