@@ -1,0 +1,79 @@
+// What a LogServer and its clients say to each other. Every record has a fixed size, so there is nothing to parse.
+//
+//   server: Challenge    client: Hello    server: Signature    then both: any number of Message
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/fd.h"
+#include "core/event.h"
+#include "net/secret.h"
+
+namespace ferry::log_wire {
+
+using Challenge = Nonce;
+
+struct Hello {
+  Nonce challenge;
+  std::uint64_t next_event;  // How many events the client has already.
+  Signature signature;
+};
+
+// What each side signs. It names the signer, so that a signature can be neither reflected nor used on an agent's port.
+struct Transcript {
+  enum class Signer : std::uint64_t { client = 0x31'63'67'6f'6c'79'72'66, server = 0x31'73'67'6f'6c'79'72'66 } signer;
+  Nonce from_server, from_client;
+  std::uint64_t next_event;
+};
+static_assert(std::has_unique_object_representations_v<Transcript>);
+
+// From a client it is a request to append or to confirm; from the server, the next event or an answer.
+struct Message {
+  enum class Kind : std::uint64_t { event, confirm } kind;
+  Instant asked;
+  Event event;
+};
+
+// A non-blocking socket that carries records.
+class Stream {
+ public:
+  explicit Stream(Fd fd) : fd_(std::move(fd)) {}
+  int fd() const { return fd_.get(); }
+
+  template <class Record>
+  void put(const Record& record) {
+    const Bytes bytes = bytes_of(record);
+    out_.insert(out_.end(), bytes.begin(), bytes.end());
+  }
+  bool has_unsent() const { return !out_.empty(); }
+  // A failure is left for receive() to find, after whatever the peer sent before it.
+  void send() {
+    if (out_.empty()) return;
+    const ssize_t sent = ::send(fd(), out_.data(), out_.size(), MSG_NOSIGNAL);
+    if (sent > 0) out_.erase(out_.begin(), out_.begin() + sent);
+  }
+
+  // Reads once. False when the connection has ended.
+  bool receive() {
+    in_.erase(in_.begin(), in_.begin() + std::exchange(taken_, 0));
+    std::byte buffer[32 * KiB];
+    const ssize_t got = recv(fd(), buffer, sizeof buffer, 0);
+    if (got > 0) in_.insert(in_.end(), buffer, buffer + got);
+    return got > 0 || (got < 0 && (errno == EAGAIN || errno == EINTR));
+  }
+  template <class Record>
+  std::optional<Record> take() {
+    if (in_.size() - taken_ < sizeof(Record)) return {};
+    return load<Record>(&in_[std::exchange(taken_, taken_ + sizeof(Record))]);
+  }
+
+ private:
+  Fd fd_;
+  std::vector<std::byte> in_, out_;
+  std::size_t taken_ = 0;
+};
+
+}  // namespace ferry::log_wire
