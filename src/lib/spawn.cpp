@@ -1,0 +1,134 @@
+#include "lib/spawn.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <signal.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include <cstddef>
+#include <cstdlib>
+#include <filesystem>
+#include <sstream>
+#include <stdexcept>
+#include <vector>
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The descriptors of agent/config.h, which needs more than libferry links.
+constexpr int kLifeline = 3, kListener = 4, kFirstFree = 5;
+
+std::string find_agent(const Settings& settings) {
+  const auto runnable = [](const fs::path& path) {
+    std::error_code ignored;
+    return fs::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;
+  };
+  if (!settings.agent.empty()) {
+    if (!runnable(settings.agent)) throw std::runtime_error("FERRY_AGENT=" + settings.agent + " is not a program");
+    return fs::absolute(settings.agent);
+  }
+  std::vector<fs::path> folders;
+  if (Dl_info library; dladdr(reinterpret_cast<void*>(&find_agent), &library) && library.dli_fname) {
+    const fs::path folder = fs::path(library.dli_fname).parent_path();
+    folders = {folder / "../bin", folder / "../../bin"};  // From lib, or from lib/ARCHITECTURE.
+  }
+#ifdef FERRY_INSTALLED_PROGRAMS
+  folders.emplace_back(FERRY_INSTALLED_PROGRAMS);
+#endif
+  const char* search_path = std::getenv("PATH");
+  std::istringstream entries(search_path ? search_path : "");
+  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry);
+
+  for (const fs::path& folder : folders)
+    if (runnable(folder / "ferry-agent")) return fs::absolute(folder / "ferry-agent");
+  throw std::runtime_error("ferry-agent is neither beside libferry nor in PATH; set FERRY_AGENT to its path");
+}
+
+Fd listen_for_ranks(const std::string& name) {
+  Fd listener(or_throw(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "cannot make the agent's socket"));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length = 1 + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  or_throw(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length),
+           "cannot name the agent's socket");
+  or_throw(listen(listener.get(), SOMAXCONN), "cannot listen on the agent's socket");
+  return listener;
+}
+
+// A copy that the child's descriptors 3 and 4 cannot overwrite.
+Fd out_of_the_way(Fd fd) { return Fd(or_throw(fcntl(fd.get(), F_DUPFD_CLOEXEC, kFirstFree), "no descriptor is free")); }
+
+// A child inherits the processors of the thread that starts it.
+class WiderAffinity {
+ public:
+  explicit WiderAffinity(Binding binding) {
+    cpu_set_t wider;
+    if (binding == Binding::kOwn || sched_getaffinity(0, sizeof own_, &own_) != 0 ||
+        sched_getaffinity(getppid(), sizeof wider, &wider) != 0)
+      return;
+    CPU_OR(&wider, &wider, &own_);
+    changed_ = sched_setaffinity(0, sizeof wider, &wider) == 0;
+  }
+  ~WiderAffinity() {
+    if (changed_) sched_setaffinity(0, sizeof own_, &own_);
+  }
+
+ private:
+  cpu_set_t own_;
+  bool changed_ = false;
+};
+
+// The agent outlives this rank and must not be its child, which the program might reap or leave a zombie. A second
+// fork would copy the page tables of a large process, and upsets RDMA drivers; so a shell starts the agent and exits.
+// The agent stays in our process group, where the launcher's signals find it.
+void start_detached(const std::string& program, const Fd& lifeline, const Fd& listener) {
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, lifeline.get(), kLifeline);
+  posix_spawn_file_actions_adddup2(&files, listener.get(), kListener);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, kFirstFree);
+
+  sigset_t none, all;
+  sigemptyset(&none);
+  sigfillset(&all);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  const char* arguments[] = {"sh", "-c", "\"$0\" &", program.c_str(), nullptr};
+  pid_t shell;
+  const int error = posix_spawn(&shell, "/bin/sh", &files, &attributes, const_cast<char**>(arguments), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error) throw std::system_error(error, std::generic_category(), "cannot start " + program);
+
+  int status = 0;  // Stays 0 if the program ignores SIGCHLD, or reaps the shell itself.
+  while (waitpid(shell, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (status != 0) throw std::runtime_error("cannot start " + program);
+}
+
+}  // namespace
+
+Fd spawn_agent(const Settings& settings, const std::string& socket_name, Binding binding) {
+  const std::string program = find_agent(settings);
+  const Fd listener = out_of_the_way(listen_for_ranks(socket_name));
+  int ends[2];
+  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "cannot make the agent's lifeline");
+  Fd ours(ends[0]);
+  const Fd theirs = out_of_the_way(Fd(ends[1]));
+  const WiderAffinity affinity(binding);
+  start_detached(program, theirs, listener);
+  return ours;
+}
+
+}  // namespace ferry
