@@ -32,6 +32,7 @@ find_package(nlohmann_json REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 add_subdirectory(src)
+add_subdirectory(apps)
 
 
 if(FERRY_TESTS)

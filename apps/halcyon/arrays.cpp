@@ -1,0 +1,77 @@
+#include "halcyon/arrays.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/patient.h"
+
+namespace halcyon {
+
+namespace patient = apps::patient;
+
+Arrays::Arrays(const Options& options)
+    : blocks_per_rank_(std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes)),
+      input_(patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror})),
+      output_(patient::alloc(blocks_per_rank_ * kBlockBytes,
+                             {.unmirrored = options.no_mirror, .sums = FERRY_SUMS_EXACT, .quantum = kQuantum})),
+      words_(patient::alloc(2 * sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
+      scratch_(patient::buffer(kBlockLength)) {}
+
+ferry_address Arrays::address(ferry_segment segment, Block block) const {
+  const auto number = static_cast<std::uint64_t>(block);
+  return {segment, holders_.rank_at(number / blocks_per_rank_), number % blocks_per_rank_ * kBlockBytes};
+}
+
+// Each survivor looks after its own blocks, and those of failed ranks are dealt out among all survivors.
+void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
+  const auto block = [&](int rank, std::uint64_t i) { return Block{holders_.index_of(rank) * blocks_per_rank_ + i}; };
+  for (std::uint64_t i = 0; i < blocks_per_rank_; ++i) visit(block(ferry_rank(), i));
+
+  const Survivors survivors;
+  std::uint64_t i = survivors.index_of(ferry_rank());
+  for (int rank : survivors.failed()) {
+    if (!holders_.contains(rank)) continue;
+    for (; i < blocks_per_rank_; i += survivors.count()) visit(block(rank, i));
+    i -= blocks_per_rank_;
+  }
+}
+
+void Arrays::fill_input(const Problem& problem) {
+  do {
+    for_my_blocks([&](Block block) {
+      problem.fill_input(block, scratch_);
+      patient::put(input(block), scratch_);
+    });
+  } while (!patient::barrier());
+}
+
+void Arrays::seal_input() {
+  patient::collective([&] { return ferry_seal(input_); });
+}
+
+void Arrays::clear_output() {
+  std::ranges::fill(scratch_, 0);
+  do {
+    for_my_blocks([&](Block block) { patient::put(output(block), scratch_); });
+    if (is_leader()) patient::put(next_task(), scratch_.first(1));
+  } while (!patient::barrier());
+}
+
+std::int64_t Arrays::count_wrong(const Problem& problem) {
+  std::int64_t wrong;
+  do {
+    wrong = 0;
+    for_my_blocks([&](Block block) {
+      ferry_request request = patient::start_get(scratch_, output(block));
+      patient::wait(request);
+      const std::size_t here = problem.count_wrong(block, scratch_);
+      if (here > 0 && wrong == 0)
+        fmt::print(stderr, "halcyon: {} wrong elements in the output block at byte {} of rank {}\n", here,
+                   output(block).offset, output(block).rank);
+      wrong += here;
+    });
+  } while (!patient::allreduce({&wrong, 1}, FERRY_SUM));
+  return wrong;
+}
+
+}  // namespace halcyon

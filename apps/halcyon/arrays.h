@@ -1,0 +1,42 @@
+#pragma once
+
+#include <ferry.h>
+
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "halcyon/options.h"
+#include "halcyon/problem.h"
+#include "halcyon/survivors.h"
+
+namespace halcyon {
+
+// The job's distributed memory. A rank's blocks outlive it, so every step here covers the blocks of failed ranks too,
+// and is simply done again if a rank fails in the middle of it.
+class Arrays {
+ public:
+  // All but the addresses are collective.
+  explicit Arrays(const Options& options);
+  void fill_input(const Problem& problem);
+  void seal_input();
+  void clear_output();  // And sets the task counter back to 0.
+  std::int64_t count_wrong(const Problem& problem);
+
+  std::uint64_t blocks() const { return blocks_per_rank_ * holders_.count(); }
+  ferry_address input(Block block) const { return address(input_, block); }
+  ferry_address output(Block block) const { return address(output_, block); }
+  ferry_address next_task() const { return {words_, holders_.rank_at(0), 0}; }
+  ferry_address reported() const { return {words_, holders_.rank_at(0), 8}; }
+
+ private:
+  ferry_address address(ferry_segment segment, Block block) const;
+  void for_my_blocks(const std::function<void(Block)>& visit) const;
+
+  std::uint64_t blocks_per_rank_;
+  ferry_segment input_, output_, words_;
+  Survivors holders_;  // Taken after the allocations: a rank that failed before they ended holds no blocks.
+  std::span<double> scratch_;
+};
+
+}  // namespace halcyon

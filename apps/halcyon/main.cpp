@@ -1,0 +1,95 @@
+// Halcyon: ranks claim tasks from a shared counter; each task multiplies two blocks of one distributed array and adds
+// the product into a block of another. Every element of the result is checked, and the job survives lost nodes.
+//
+// Read this file for the shape of a job that survives, worker.cpp for the traffic, and common/patient.h for what to do
+// with each status.
+#include <ferry.h>
+
+#include <cstdio>
+#include <string>
+
+#include "common/patient.h"
+#include "halcyon/arrays.h"
+#include "halcyon/meter.h"
+#include "halcyon/options.h"
+#include "halcyon/problem.h"
+#include "halcyon/survivors.h"
+#include "halcyon/worker.h"
+
+namespace halcyon {
+namespace {
+
+namespace patient = apps::patient;
+
+template <class... Args>
+void say(fmt::format_string<Args...> format, Args&&... args) {
+  if (is_leader()) fmt::print(stderr, "halcyon: {}\n", fmt::format(format, std::forward<Args>(args)...));
+}
+
+// If the leader fails before it has printed the line, the next one does. Printing and noting that it has been done
+// cannot be one step: a crash in the round trip between them repeats the line, which is better than losing it.
+void print_once(const Arrays& arrays, const std::string& line) {
+  do {
+    if (is_leader() && patient::fetch_add(arrays.reported(), 0) == 0) {
+      fmt::print("{}\n", line);
+      std::fflush(stdout);
+      patient::fetch_add(arrays.reported(), 1);
+    }
+  } while (!patient::barrier());
+}
+
+// Returns whether every element was right.
+bool run(Options options) {
+  if (options.tasks == 0) options.tasks = 2048 * std::max(ferry_size(), 256);
+  Meter meter;
+  Arrays arrays(options);
+  Worker worker(options, arrays, meter);
+  const Problem::Shape shape{options.seed, arrays.blocks(), options.tasks, options.gets_per_task, options.zipf};
+
+  say("{} ranks fill {} blocks of 64 KiB, {}", Survivors().count(), arrays.blocks(),
+      options.no_mirror ? "unmirrored" : "mirrored");
+  arrays.fill_input(Problem(shape, 0));
+  if (!options.no_cache) arrays.seal_input();
+
+  int iteration = 0, redone = 0;
+  std::int64_t wrong = 0;
+  for (; iteration < options.iterations && wrong == 0; ++iteration) {
+    const Problem problem(shape, iteration);
+    if (iteration > 0) arrays.clear_output();
+    say("iteration {} of {}: {} tasks", iteration + 1, options.iterations, options.tasks);
+
+    meter.start();
+    worker.run(problem);
+    // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once the barrier has
+    // reported that rank nothing more from it will arrive, so the survivors can start afresh.
+    while (!patient::barrier()) {
+      say("ranks have failed; the {} survivors redo the iteration", Survivors().count());
+      ++redone;
+      arrays.clear_output();
+      worker.run(problem);
+    }
+    meter.stop();
+
+    wrong = arrays.count_wrong(problem);
+  }
+
+  // Work that had to be redone takes time, and is not counted.
+  const double operations = static_cast<double>(iteration) * options.tasks * (options.gets_per_task + 1);
+  print_once(arrays,
+             fmt::format("{} redone={} verified={}", meter.summarise(operations), redone, wrong == 0 ? "yes" : "no"));
+  return wrong == 0;
+}
+
+}  // namespace
+}  // namespace halcyon
+
+int main(int argc, char** argv) try {
+  const halcyon::Options options = halcyon::parse_options(argc, argv);
+  apps::patient::require(ferry_init());
+  const bool verified = halcyon::run(options);
+  apps::patient::collective(ferry_finalize);
+  return verified ? 0 : 1;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "halcyon: rank {}: {}\n", ferry_rank(), error.what());
+  return 1;
+}

@@ -1,0 +1,68 @@
+#include "halcyon/meter.h"
+
+#include <optional>
+
+#include "common/patient.h"
+
+namespace halcyon {
+
+namespace patient = apps::patient;
+using apps::Clock;
+
+// Repairs hold up the ranks, so a thread has to watch them. Every node counts the whole job's repairs: three watchers
+// far apart are enough to outlive a crash or two.
+Meter::Meter() {
+  const int rank = ferry_rank(), size = ferry_size();
+  if (rank == 0 || rank == size / 2 || rank == size - 1)
+    watcher_ = std::jthread([this](std::stop_token stop) { watch_repairs(stop); });
+}
+
+void Meter::watch_repairs(std::stop_token stop) {
+  std::optional<Clock::time_point> since;
+  ferry_counters counters{.size = sizeof counters};
+  while (!stop.stop_requested() && ferry_node_counters(&counters) == FERRY_OK) {
+    const auto now = Clock::now();
+    if (since) longest_repair_ = std::max(longest_repair_, now - *since);
+    since = counters.shards_at_risk > 0 ? std::optional(since.value_or(now)) : std::nullopt;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+void Meter::start() { add_readings(-1); }
+void Meter::stop() { add_readings(+1); }
+
+void Meter::add_readings(int sign) {
+  const ferry_counters node = patient::node_counters();
+  const auto add = [&](std::int64_t& total, std::int64_t reading) { total += sign * reading; };
+  add(totals_.wall_ns, Clock::now().time_since_epoch().count());
+  add(totals_.rank_cpu_ns, apps::process_cpu().count());
+  add(totals_.agent_cpu_ns, node.agent_cpu_ns);
+  add(totals_.cache_hits, node.cache_hits);
+  add(totals_.cache_misses, node.cache_misses);
+  add(totals_.merges, node.merges);
+}
+
+std::string Meter::summarise(double operations) {
+  watcher_ = {};
+
+  const std::int64_t once = patient::leads_node();  // What belongs to the node counts once.
+  std::int64_t sums[] = {totals_.rank_cpu_ns + once * totals_.agent_cpu_ns, once * totals_.cache_hits,
+                         once * totals_.cache_misses, once * totals_.merges};
+  std::int64_t maxima[] = {totals_.wall_ns, longest_stall_.count(), longest_repair_.count(),
+                           static_cast<std::int64_t>(patient::node_counters().failovers)};
+  patient::allreduce(sums, FERRY_SUM);
+  patient::allreduce(maxima, FERRY_MAX);
+  patient::allreduce(gets_.counts(), FERRY_SUM);
+  patient::allreduce(fences_.counts(), FERRY_SUM);
+
+  const auto [cpu_ns, hits, misses, merges] = sums;
+  const auto [wall_ns, stall_ns, repair_ns, failovers] = maxima;
+  return fmt::format(
+      "ops_per_s={:.0f} seconds={:.3f} cpu_us_per_op={:.1f} get_p99_us={:.1f} fence_p99_us={:.1f} "
+      "longest_stall_ms={:.1f} cache_hit_rate={:.3f} merged={} failovers={} repair_ms={:.0f}",
+      operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, gets_.percentile_us(99),
+      fences_.percentile_us(99), stall_ns / 1e6, hits / std::max<double>(hits + misses, 1), merges, failovers,
+      repair_ns / 1e6);
+}
+
+}  // namespace halcyon

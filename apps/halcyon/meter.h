@@ -1,0 +1,49 @@
+#pragma once
+
+#include <ferry.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <thread>
+
+#include "common/timing.h"
+
+namespace halcyon {
+
+enum class Wait { get, fence, other };
+
+// Measures the iterations, and leaves out set-up and checking. What failed ranks and nodes measured is lost with them.
+class Meter {
+ public:
+  Meter();
+
+  void start();
+  void stop();
+
+  void time(Wait kind, auto&& call) {
+    const auto begin = apps::Clock::now();
+    call();
+    const apps::Duration wait = apps::Clock::now() - begin;
+    if (kind != Wait::other) (kind == Wait::get ? gets_ : fences_).record(wait);
+    longest_stall_ = std::max(longest_stall_, wait);
+  }
+
+  // Collective, and the meter's last call. Returns the whole job's figures as key=value pairs.
+  std::string summarise(double operations);
+
+ private:
+  struct Totals {
+    std::int64_t wall_ns, rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges;
+  };
+  void add_readings(int sign);
+  void watch_repairs(std::stop_token stop);
+
+  Totals totals_{};
+  apps::Histogram gets_, fences_;
+  apps::Duration longest_stall_{};
+  apps::Duration longest_repair_{};  // The watcher's, until it has been joined.
+  std::jthread watcher_;
+};
+
+}  // namespace halcyon

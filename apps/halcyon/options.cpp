@@ -1,0 +1,35 @@
+#include "halcyon/options.h"
+
+#include "common/command_line.h"
+
+namespace halcyon {
+
+Options parse_options(int argc, char** argv) {
+  Options options;
+  CLI::App app(
+      "Multiplies blocks of one distributed array into another, and checks every element of the result.\n"
+      "Start it with: ferry run --nodes 4 --ranks-per-node 4 -- halcyon",
+      "halcyon");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.seed, "Chooses the data, the tasks and which blocks are popular");
+  app.add_option("--mib-per-rank", options.mib_per_rank, "Each rank's part of the input, and of the output")
+      ->check(CLI::Range(0.0625, 1e7));
+  app.add_option("--tasks", options.tasks, "Tasks in an iteration (default: 2,048 per rank, and at least 524,288)")
+      ->check(CLI::Range(1LL, 1LL << 40))
+      ->default_str("");
+  app.add_option("--iterations", options.iterations, "Each has new tasks, and is checked")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--zipf", options.zipf, "How uneven the blocks' popularity is; 0 is uniform")
+      ->check(CLI::Range(0.0, 4.0));
+  app.add_option("--gets-per-task", options.gets_per_task, "Input blocks, multiplied in pairs and summed")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--compute-us", options.compute_us, "Extra busy time in each task")->check(CLI::Range(0.0, 1e8));
+  app.add_option("--prefetch", options.prefetch, "How many claimed tasks ahead to start gets, for slow networks")
+      ->check(CLI::Range(0, kTasksPerClaim));
+  app.add_flag("--no-mirror", options.no_mirror, "Keep one copy of everything, so that a crash ends the job");
+  app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
+  apps::parse_or_exit(app, argc, argv);
+  return options;
+}
+
+}  // namespace halcyon

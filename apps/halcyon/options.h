@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+namespace halcyon {
+
+inline constexpr int kTasksPerClaim = 16;
+
+struct Options {
+  std::uint64_t seed = 1;
+  double mib_per_rank = 64;
+  std::uint64_t tasks = 0;  // In each iteration; 0 chooses from the number of ranks.
+  int iterations = 1;
+  double zipf = 0.99;
+  int gets_per_task = 2;
+  double compute_us = 0;
+  int prefetch = 0;
+  bool no_mirror = false;
+  bool no_cache = false;
+};
+
+// Ends the program on a mistake, or after --help.
+Options parse_options(int argc, char** argv);
+
+}  // namespace halcyon

@@ -1,0 +1,65 @@
+// What Halcyon computes and what the answer must be, as pure functions of the seed. Nothing here knows of ferry.
+//
+// Element i of an input block is u + v·x[i], where x is a shuffle of 8,192 whole numbers. A product of two blocks, and
+// any sum of such products, is then a quadratic in x[i], so three numbers describe a whole output block. And the choice
+// of a task's output block can be run backwards, so checking a block visits only the tasks that wrote to it.
+// journal/halcyon-check.md has the reasoning.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "halcyon/permutation.h"
+#include "halcyon/zipf.h"
+
+namespace halcyon {
+
+inline constexpr std::size_t kBlockLength = 8192;
+inline constexpr std::size_t kBlockBytes = kBlockLength * sizeof(double);
+inline constexpr double kQuantum = 0.5;  // Every contribution is a multiple of this, so all sums are exact.
+
+enum class Block : std::uint64_t {};  // Counted through a whole array.
+enum class Task : std::uint64_t {};   // Counted from 0 in each iteration.
+
+class Problem {
+ public:
+  struct Shape {
+    std::uint64_t seed, blocks, tasks;
+    int gets_per_task;
+    double zipf;
+  };
+  Problem(const Shape& shape, int iteration);
+
+  // The input is the same in every iteration, and so is the popularity of each block. The tasks are not.
+  void fill_input(Block block, std::span<double> values) const;
+
+  Block input_of(Task task, int operand) const;
+  Block output_of(Task task) const;
+  // Turns the task's input blocks, laid end to end, into its contribution, which replaces the first of them.
+  // Two blocks are multiplied element by element; more are multiplied in pairs and summed, as in a contraction.
+  std::span<const double> compute(Task task, std::span<double> operands) const;
+
+  // How many elements of an output block differ from the sum of all contributions to it.
+  std::size_t count_wrong(Block block, std::span<const double> values) const;
+
+ private:
+  struct Line {
+    double u, v;
+  };
+  Line line_of(Block input) const;
+  double signature_of(Task task) const;
+  std::uint64_t first_slot(std::uint64_t popularity) const;
+
+  Shape shape_;
+  std::uint64_t value_key_, task_key_;
+  Zipf zipf_;
+  Permutation input_by_popularity_, output_by_popularity_;
+  // Tasks are shuffled into slots, and slot s draws its output at the point s·stride_ + phase_ of zipf_.
+  Permutation slot_of_task_;
+  std::uint64_t stride_, phase_;
+  std::vector<double> x_;
+};
+
+}  // namespace halcyon

@@ -1,0 +1,84 @@
+#include "halcyon/worker.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/patient.h"
+
+namespace halcyon {
+namespace {
+
+namespace patient = apps::patient;
+using apps::Clock;
+
+// Stands for real work: keeps the core busy and calls nothing in ferry.
+void stay_busy(double microseconds) {
+  if (microseconds == 0) return;
+  const auto end = Clock::now() + apps::from_seconds(microseconds / 1e6);
+  while (Clock::now() < end) continue;
+}
+
+// The leader's progress bar, on a terminal only.
+class Progress {
+ public:
+  explicit Progress(std::uint64_t tasks) : tasks_(tasks), visible_(is_leader() && isatty(STDERR_FILENO)) {}
+  ~Progress() {
+    if (visible_) std::fputs("\r\033[K", stderr);
+  }
+
+  void show(std::uint64_t claimed) {
+    if (!visible_ || Clock::now() < next_) return;
+    next_ = Clock::now() + std::chrono::milliseconds(100);
+    fmt::print(stderr, "\r\033[K[{:<40}] {} of {} tasks", std::string(40 * claimed / tasks_, '#'), claimed, tasks_);
+  }
+
+ private:
+  std::uint64_t tasks_;
+  bool visible_;
+  Clock::time_point next_;
+};
+
+}  // namespace
+
+Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
+    : options_(options), arrays_(arrays), meter_(meter), trays_(std::min(options.prefetch + 1, kTasksPerClaim)) {
+  const std::size_t length = options.gets_per_task * kBlockLength;
+  const std::span<double> memory = patient::buffer(trays_.size() * length);
+  for (std::size_t i = 0; i < trays_.size(); ++i)
+    trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task)};
+}
+
+void Worker::run(const Problem& problem) {
+  Progress progress(options_.tasks);
+  for (;;) {
+    std::uint64_t first;
+    meter_.time(Wait::other, [&] { first = patient::fetch_add(arrays_.next_task(), kTasksPerClaim); });
+    if (first >= options_.tasks) return;
+    progress.show(first);
+    run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
+    meter_.time(Wait::fence, patient::fence);
+  }
+}
+
+void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {
+  for (std::uint64_t task = first, started = first; task < end; ++task) {
+    Tray& tray = tray_of(task);
+    meter_.time(Wait::get, [&] {
+      while (started < std::min(task + trays_.size(), end)) start_gets(problem, started++);
+      for (ferry_request& get : tray.gets) patient::wait(get);
+    });
+    const std::span<const double> product = problem.compute(Task{task}, tray.operands);
+    stay_busy(options_.compute_us);
+    meter_.time(Wait::other, [&] { patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
+  }
+}
+
+void Worker::start_gets(const Problem& problem, std::uint64_t task) {
+  Tray& tray = tray_of(task);
+  for (int operand = 0; operand < options_.gets_per_task; ++operand)
+    tray.gets[operand] = patient::start_get(tray.operands.subspan(operand * kBlockLength, kBlockLength),
+                                            arrays_.input(problem.input_of(Task{task}, operand)));
+}
+
+}  // namespace halcyon

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <ferry.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "halcyon/arrays.h"
+#include "halcyon/meter.h"
+#include "halcyon/options.h"
+#include "halcyon/problem.h"
+
+namespace halcyon {
+
+// One rank's part in an iteration: claim tasks, get, multiply, accumulate, fence.
+class Worker {
+ public:
+  Worker(const Options& options, const Arrays& arrays, Meter& meter);
+
+  // Returns when no task is left to claim, with all of this rank's contributions fenced.
+  void run(const Problem& problem);
+
+ private:
+  // Where one task's input blocks arrive.
+  struct Tray {
+    std::span<double> operands;
+    std::vector<ferry_request> gets;
+  };
+  Tray& tray_of(std::uint64_t task) { return trays_[task % trays_.size()]; }
+
+  void run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end);
+  void start_gets(const Problem& problem, std::uint64_t task);
+
+  const Options& options_;
+  const Arrays& arrays_;
+  Meter& meter_;
+  std::vector<Tray> trays_;  // One for the current task, and one for each that is prefetched.
+};
+
+}  // namespace halcyon

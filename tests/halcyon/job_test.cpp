@@ -1,0 +1,87 @@
+// Halcyon as real processes under the launcher.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <string>
+
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+struct Outcome {
+  int exit_code;
+  std::string output;
+};
+
+// Three nodes of two ranks. The busy time makes the job long enough for every rank to get some tasks.
+Outcome run(const std::string& options, const std::string& sabotage = "", const std::string& launch = "") {
+  const std::string command = fmt::format(
+      "SABOTAGE='{}' '{}' run --nodes 3 --ranks-per-node 2 {} -- '{}' --mib-per-rank 1 --tasks 1001 --compute-us 500 "
+      "{}",
+      sabotage, FERRY_PROGRAM, launch, sabotage.empty() ? HALCYON_PROGRAM : SABOTAGED_PROGRAM, options);
+  FILE* pipe = popen(command.c_str(), "r");
+  std::string output;
+  for (int c; (c = std::fgetc(pipe)) != EOF;) output += static_cast<char>(c);
+  const int status = pclose(pipe);
+  return {WIFEXITED(status) ? WEXITSTATUS(status) : -1, output};
+}
+
+void expect_verified(const Outcome& outcome) {
+  EXPECT_EQ(outcome.exit_code, 0);
+  EXPECT_EQ(std::ranges::count(outcome.output, '\n'), 1) << outcome.output;
+  EXPECT_THAT(outcome.output,
+              ContainsRegex("^ops_per_s=[0-9]+ seconds=[0-9.]+ cpu_us_per_op=[0-9.]+ get_p99_us=[0-9.]+ "
+                            "fence_p99_us=[0-9.]+ longest_stall_ms=[0-9.]+ .* verified=yes\n"));
+}
+
+std::string name_of(const testing::TestParamInfo<const char*>& info) {
+  std::string name = info.param;
+  std::ranges::replace_if(
+      name, [](char c) { return !std::isalnum(c); }, '_');
+  return name.substr(name.find_first_not_of('_'));
+}
+
+using HalcyonOptions = testing::TestWithParam<const char*>;
+TEST_P(HalcyonOptions, Verify) { expect_verified(run(GetParam())); }
+INSTANTIATE_TEST_SUITE_P(, HalcyonOptions,
+                         testing::Values("--iterations 3", "--zipf 0 --seed 9", "--no-mirror", "--no-cache",
+                                         "--prefetch 16", "--prefetch 2 --gets-per-task 5"),
+                         name_of);
+
+using HalcyonWrongAnswer = testing::TestWithParam<const char*>;
+TEST_P(HalcyonWrongAnswer, IsNoticed) {
+  const Outcome outcome = run("", GetParam());
+  EXPECT_NE(outcome.exit_code, 0);
+  EXPECT_THAT(outcome.output, HasSubstr("verified=no"));
+}
+INSTANTIATE_TEST_SUITE_P(, HalcyonWrongAnswer,
+                         testing::Values("1 accumulate 3 lose", "1 accumulate 3 double", "1 accumulate 3 nudge"),
+                         name_of);
+
+TEST(Halcyon, RepeatsARefusedAccumulateAndNotAnAcceptedOne) { expect_verified(run("", "1 accumulate 3 time-out")); }
+
+// With two iterations a rank's barriers end: the filling, iteration 1, the clearing, iteration 2, the printing.
+// Its reductions are the two checks and then the figures.
+using HalcyonCrash = testing::TestWithParam<const char*>;
+TEST_P(HalcyonCrash, IsSurvived) { expect_verified(run("--iterations 2", GetParam(), "--survive")); }
+INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
+                         testing::Values("0 alloc 1 kill-node", "3 alloc 2 kill-node", "0 alloc 3 kill-rank",
+                                         "0 put 5 kill-node", "0 seal 1 kill-node", "0 accumulate 5 kill-node",
+                                         "3 accumulate 5 kill-rank", "0 allreduce 1 kill-node", "0 put 20 kill-node",
+                                         "0 allreduce 3 kill-node", "0 allreduce 6 kill-rank", "0 barrier 5 kill-node",
+                                         "0 finalize 1 kill-node"),
+                         name_of);
+
+TEST(Halcyon, SaysWhenUnmirroredMemoryIsLost) {
+  const Outcome outcome = run("--no-mirror 2>&1", "2 accumulate 5 kill-node", "--survive");
+  EXPECT_NE(outcome.exit_code, 0);
+  EXPECT_THAT(outcome.output, HasSubstr("FERRY_ERR_LOST"));
+  EXPECT_THAT(outcome.output, testing::Not(HasSubstr("verified=")));
+}
+
+}  // namespace

@@ -1,0 +1,63 @@
+// Linked between Halcyon and ferry, to make one thing go wrong at an exact point of the program.
+//
+// SABOTAGE="RANK CALL N ACTION": at that rank's Nth call of ferry_CALL,
+//   kill-rank, kill-node  dies before making the call;
+//   lose, double, nudge   (accumulate) drops it, repeats it, or changes one element;
+//   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT.
+#include <ferry.h>
+#include <signal.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <sstream>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace {
+
+struct Plan {
+  Plan() { std::istringstream(std::getenv("SABOTAGE")) >> rank >> call >> countdown >> action; }
+  int rank = -1, countdown = 0;
+  std::string call, action;
+} plan;
+
+std::string_view action_for(std::string_view call) {
+  if (call != plan.call || ferry_rank() != plan.rank || --plan.countdown != 0) return "";
+  if (plan.action == "kill-rank") kill(getpid(), SIGKILL);
+  if (plan.action == "kill-node") kill(0, SIGKILL);  // A node is a process group.
+  return plan.action;
+}
+
+}  // namespace
+
+#define WRAP(call, parameters, arguments)                  \
+  extern "C" ferry_status __real_ferry_##call parameters;  \
+  extern "C" ferry_status __wrap_ferry_##call parameters { \
+    action_for(#call);                                     \
+    return __real_ferry_##call arguments;                  \
+  }
+
+WRAP(alloc, (size_t bytes, const ferry_alloc_options* options, ferry_segment* segment), (bytes, options, segment))
+WRAP(put, (ferry_address to, const void* from, size_t bytes, ferry_request* request), (to, from, bytes, request))
+WRAP(seal, (ferry_segment segment), (segment))
+WRAP(barrier, (), ())
+WRAP(allreduce, (void* values, size_t count, ferry_type type, ferry_reduction how), (values, count, type, how))
+WRAP(finalize, (), ())
+
+extern "C" decltype(ferry_accumulate) __real_ferry_accumulate;
+extern "C" ferry_status __wrap_ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
+                                                const void* scale, ferry_request* request) {
+  static bool refused = false;
+  const auto accumulate = [&] { return __real_ferry_accumulate(to, from, bytes, type, scale, request); };
+  const std::string_view action = action_for("accumulate");
+  if (action == "lose") return FERRY_OK;
+  if (action == "double") accumulate();
+  if (action == "nudge") static_cast<double*>(const_cast<void*>(from))[1234] += 1;
+  if (action == "time-out") {
+    refused = true;
+    return FERRY_ERR_UNREACHABLE;
+  }
+  const ferry_status status = accumulate();
+  return std::exchange(refused, false) && status == FERRY_OK ? FERRY_ERR_TIMEOUT : status;
+}
