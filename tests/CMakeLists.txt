@@ -2,3 +2,7 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(halcyon)
+if(TARGET ferry)
+  add_subdirectory(behaviour)
+  add_subdirectory(faults)
+endif()

@@ -1,0 +1,27 @@
+# One suite on the public interface, run in jobs of several shapes.
+add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp refusals.cpp
+               requests.cpp sealing.cpp sums.cpp transfers.cpp)
+target_include_directories(behaviour_test PRIVATE ..)
+target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
+
+# Further arguments are the job's settings.
+function(behaviour_job name nodes ranks_per_node filter)
+  add_test(NAME behaviour.${name}
+           COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes ${nodes} --ranks-per-node ${ranks_per_node} --
+                   $<TARGET_FILE:behaviour_test> --gtest_filter=${filter})
+  set_tests_properties(behaviour.${name} PROPERTIES TIMEOUT 900 PROCESSORS 2 ENVIRONMENT "${ARGN}")
+endfunction()
+
+add_test(NAME behaviour.no_launcher COMMAND behaviour_test --gtest_filter=-With*)
+behaviour_job(one_node 1 3 -With*)
+behaviour_job(two_nodes 2 2 -With*)
+behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node* FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
+behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)
+if(NOT FERRY_SANITIZE MATCHES thread)  # Its shadow memory is several times the size.
+  behaviour_job(above_4GiB 2 1 WithMuchMemory.*)
+endif()
+
+add_executable(lifetime_test lifetime.cpp)
+target_include_directories(lifetime_test PRIVATE ..)
+target_link_libraries(lifetime_test PRIVATE ferry GTest::gtest_main)
+gtest_discover_tests(lifetime_test TEST_PREFIX behaviour. DISCOVERY_MODE PRE_TEST)

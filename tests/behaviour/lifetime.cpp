@@ -1,0 +1,69 @@
+// Before ferry_init and after ferry_finalize. Each test is a process of its own, without a launcher.
+#include <cstdlib>
+#include <cstring>
+
+#include "support/expect.h"
+
+namespace {
+
+void expect_no_job() {
+  ferry_segment segment = {1};
+  char byte = 0;
+  EXPECT_EQ(ferry_rank(), -1);
+  EXPECT_EQ(ferry_size(), 0);
+  EXPECT_EQ(ferry_node_of(0), -1);
+  EXPECT_STATUS(ferry_put({segment, 0, 0}, &byte, 1, nullptr), FERRY_ERR_STATE);
+  EXPECT_STATUS(ferry_alloc(8, nullptr, &segment), FERRY_ERR_STATE);
+  EXPECT_STATUS(ferry_fence(), FERRY_ERR_STATE);
+  EXPECT_STATUS(ferry_barrier(), FERRY_ERR_STATE);
+  EXPECT_STATUS(ferry_finalize(), FERRY_ERR_STATE);
+}
+
+TEST(Lifetime, CallsOutsideAJobAreRefused) {
+  expect_no_job();
+  EXPECT_OK(ferry_init());
+  EXPECT_EQ(ferry_size(), 1);
+  ferry_segment left_to_finalize;
+  EXPECT_OK(ferry_alloc(8, nullptr, &left_to_finalize));
+  EXPECT_OK(ferry_finalize());
+  expect_no_job();
+}
+
+TEST(Lifetime, AMistypedSettingIsNamed) {
+  struct Mistake {
+    const char *name, *value, *advice;
+  };
+  for (const auto [name, value, advice] : {Mistake{"FERRY_TIMEOT", "5s", "FERRY_TIMEOUT"},
+                                           {"FERRY_TIMEOUT", "5", "500ms"},
+                                           {"FERRY_STAGING", "8MB", "64MiB"},
+                                           {"FERRY_LANES", "99", "0..16"}}) {
+    setenv(name, value, 1);
+    EXPECT_STATUS(ferry_init(), FERRY_ERR_ARGUMENT);
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, name, ferry_last_error());
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, advice, ferry_last_error());
+    unsetenv(name);
+  }
+  EXPECT_OK(ferry_init());
+  EXPECT_OK(ferry_finalize());
+}
+
+TEST(Lifetime, AnotherLauncherCanStartAJob) {
+  EXPECT_STATUS(ferry_init_with(nullptr), FERRY_ERR_ARGUMENT);
+  const ferry_bootstrap alone = {
+      .size = sizeof alone,
+      .rank = 0,
+      .ranks = 1,
+      .allgather = [](void*, const void* mine, void* all, size_t bytes) { return std::memcpy(all, mine, bytes), 0; },
+      .broadcast = [](void*, void*, size_t, int) { return 0; }};
+  EXPECT_OK(ferry_init_with(&alone));
+  EXPECT_OK(ferry_barrier());
+  EXPECT_OK(ferry_finalize());
+}
+
+TEST(Lifetime, StatusesHaveNames) {
+  EXPECT_STREQ(ferry_status_name(FERRY_OK), "FERRY_OK");
+  EXPECT_STREQ(ferry_status_name(FERRY_ERR_TIMEOUT), "FERRY_ERR_TIMEOUT");
+  EXPECT_STREQ(ferry_status_name(FERRY_ERR_EXPELLED), "FERRY_ERR_EXPELLED");
+}
+
+}  // namespace

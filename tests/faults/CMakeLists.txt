@@ -1,0 +1,14 @@
+# Real jobs whose processes are stopped and killed, and whose connections are reset. job.h explains the harness.
+add_library(resets MODULE resets.cpp)
+target_include_directories(resets PRIVATE ..)
+target_link_libraries(resets PRIVATE ${CMAKE_DL_LIBS})
+
+add_executable(faults_test cluster.cpp job.cpp load.cpp steps.cpp connections.cpp crashes.cpp halcyon.cpp
+               returns.cpp timeouts.cpp)
+target_include_directories(faults_test PRIVATE ..)
+target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
+                           RESETS_LIBRARY="$<TARGET_FILE:resets>")
+target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nlohmann_json)
+add_dependencies(faults_test resets)
+gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
+                     PROPERTIES TIMEOUT 600 PROCESSORS 2)

@@ -1,0 +1,56 @@
+// Preloaded into a job. While the board says so, it cuts a send on a TCP socket at a random byte and resets the
+// connection, which also discards whatever either kernel still holds of it.
+#include <dlfcn.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <random>
+#include <vector>
+
+#include "faults/board.h"
+
+namespace {
+
+using ferry::test::Board;
+
+ssize_t send_or_reset(int socket, const msghdr* message, int flags) {
+  static const auto real = reinterpret_cast<decltype(&sendmsg)>(dlsym(RTLD_NEXT, "sendmsg"));
+  static Board* const board = Board::map(std::getenv(ferry::test::kDirectoryVariable));
+  thread_local std::minstd_rand random(gettid());
+
+  const uint32_t one_in = board->reset_one_send_in;
+  int domain = 0;
+  socklen_t length = sizeof domain;
+  if (one_in == 0 || random() % one_in != 0 || getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &length) != 0 ||
+      domain != AF_INET)
+    return real(socket, message, flags);
+
+  std::vector<iovec> parts(message->msg_iov, message->msg_iov + message->msg_iovlen);
+  size_t keep = 0;
+  for (const iovec& part : parts) keep += part.iov_len;
+  keep = random() % (keep + 1);
+  for (iovec& part : parts) keep -= part.iov_len = std::min(part.iov_len, keep);
+  const msghdr cut = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t sent = real(socket, &cut, flags | MSG_NOSIGNAL);
+
+  const sockaddr nowhere = {AF_UNSPEC};  // Connecting to this aborts a connection, and keeps the descriptor.
+  connect(socket, &nowhere, sizeof nowhere);
+  ++board->resets;
+  errno = ECONNRESET;
+  return sent > 0 ? sent : -1;
+}
+
+}  // namespace
+
+extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int socket, const msghdr* message, int flags) {
+  return send_or_reset(socket, message, flags);
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t send(int socket, const void* data, size_t bytes, int flags) {
+  iovec part = {const_cast<void*>(data), bytes};
+  const msghdr message = {.msg_iov = &part, .msg_iovlen = 1};
+  return send_or_reset(socket, &message, flags);
+}

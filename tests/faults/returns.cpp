@@ -1,0 +1,219 @@
+// Nodes that go away and come back, from a pause or from empty. Node n starts out mirrored on node n + 1.
+#include <csignal>
+#include <thread>
+
+#include "faults/load.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+Shape ring(int nodes, int ranks_per_node, const std::string& expel = "10min") {
+  return {nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_MIRROR_WIDTH=1", "FERRY_EXPEL=" + expel}};
+}
+
+TEST(Pause, UnderLoadTheShardsMoveAndComeBack) {
+  Job job(ring(3, 2));
+  Load load(job);
+  for (int node : {0, 1, 0}) {
+    job.pause_node(node);
+    job.await_rounds(30, {2 * node, 2 * node + 1});
+    job.resume(node);
+    job.await_rounds(30);
+  }
+  load.stop();
+  job.on_all([] { EXPECT_OK(ferry_barrier()); });
+  for (int rank = 0; rank < 6; ++rank) job.await_home({load.segment(), rank, 0}, (rank + 2) % 6);
+  load.audit();
+  job.crash_node(0);  // The mirrors that were rebuilt hold the same.
+  job.expect_failures_reported();
+  load.audit();
+}
+
+TEST(Pause, OfAnAgentAloneWhileItsRanksKeepWriting) {
+  Job job(ring(3, 2));
+  Load load(job);
+  for (int node : {0, 2}) {
+    job.pause_agent(node);
+    job.await_rounds(30, {2 * node, 2 * node + 1});
+    job.resume(node);
+    job.await_rounds(30);
+  }
+  load.stop();
+  load.audit();
+}
+
+// Pauses of about one lease end at every stage of a takeover.
+TEST(Pause, AgainAndAgainAroundTheLengthOfALease) {
+  Shape shape = ring(3, 2);
+  shape.settings.push_back("FERRY_LEASE=200ms");
+  Job job(shape);
+  Load load(job);
+  for (int i = 0; i < 12; ++i) {
+    job.pause_node(i % 3);
+    std::this_thread::sleep_for(150ms + i * 15ms);
+    job.resume(i % 3);
+    job.await_rounds(3);
+  }
+  load.stop();
+  job.on_all([] { EXPECT_OK(ferry_barrier()); });
+  load.audit();
+}
+
+TEST(Pause, Trap1ADeposedPrimaryNeverAnswersItsOwnRanks) {
+  Shape shape = ring(3, 2);
+  shape.settings.push_back("FERRY_TIMEOUT=1s");
+  Job job(shape);
+  const ferry_address word = {job.allocate(8), 2, 0};
+  job.on(2, [=] { put(word, 1), flush(2); });
+  job.pause_agent(1);
+  job.on(0, [=] { put(word, 2), flush(2); });
+  job.start(2, [=] {
+    uint64_t value;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&value, word, 8, nullptr); });
+  });
+  job.on(3, [=] {
+    void* pointer;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_access_begin(word, 8, FERRY_READ, &pointer); });
+  });
+  job.finish(2);
+  job.start(2, [=] { EXPECT_EQ(get(word), 2u); });
+  job.resume(1);
+  job.finish(2);
+}
+
+// Rank 2 stays stopped inside its write while its shard moves away, is written there, and may come back.
+TEST(Pause, Trap2ARankPausedInsideAWriteDoesNotScribble) {
+  Job job(ring(3, 2));
+  const ferry_address memory = {job.allocate(32 * KiB), 3, 0};
+  job.start(2, [=] { stop_at_first_store({memory.segment, 3, 8192}), add_pattern(memory, 32 * KiB, 1), flush(3); });
+  job.await_paused(2);
+  job.pause_agent(1);
+  job.on(0, [=] { add_pattern(memory, 32 * KiB, 4), flush(3); });
+  kill(job.agent(1), SIGCONT);
+  job.on(3, [=] { add_pattern(memory, 32 * KiB, 16), flush(3); });
+  std::this_thread::sleep_for(1500ms);  // Time to come home, unless the agent prefers to wait for the rank.
+  job.resume(1);
+  job.finish(2);
+  job.await_home(memory, 0);
+  job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, 32 * KiB, 21)); });
+  job.crash_node(1);
+  job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, 32 * KiB, 21)); });
+}
+
+TEST(Pause, Trap2ADirectAccessOutlastsAMoveAndAReturn) {
+  Job job(ring(3, 2));
+  const ferry_segment segment = job.allocate(8 * KiB);
+  const ferry_address opened = {segment, 2, 0}, beside = {segment, 2, 1000};
+  static uint64_t* words;
+  job.on(2, [=] {
+    ASSERT_OK(ferry_access_begin(opened, 1000, FERRY_WRITE, reinterpret_cast<void**>(&words)));
+    std::memcpy(words, pattern(1000, 1).data(), 496);
+  });
+  job.pause_node(1);
+  job.on(0, [=] { put_pattern(beside, 7000, 2), flush(2); });
+  job.resume(1);
+  job.await_home(beside, 0);
+  job.on(2, [=] {
+    std::memcpy(words + 62, pattern(1000, 1).data() + 62, 504);
+    EXPECT_OK(ferry_access_end(words));
+    flush(2);
+  });
+  const auto check = [=] { EXPECT_TRUE(holds_pattern(opened, 1000, 1) && holds_pattern(beside, 7000, 2)); };
+  job.on_all(check);
+  job.crash_node(1);
+  job.on_all(check);
+}
+
+// A write waits in the socket of a stopped agent while it is replayed elsewhere, and its segment is freed and replaced.
+TEST(Pause, Trap10ALateMessageFindsNeitherItsEpochNorItsSegment) {
+  Job job(ring(3, 2));
+  job.crash_rank(2);  // Collectives must not need the stopped node's ranks.
+  job.expect_failures_reported();
+  const ferry_segment kept = job.allocate(KiB);
+  const int group[] = {0, 3};
+  static ferry_segment segment;
+  const auto replace = [=] {
+    if (segment.id != 0) {
+      EXPECT_OK(ferry_free(segment));
+    }
+    EXPECT_OK(ferry_alloc_group(group, 2, KiB, nullptr, &segment));
+  };
+  job.start(0, replace), job.on(3, replace), job.finish(0);
+  job.on(0, [] { put({segment, 3, 0}, 0), flush(3); });
+  job.pause_agent(1);
+  job.on(0, [=] { add_pattern({segment, 3, 0}, KiB, 1), add_pattern({kept, 3, 0}, KiB, 2), flush(3); });
+  job.start(0, replace), job.start(3, replace);
+  job.resume(1);
+  job.finish(0), job.finish(3);
+  job.await_home({kept, 3, 0}, 0);
+  for (int rank : group)
+    job.on(rank, [=] { EXPECT_TRUE(holds_pattern({segment, 3, 0}, KiB, 0) && holds_pattern({kept, 3, 0}, KiB, 2)); });
+}
+
+TEST(Pause, BeyondExpelTheRanksAreToldAndWriteNothingMore) {
+  Job job(ring(3, 1, "4s"));
+  const ferry_segment segment = job.allocate(KiB);
+  job.on_all([=] {
+    put_pattern({segment, ferry_rank(), 0}, KiB, 1);
+    EXPECT_OK(ferry_barrier());
+  });
+  job.pause_agent(1);
+  job.on(1, [=] { add_pattern({segment, 0, 0}, KiB, 2); });
+  for (int rank : {0, 2}) job.start(rank, [] { EXPECT_STATUS(ferry_barrier(), FERRY_ERR_RANKS_FAILED); });
+  for (int rank : {0, 2}) job.finish(rank);
+  job.note_crash(1);
+  job.resume(1);
+  job.on(1, [=] {
+    char byte;
+    EXPECT_STATUS(ferry_get(&byte, {segment, 1, 0}, 1, nullptr), FERRY_ERR_EXPELLED);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_EXPELLED);
+    EXPECT_STATUS(ferry_barrier(), FERRY_ERR_EXPELLED);
+  });
+  job.on_all([=] {
+    for (int rank : {0, 1, 2}) EXPECT_TRUE(holds_pattern({segment, rank, 0}, KiB, 1));
+  });
+}
+
+TEST(Restart, AnEmptyAgentEndsTheLackOfProtection) {
+  Shape shape = ring(2, 1);
+  shape.restart_agents = true;
+  Job job(shape);
+  const ferry_address memory = {job.allocate(MiB), 1, 0};
+  job.on(1, [=] { put_pattern(memory, MiB, 1), flush(1); });
+  const pid_t old_agent = job.agent(1);
+  job.crash_node(1);
+  job.await_restart(1, old_agent);
+  uint64_t added = 1;
+  await("a flush without a warning", [&] {
+    ++added;
+    return job.on(0, [=] { return add_pattern(memory, MiB, 1), ferry_flush(1); }) == FERRY_OK;
+  });
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, MiB, added)); });
+}
+
+// In the end, two of the three agents have only what they caught up on.
+TEST(Restart, EmptyAgentsCatchUpUnderLoad) {
+  Shape shape = ring(3, 2);
+  shape.restart_agents = true;
+  Job job(shape);
+  Load load(job);
+  for (int node : {0, 1, 0}) {
+    const pid_t old_agent = job.agent(node);
+    job.crash_node(node);
+    job.await_restart(node, old_agent);
+    job.await_rounds(100);
+    load.stop();
+    job.on_all([] { EXPECT_PRED1(is_done, ferry_barrier()); });
+    job.await_mirrors();
+    load.audit();
+    load.start();
+  }
+  load.stop();
+  load.audit();
+}
+
+}  // namespace
+}  // namespace ferry::test

@@ -1,0 +1,83 @@
+#include "faults/steps.h"
+
+#include <sys/mman.h>
+
+#include <csignal>
+
+namespace ferry::test {
+namespace {
+
+// A write that timed out belongs to the library. Only one that was not accepted is issued again.
+void write(auto call) {
+  ferry_status status;
+  do status = call();
+  while (status == FERRY_ERR_UNREACHABLE);
+  if (status != FERRY_ERR_TIMEOUT) {
+    EXPECT_OK(status);
+  }
+}
+
+}  // namespace
+
+uint64_t get(ferry_address from) {
+  uint64_t value = 0;
+  EXPECT_OK(patiently([&] { return ferry_get(&value, from, sizeof value, nullptr); }));
+  return value;
+}
+
+void put(ferry_address to, uint64_t value) { put_pattern(to, sizeof value, value); }
+
+void flush(int rank) {
+  EXPECT_OK(patiently([&] { return ferry_flush(rank); }));
+}
+
+std::vector<uint64_t> pattern(size_t bytes, uint64_t identity) {
+  std::vector<uint64_t> words(bytes / 8);
+  for (size_t i = 0; i < words.size(); ++i) words[i] = identity * (2 * i + 1);
+  return words;
+}
+
+void put_pattern(ferry_address to, size_t bytes, uint64_t identity) {
+  write([&] { return ferry_put(to, pattern(bytes, identity).data(), bytes, nullptr); });
+}
+
+void add_pattern(ferry_address to, size_t bytes, uint64_t identity) {
+  write([&] { return ferry_accumulate(to, pattern(bytes, identity).data(), bytes, FERRY_INT64, nullptr, nullptr); });
+}
+
+testing::AssertionResult holds_pattern(ferry_address at, size_t bytes, uint64_t identity) {
+  std::vector<uint64_t> words(bytes / 8);
+  if (patiently([&] { return ferry_get(words.data(), at, bytes, nullptr); }) != FERRY_OK)
+    return testing::AssertionFailure() << ferry_last_error();
+  for (size_t i = 0; i < words.size(); ++i)
+    if (words[i] != identity * (2 * i + 1))
+      return testing::AssertionFailure() << "word " << i << " on rank " << at.rank << " is " << words[i] << ", not "
+                                         << identity * (2 * i + 1);
+  return testing::AssertionSuccess();
+}
+
+uint32_t failed_ranks() {
+  uint32_t failed = 0;
+  for (int rank = 0; rank < ferry_size(); ++rank) failed |= (ferry_rank_failed(rank) ? 1u : 0u) << rank;
+  return failed;
+}
+
+ferry_counters node_counters() {
+  ferry_counters counters = {sizeof counters};
+  EXPECT_OK(ferry_node_counters(&counters));
+  return counters;
+}
+
+void stop_at_first_store(ferry_address page) {
+  static void* address;
+  EXPECT_OK(patiently([&] { return ferry_access_begin(page, 4096, FERRY_READ, &address); }));
+  EXPECT_OK(ferry_access_end(address));
+  std::signal(SIGSEGV, [](int) {
+    std::signal(SIGSEGV, SIG_DFL);
+    mprotect(address, 4096, PROT_READ | PROT_WRITE);
+    std::raise(SIGSTOP);
+  });
+  EXPECT_EQ(mprotect(address, 4096, PROT_READ), 0);
+}
+
+}  // namespace ferry::test

@@ -1,0 +1,215 @@
+// Stopped processes that nobody takes over from: callers get errors in time, and can complete their work later.
+#include <algorithm>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Node n is mirrored on node n + 1, and no lease runs out.
+Shape without_failover(int nodes, int ranks_per_node) {
+  return {nodes,
+          ranks_per_node,
+          {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_STAGING=1MiB",
+           "FERRY_LANES=1"}};
+}
+
+TEST(StoppedRank, ItsMemoryIsStillServed) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_address memory = {job.allocate(MiB), 1, 0};
+  job.pause_rank(1);
+  for (int rank : {0, 2}) job.on(rank, [=] { add_pattern(memory, MiB, 1 << rank), flush(1); });
+  for (int rank : {0, 3}) job.on(rank, [=] { EXPECT_TRUE(holds_pattern(memory, MiB, 0b101)); });
+  job.resume(0);
+}
+
+TEST(StoppedRank, ACollectiveAndAMutexWaitForItBeyondTheTimeout) {
+  Job job(without_failover(2, 2));
+  const ferry_address mutex = {job.allocate(8), 2, 0};
+  job.on(1, [=] { EXPECT_OK(patiently([&] { return ferry_lock(mutex); })); });
+  job.pause_rank(1);
+  job.start(0, [=] { EXPECT_OK(ferry_lock(mutex)); });
+  for (int rank : {2, 3}) job.start(rank, [] { EXPECT_OK(ferry_barrier()); });
+  std::this_thread::sleep_for(2s);
+  for (int rank : {0, 2, 3}) EXPECT_FALSE(job.has_finished(rank));
+  job.resume(0);
+  job.on(1, [=] { EXPECT_OK(patiently([&] { return ferry_unlock(mutex); })); });
+  job.finish(0);
+  for (int rank : {0, 1}) job.start(rank, [] { EXPECT_OK(patiently(ferry_barrier)); });
+  job.finish_all();
+}
+
+// Rank 0 stops inside an accumulate into its own memory. Rank 3 then sends that memory more than any buffer holds.
+TEST(StoppedRank, Trap5HoldingALockItDelaysOnlyThatShard) {
+  for (bool unmirrored : {false, true}) {
+    Job job(without_failover(2, 3));
+    const ferry_segment segment = job.allocate(64 * KiB, {.unmirrored = unmirrored});
+    const ferry_address locked = {segment, 0, 0}, neighbour = {segment, 1, 0};
+    job.start(0, [=] { stop_at_first_store({segment, 0, 8192}), add_pattern(locked, 64 * KiB, 1); });
+    job.await_paused(0);
+
+    const auto flood = [=] {
+      uint64_t accepted = 0;
+      for (uint64_t identity = 2; identity < 1000; ++identity) {
+        const size_t bytes = 64 * KiB - identity % 2 * 8;  // Unequal ranges do not merge.
+        std::vector<uint64_t> words = pattern(64 * KiB, identity);
+        const ferry_status status = ferry_accumulate(locked, words.data(), bytes, FERRY_INT64, nullptr, nullptr);
+        if (status != FERRY_ERR_UNREACHABLE) accepted += identity;
+        if (status != FERRY_OK) break;
+      }
+      add_pattern(neighbour, 64 * KiB, 1 << ferry_rank());
+      flush(1);
+      return accepted;
+    };
+    for (int rank : {2, 3}) job.start(rank, flood);
+    const uint64_t accepted = job.finish(2) + job.finish(3);
+    job.on(4, [=] { EXPECT_TRUE(holds_pattern(neighbour, 64 * KiB, 0b1100)); });
+
+    job.resume(0);
+    job.finish(0);
+    job.on_all([=] {
+      EXPECT_OK(patiently(ferry_barrier));
+      EXPECT_TRUE(holds_pattern(locked, 64 * KiB - 8, 1 + accepted));
+    });
+  }
+}
+
+TEST(StoppedAgent, CallersGetErrorsOthersCarryOnAndASecondFlushSucceeds) {
+  Job job(without_failover(4, 1));
+  const ferry_segment segment = job.allocate(8 * KiB);
+  const ferry_address stopped = {segment, 1, 0}, healthy = {segment, 2, 0};
+  job.pause_agent(1);
+  job.on(3, [=] {
+    add_pattern(stopped, 4 * KiB, 1);
+    expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(1); });
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "node 1", ferry_last_error());
+    add_pattern(healthy, 4 * KiB, 2);
+    flush(2);
+    EXPECT_TRUE(holds_pattern(healthy, 4 * KiB, 2));
+    add_pattern(stopped, 4 * KiB, 4);
+    expect_timeout(FERRY_ERR_TIMEOUT, ferry_barrier);
+  });
+  job.resume(1);
+  job.on(3, [] { flush(1); });
+  job.on_all([=] { EXPECT_TRUE(holds_pattern(stopped, 4 * KiB, 5)); });
+}
+
+TEST(StoppedAgent, AFlushWaitsForTheMirrorOnEveryPath) {
+  Job job(without_failover(3, 2));
+  const ferry_segment segment = job.allocate(64);
+  job.pause_agent(1);
+  for (int rank : {0, 1, 4})
+    job.start(rank, [=] {
+      void* word;
+      if (rank == 1 && ferry_access_begin({segment, 1, 0}, 8, FERRY_WRITE, &word) == FERRY_OK)
+        EXPECT_OK(ferry_access_end(word));
+      else
+        put({segment, rank % 4, 8ul * rank}, 1);
+      expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
+    });
+  for (int rank : {0, 1, 4}) job.finish(rank);
+  job.resume(1);
+  job.on_all([] { EXPECT_OK(patiently(ferry_fence)); });
+}
+
+TEST(StoppedAgent, AnAtomicThatTimedOutIsResumed) {
+  Job job(without_failover(2, 1));
+  const ferry_address counter = {job.allocate(8), 1, 0};
+  static int64_t old;
+  job.on(0, [=] { put(counter, 40), flush(1); });
+  job.pause_agent(1);
+  job.on(0, [=] {
+    expect_timeout(FERRY_ERR_TIMEOUT, [&] { return ferry_fetch_add(counter, FERRY_INT64, 2, &old, nullptr); });
+  });
+  job.resume(1);
+  job.on(0, [=] {
+    ferry_request request;
+    EXPECT_OK(ferry_resume(&request));
+    EXPECT_OK(patiently([&] { return ferry_wait(&request); }));
+    EXPECT_EQ(old, 40);
+    EXPECT_EQ(get(counter), 42u);
+  });
+}
+
+TEST(StoppedAgent, ALockThatTimedOutIsTakenByTheSameCall) {
+  Job job(without_failover(2, 1));
+  const ferry_address mutex = {job.allocate(8), 1, 0};
+  for (auto call : {0, 1}) {
+    const auto lock_or_unlock = [=] { return call == 0 ? ferry_lock(mutex) : ferry_unlock(mutex); };
+    job.pause_agent(1);
+    job.on(0, [=] { EXPECT_FALSE(is_done(lock_or_unlock())); });
+    job.resume(1);
+    job.on(0, [=] { EXPECT_OK(patiently(lock_or_unlock)); });
+  }
+  job.on(1, [=] { EXPECT_EQ(get(mutex), 0u); });
+}
+
+TEST(StoppedAgent, Trap8ALateReplyLeavesTheBufferAlone) {
+  Job job(without_failover(2, 1));
+  const ferry_address memory = {job.allocate(256 * KiB), 1, 0};
+  static char plain[256 * KiB], *shared, *abandoned;
+  job.on(0, [=] {
+    put_pattern(memory, 256 * KiB, 1), flush(1);
+    for (char** buffer : {&shared, &abandoned})
+      EXPECT_OK(ferry_buffer_alloc(256 * KiB, reinterpret_cast<void**>(buffer)));
+  });
+  job.pause_agent(1);
+  job.on(0, [=] {
+    ferry_request request;
+    EXPECT_OK(ferry_get(abandoned, memory, 128 * KiB, &request));
+    for (char* buffer : {plain, shared})
+      expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(buffer, memory, 256 * KiB, nullptr); });
+    EXPECT_STATUS(ferry_wait(&request), FERRY_ERR_TIMEOUT);
+    EXPECT_OK(ferry_abandon(&request));
+    for (char* buffer : {plain, shared, abandoned}) std::fill_n(buffer, 256 * KiB, 'x');
+  });
+  job.resume(1);
+  job.on(0, [=] {
+    EXPECT_TRUE(holds_pattern(memory, 256 * KiB, 1));  // Answered after the earlier gets.
+    for (char* buffer : {plain, shared, abandoned}) EXPECT_EQ(std::count(buffer, buffer + 256 * KiB, 'x'), 256 * 1024);
+  });
+}
+
+TEST(StoppedAgent, Trap9ALargeWriteIsAcceptedWholeOrNotAtAll) {
+  Job job(without_failover(2, 1));
+  const ferry_address memory = {job.allocate(8 * MiB), 1, 0};
+  job.pause_agent(1);
+  const uint64_t accepted = job.on(0, [=] {
+    uint64_t accepted = 0;
+    for (uint64_t identity : {1, 4}) {
+      std::vector<uint64_t> words = pattern(8 * MiB, identity);
+      const ferry_status status = ferry_accumulate(memory, words.data(), 8 * MiB, FERRY_INT64, nullptr, nullptr);
+      EXPECT_TRUE(status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNREACHABLE) << ferry_status_name(status);
+      if (status == FERRY_ERR_TIMEOUT) accepted += identity;
+      std::ranges::fill(words, 0xBAD);
+    }
+    return accepted;
+  });
+  EXPECT_EQ(accepted & 1, 1u) << "the first one found room for its beginning";
+  job.resume(1);
+  job.on(0, [] { flush(1); });
+  job.on(1, [=] { EXPECT_TRUE(holds_pattern(memory, 8 * MiB, accepted)); });
+}
+
+TEST(StoppedAgent, ItsOwnRanksGetErrorsAndShareMemoryWithoutIt) {
+  Job job(without_failover(2, 2));
+  const ferry_segment segment = job.allocate(KiB, {.unmirrored = true});
+  job.pause_agent(0);
+  job.on(0, [=] {
+    add_pattern({segment, 1, 0}, KiB, 1);
+    EXPECT_OK(ferry_flush(1));
+    add_pattern({segment, 2, 0}, KiB, 1);
+    expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
+  });
+  job.on(1, [=] { EXPECT_TRUE(holds_pattern({segment, 1, 0}, KiB, 1)); });
+  job.resume(0);
+  job.on(0, [] { flush(2); });
+  job.on(3, [=] { EXPECT_TRUE(holds_pattern({segment, 2, 0}, KiB, 1)); });
+}
+
+}  // namespace
+}  // namespace ferry::test
