@@ -21,7 +21,8 @@ class EventLog {
   };
 
   virtual ~EventLog() = default;
-  // Keeps trying, through any outage, until the event is in the log at least once. One caller's events keep their order.
+  // Keeps trying, through any outage, until the event is in the log at least once. One caller's events keep their
+  // order.
   virtual void append(const Event& event) = 0;
   // May go unanswered. `asked` is only handed back.
   virtual void confirm(Instant asked) = 0;

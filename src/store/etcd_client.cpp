@@ -1,0 +1,270 @@
+#include "store/etcd_client.h"
+
+#include <curl/curl.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <optional>
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+using Kind = EtcdError::Kind;
+
+// A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
+constexpr Duration kFirstLimit = 1500ms;
+constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+
+std::string to_base64(std::string_view bytes) {
+  std::string text(sodium_base64_ENCODED_LEN(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                    sodium_base64_VARIANT_ORIGINAL);
+  text.pop_back();
+  return text;
+}
+
+std::string from_base64(std::string_view text) {
+  std::string bytes(text.size(), '\0');
+  std::size_t size = 0;
+  sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(), text.size(), nullptr,
+                    &size, nullptr, sodium_base64_VARIANT_ORIGINAL);
+  bytes.resize(size);
+  return bytes;
+}
+
+// The gateway writes 64-bit numbers as strings, and leaves out whatever is zero or empty.
+std::int64_t number(const Json& object, const char* field) { return std::atoll(object.value(field, "0").c_str()); }
+std::int64_t revision_of(const Json& reply) { return number(reply.value("header", Json::object()), "revision"); }
+
+EtcdClient::Entry entry_of(const Json& kv) {
+  return {from_base64(kv.value("key", "")), from_base64(kv.value("value", "")), number(kv, "mod_revision")};
+}
+
+EtcdClient::Listing listing_of(const Json& reply) {
+  EtcdClient::Listing listing{.revision = revision_of(reply)};
+  for (const Json& kv : reply.value("kvs", Json::array())) listing.entries.push_back(entry_of(kv));
+  std::ranges::sort(listing.entries, {}, &EtcdClient::Entry::revision);
+  return listing;
+}
+
+Json range_of(std::string prefix) {
+  Json range = {{"key", to_base64(prefix)}};
+  ++prefix.back();
+  range["range_end"] = to_base64(prefix);
+  return range;
+}
+
+Json put_request(const std::string& key, const std::string& value, std::int64_t lease) {
+  return {{"key", to_base64(key)}, {"value", to_base64(value)}, {"lease", std::to_string(lease)}};
+}
+
+bool is_about_certificates(CURLcode code, std::string_view detail) {
+  return code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CERTPROBLEM || code == CURLE_SSL_CACERT_BADFILE ||
+         detail.find("certificate") != detail.npos;
+}
+
+CURLM* new_multi() {
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (started != CURLE_OK) throw std::runtime_error(curl_easy_strerror(started));
+  return curl_multi_init();
+}
+
+}  // namespace
+
+struct EtcdClient::Transfer {
+  ~Transfer() {
+    curl_multi_remove_handle(multi, easy);
+    curl_easy_cleanup(easy);
+    curl_slist_free_all(headers);
+  }
+  static std::size_t on_data(char* data, std::size_t, std::size_t size, void* self) {
+    static_cast<Transfer*>(self)->received.append(data, size);
+    return size;
+  }
+
+  CURLM* multi;
+  CURL* easy = curl_easy_init();
+  curl_slist* headers = nullptr;
+  std::string received;
+  char error[CURL_ERROR_SIZE] = "";
+  std::optional<CURLcode> result;
+};
+
+EtcdClient::EtcdClient(EtcdAccess access, std::size_t preferred)
+    : access_(std::move(access)),
+      multi_(new_multi(), [](void* multi) { curl_multi_cleanup(multi); }),
+      member_(preferred % access_.urls.size()) {}
+
+EtcdClient::~EtcdClient() = default;
+
+EtcdClient::Listing EtcdClient::get(const std::string& key) {
+  return listing_of(call("kv/range", {{"key", to_base64(key)}}));
+}
+
+EtcdClient::Listing EtcdClient::list(const std::string& prefix) {
+  return listing_of(call("kv/range", range_of(prefix)));
+}
+
+std::int64_t EtcdClient::put(const std::string& key, const std::string& value, std::int64_t lease) {
+  return revision_of(call("kv/put", put_request(key, value, lease)));
+}
+
+void EtcdClient::create(const std::string& key, const std::string& value, const std::string& marker,
+                        std::int64_t lease) {
+  const Json absent = {{"key", to_base64(key)}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", "0"}};
+  const Json entry = {{"request_put", put_request(key, value, lease)}};
+  const Json touch = {{"request_put", put_request(marker, "", lease)}};
+  call("kv/txn", {{"compare", Json::array({absent})}, {"success", Json::array({entry, touch})}});
+}
+
+void EtcdClient::erase(const std::string& key) { call("kv/deleterange", {{"key", to_base64(key)}}); }
+
+std::int64_t EtcdClient::grant_lease(std::chrono::seconds life) {
+  return number(call("lease/grant", {{"TTL", life.count()}}), "ID");
+}
+
+void EtcdClient::renew_lease(std::int64_t lease) { call("lease/keepalive", {{"ID", std::to_string(lease)}}); }
+void EtcdClient::revoke_lease(std::int64_t lease) { call("lease/revoke", {{"ID", std::to_string(lease)}}); }
+
+void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Watcher watcher) {
+  log_in();
+  Json request = range_of(prefix);
+  request["start_revision"] = std::to_string(from_revision);
+  watcher_ = std::move(watcher);
+  watch_ = start("watch", {{"create_request", request}}, 0s);
+}
+
+bool EtcdClient::is_watching() const { return watch_ != nullptr; }
+
+void EtcdClient::change_member() {
+  member_ = (member_ + 1) % access_.urls.size();
+  token_.clear();
+  watch_.reset();
+}
+
+void EtcdClient::wait(Duration longest) {
+  curl_multi_poll(multi_.get(), nullptr, 0, std::chrono::ceil<std::chrono::milliseconds>(longest).count(), nullptr);
+  advance();
+}
+
+void EtcdClient::wake() { curl_multi_wakeup(multi_.get()); }
+
+void EtcdClient::cancel() {
+  cancelled_ = true;
+  wake();
+}
+
+Json EtcdClient::call(const std::string& path, const Json& request) {
+  log_in();
+  Json reply = exchange(path, request);
+  failures_in_a_row_ = 0;
+  return reply;
+}
+
+void EtcdClient::log_in() {
+  if (access_.user.empty() || !token_.empty()) return;
+  token_ = exchange("auth/authenticate", {{"name", access_.user}, {"password", access_.password}}).value("token", "");
+}
+
+Json EtcdClient::exchange(const std::string& path, const Json& request) {
+  const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / access_.urls.size(), 3);
+  const auto transfer = start(path, request, kFirstLimit * (1 << doublings));
+  for (advance(); !transfer->result; wait(1s))
+    if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");
+
+  if (const CURLcode code = *transfer->result; code != CURLE_OK) {
+    const std::string detail = *transfer->error ? transfer->error : curl_easy_strerror(code);
+    fail(is_about_certificates(code, detail) ? Kind::refused : Kind::unavailable, detail);
+  }
+  const Json reply = Json::parse(transfer->received, nullptr, false);
+  if (!reply.is_object()) {
+    const std::string line = transfer->received.substr(0, transfer->received.find('\n')).substr(0, 200);
+    fail(line.starts_with("CommonName") ? Kind::refused : Kind::unavailable, "unexpected reply: " + line);
+  }
+  if (!reply.contains("header") && !reply.contains("result")) {
+    const Json& error = reply.contains("error") && reply["error"].is_object() ? reply["error"] : reply;
+    const std::string message = error.value("message", transfer->received.substr(0, 200));
+    const int code = error.value("code", 0);
+    if (code == kGrpcNotFound && message.find("lease") != message.npos) throw EtcdError(Kind::no_lease, message);
+    const bool refused = code == kGrpcPermissionDenied || message.find("authentication") != message.npos ||
+                         message.find("user name") != message.npos;
+    fail(refused ? Kind::refused : Kind::unavailable, message);
+  }
+  if (char* ip = nullptr; curl_easy_getinfo(transfer->easy, CURLINFO_LOCAL_IP, &ip) == CURLE_OK && ip && *ip)
+    local_address_ = ip;
+  return reply;
+}
+
+void EtcdClient::fail(Kind kind, const std::string& why) {
+  const EtcdError error(kind, "etcd at " + access_.urls[member_] + ": " + why);
+  ++failures_in_a_row_;
+  change_member();
+  throw error;
+}
+
+std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(const std::string& path, const Json& request, Duration limit) {
+  auto transfer = std::make_unique<Transfer>(multi_.get());
+  const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(transfer->easy, option, value); };
+  const auto add_header = [&](const std::string& line) {
+    transfer->headers = curl_slist_append(transfer->headers, line.c_str());
+  };
+  add_header("Expect:");
+  add_header("Grpc-Metadata-Hasleader: true");  // A member without a quorum then says so, and does not just wait.
+  if (!token_.empty()) add_header("Authorization: " + token_);
+
+  std::string url = access_.urls[member_];
+  if (!url.ends_with('/')) url += '/';
+  set(CURLOPT_URL, (url + "v3/" + path).c_str());
+  set(CURLOPT_DEFAULT_PROTOCOL, access_.ca_file.empty() && access_.cert_file.empty() ? "http" : "https");
+  set(CURLOPT_COPYPOSTFIELDS, request.dump().c_str());
+  set(CURLOPT_HTTPHEADER, transfer->headers);
+  set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // A request that hangs then takes its connection with it.
+  set(CURLOPT_PROXY, "");                                  // etcd is inside the cluster, whatever http_proxy says.
+  set(CURLOPT_NOSIGNAL, 1L);
+  set(CURLOPT_TIMEOUT_MS, long{limit / 1ms});
+  set(CURLOPT_WRITEFUNCTION, &Transfer::on_data);
+  set(CURLOPT_WRITEDATA, transfer.get());
+  set(CURLOPT_PRIVATE, transfer.get());
+  set(CURLOPT_ERRORBUFFER, transfer->error);
+  if (!access_.ca_file.empty()) set(CURLOPT_CAINFO, access_.ca_file.c_str());
+  if (!access_.cert_file.empty()) set(CURLOPT_SSLCERT, access_.cert_file.c_str());
+  if (!access_.key_file.empty()) set(CURLOPT_SSLKEY, access_.key_file.c_str());
+  curl_multi_add_handle(multi_.get(), transfer->easy);
+  return transfer;
+}
+
+void EtcdClient::advance() {
+  int count = 0;
+  curl_multi_perform(multi_.get(), &count);
+  while (const CURLMsg* message = curl_multi_info_read(multi_.get(), &count)) {
+    Transfer* transfer = nullptr;
+    curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
+    transfer->result = message->data.result;
+  }
+  if (watch_) read_watch();
+}
+
+// A watch is an endless reply with one JSON object on each line.
+void EtcdClient::read_watch() {
+  std::string& text = watch_->received;
+  bool ended = false;
+  for (std::size_t end; !ended && (end = text.find('\n')) != text.npos; text.erase(0, end + 1)) {
+    const Json line = Json::parse(text.begin(), text.begin() + end, nullptr, false);
+    if (!line.contains("result")) return watch_.reset();
+    const Json& result = line["result"];
+    std::vector<Entry> puts;
+    bool deleted = false;
+    for (const Json& event : result.value("events", Json::array())) {
+      deleted |= event.value("type", "PUT") == "DELETE";
+      if (!deleted) puts.push_back(entry_of(event.value("kv", Json::object())));
+    }
+    if (!puts.empty()) watcher_.on_puts(puts);
+    if (deleted) watcher_.on_delete();
+    if (result.contains("compact_revision")) watcher_.on_compacted();
+    ended = result.contains("compact_revision") || result.value("canceled", false);
+  }
+  if (ended || watch_->result) watch_.reset();
+}
+
+}  // namespace ferry

@@ -1,0 +1,96 @@
+// etcd's v3 interface through its JSON gateway: one request at a time and one watch, both on the same member.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace ferry {
+
+struct EtcdAccess {
+  std::vector<std::string> urls;
+  std::string ca_file, cert_file, key_file;
+  std::string user, password;
+};
+
+struct EtcdError : std::runtime_error {
+  enum class Kind {
+    unavailable,  // The request may or may not have taken effect. Another member, or a later try, may do better.
+    refused,      // Credentials or certificates are wrong.
+    no_lease,     // The request names a lease that has ended.
+  };
+  EtcdError(Kind kind, const std::string& message) : runtime_error(message), kind(kind) {}
+  Kind kind;
+};
+
+// For one thread, except where it says otherwise.
+class EtcdClient {
+ public:
+  using Json = nlohmann::json;
+  struct Entry {
+    std::string key, value;
+    std::int64_t revision;  // Of its last change.
+  };
+  struct Listing {
+    std::vector<Entry> entries;  // In the order of their revisions.
+    std::int64_t revision;       // Of the whole store.
+  };
+  struct Watcher {
+    std::function<void(const std::vector<Entry>&)> on_puts;  // Whole revisions, in order.
+    std::function<void()> on_delete;
+    std::function<void()> on_compacted;  // The watch could not start that far back.
+  };
+
+  // Starts with member `preferred` (modulo their number), so that many clients spread out.
+  EtcdClient(EtcdAccess access, std::size_t preferred);
+  ~EtcdClient();
+
+  // Each tries once. If the member does not answer in time, it moves on to the next, ends the watch, and throws
+  // EtcdError. Reads are linearizable.
+  Listing get(const std::string& key);
+  Listing list(const std::string& prefix);
+  std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.
+  // Does nothing if `key` exists, so a try that arrives late is harmless. Also touches `marker`, in the same revision.
+  void create(const std::string& key, const std::string& value, const std::string& marker, std::int64_t lease);
+  void erase(const std::string& key);
+  std::int64_t grant_lease(std::chrono::seconds life);
+  void renew_lease(std::int64_t lease);
+  void revoke_lease(std::int64_t lease);
+
+  // The watcher is called from within wait() and the requests above, until the watch ends.
+  void watch(const std::string& prefix, std::int64_t from_revision, Watcher watcher);
+  bool is_watching() const;
+  void change_member();
+
+  void wait(Duration longest);  // Returns early on any activity.
+  void wake();                  // From any thread.
+  void cancel();                // From any thread. Requests fail at once from now on.
+
+  std::string local_address() const { return local_address_; }  // Ours, on the last connection that answered.
+
+ private:
+  struct Transfer;
+  Json call(const std::string& path, const Json& request);
+  Json exchange(const std::string& path, const Json& request);
+  std::unique_ptr<Transfer> start(const std::string& path, const Json& request, Duration limit);
+  [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
+  void log_in();
+  void advance();
+  void read_watch();
+
+  const EtcdAccess access_;
+  const std::unique_ptr<void, void (*)(void*)> multi_;
+  std::size_t member_, failures_in_a_row_ = 0;
+  std::string token_, local_address_;
+  std::unique_ptr<Transfer> watch_;
+  Watcher watcher_;
+  std::atomic<bool> cancelled_ = false;
+};
+
+}  // namespace ferry
