@@ -43,10 +43,10 @@ class Attendee {
     try {
       run_.revision = insist([&] { return etcd_.put(run_.head(), "", run_.lease); });
       Announcement announcement{run_.lease, run_.revision, shape(), signature()};
-      announce(announcement);
+      announce(job_prefix_ + "run", announcement);
       hand_in_answer();
       gather(announcement);
-      announce(announcement);
+      announce(run_.prefix + "decision", announcement);
       if (announcement.refusal.empty()) return admission();
       std::this_thread::sleep_for(kRefusalStays);
       throw std::runtime_error(announcement.refusal);
@@ -93,9 +93,8 @@ class Attendee {
   }
 
  private:
-  void open(std::int64_t lease, std::int64_t revision) {
-    run_ = {fmt::format("{}{:016x}/", job_prefix_, lease), lease, revision};
-  }
+  std::string prefix_of(std::int64_t lease) const { return fmt::format("{}{:016x}/", job_prefix_, lease); }
+  void open(std::int64_t lease, std::int64_t revision) { run_ = {prefix_of(lease), lease, revision}; }
   std::string shape() const { return fmt::format("--machines {} {}", meeting_.machines, meeting_.shape); }
   std::string signature() const {
     return fmt::format("{:02x}", fmt::join(meeting_.secret.sign(std::as_bytes(std::span(run_.prefix))), ""));
@@ -148,13 +147,17 @@ class Attendee {
 
   std::string answers_prefix() const { return run_.prefix + "machines/"; }
 
-  void announce(const Announcement& announcement) {
-    insist([&] { etcd_.put(job_prefix_ + "run", nlohmann::json(announcement).dump(), run_.lease); });
+  void announce(const std::string& key, const Announcement& announcement) {
+    insist([&] { etcd_.put(key, nlohmann::json(announcement).dump(), run_.lease); });
   }
 
+  // The decision has a key of its own, because a try at the first announcement may land after it.
   std::optional<Announcement> read_announcement() {
-    const auto entries = insist([&] { return etcd_.get(job_prefix_ + "run"); }).entries;
-    return entries.empty() ? std::nullopt : std::optional(decode<Announcement>(entries.front()));
+    const auto opened = insist([&] { return etcd_.get(job_prefix_ + "run"); }).entries;
+    if (opened.empty()) return {};
+    const auto announcement = decode<Announcement>(opened.front());
+    const auto decided = insist([&] { return etcd_.get(prefix_of(announcement.lease) + "decision"); }).entries;
+    return decided.empty() ? announcement : decode<Announcement>(decided.front());
   }
 
   void hand_in_answer() {

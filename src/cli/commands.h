@@ -1,0 +1,15 @@
+// The subcommands of `ferry`, one to a file.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+namespace ferry::cli {
+
+// Declares the subcommand's options, and returns what runs it once they are parsed. That returns the exit status, or
+// throws std::invalid_argument for a mistake of the user's, or any other std::exception.
+using Action = std::function<int()>;
+Action define_run(CLI::App& command);
+Action define_info(CLI::App& command);
+
+}  // namespace ferry::cli

@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+
+#include <charconv>
+#include <fstream>
+#include <sstream>
+
+#include "cli/commands.h"
+#include "launcher/launcher.h"
+
+namespace ferry::cli {
+namespace {
+
+// What the command line gives in another form than the plan needs.
+struct Options {
+  Plan plan;
+  EtcdAccess etcd;
+  std::string secret_file, password_file, start_timeout = "2min";
+  std::optional<std::uint32_t> machine, machines, port;
+  std::optional<std::string> interface;
+};
+
+void require(bool condition, const std::string& complaint) {
+  if (!condition) throw std::invalid_argument(complaint);
+}
+
+std::string read_secret(const std::string& path) {
+  std::ostringstream contents;
+  require(bool(contents << std::ifstream(path, std::ios::binary).rdbuf()), path + " is empty or cannot be read");
+  std::string text = contents.str();
+  while (text.ends_with('\n')) text.pop_back();
+  require(!text.empty(), path + " is empty");
+  return text;
+}
+
+std::optional<std::uint32_t> from_slurm(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    const std::string_view text = std::getenv(name) ? std::getenv(name) : "";
+    if (std::uint32_t value; std::from_chars(text.begin(), text.end(), value).ec == std::errc{}) return value;
+  }
+  return {};
+}
+
+void complete_for_etcd(Options& options) {
+  Plan& plan = options.plan;
+  if (const auto job = from_slurm({"SLURM_JOB_ID"}); job && plan.job.empty())
+    plan.job = fmt::format("slurm-{}.{}", *job, from_slurm({"SLURM_STEP_ID"}).value_or(0));
+  if (!options.machine) options.machine = from_slurm({"SLURM_NODEID"});
+  if (!options.machines) options.machines = from_slurm({"SLURM_STEP_NUM_NODES", "SLURM_JOB_NUM_NODES", "SLURM_NNODES"});
+  require(!plan.job.empty() && options.machine && options.machines,
+          "outside Slurm, --etcd needs --job, --machine and --machines");
+  plan.machine = *options.machine;
+  plan.machines = *options.machines;
+  require(plan.machine < plan.machines,
+          fmt::format("--machine counts from 0, so it must be less than --machines {}", plan.machines));
+  require(std::ranges::all_of(plan.job, [](char c) { return c > ' ' && c <= '~' && c != '/'; }),
+          "a job's name is printable ASCII, without spaces or slashes");
+
+  // The file may hold any bytes, but they travel to the agents as JSON.
+  for (unsigned char byte : read_secret(options.secret_file)) plan.secret += fmt::format("{:02x}", byte);
+  if (!options.password_file.empty()) options.etcd.password = read_secret(options.password_file);
+  for (const std::string& url : options.etcd.urls)
+    require(!url.empty() && url.find('@') == url.npos,
+            "--etcd takes plain URLs; credentials go in --etcd-user and --etcd-password-file");
+  plan.etcd = options.etcd;
+}
+
+int run(Options options) {
+  Plan& plan = options.plan;
+  plan.settings = Settings::from_environment();
+  plan.settings.interface = options.interface.value_or(plan.settings.interface);
+  plan.settings.port = options.port.value_or(plan.settings.port);
+  try {
+    plan.start_timeout = parse_duration(options.start_timeout);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("--start-timeout {}: {}", options.start_timeout, error.what()));
+  }
+  if (!options.etcd.urls.empty()) complete_for_etcd(options);
+  require(plan.rejoin || !plan.program.empty(), "which program? For example: ferry run --nodes 2 -- halcyon");
+  require(1.0 * plan.machines * plan.nodes * plan.ranks_per_node <= kMaxRanks,
+          fmt::format("a job has at most {} ranks", kMaxRanks));
+  require(plan.settings.port == 0 || plan.settings.port + plan.nodes <= 65536,
+          fmt::format("there are not {} ports from {} on", plan.nodes, plan.settings.port));
+  return launch(std::move(plan));
+}
+
+void define_machines(CLI::App& command, Options& options, CLI::Option* survive) {
+  command.option_defaults()->group("Several machines (run the same command on each)");
+  auto* etcd = command.add_option("--etcd", options.etcd.urls, "The members of etcd, through which machines meet");
+  etcd->delimiter(',')->allow_extra_args(false)->type_name("URL,...");
+  const auto add = [&](const char* name, auto& value, const char* type, const char* meaning) {
+    return command.add_option(name, value, meaning)->type_name(type)->needs(etcd);
+  };
+  add("--job", options.plan.job, "NAME", "The job's name (default: from Slurm)");
+  add("--machine", options.machine, "I", "This machine's number, from 0 (default: from Slurm)");
+  add("--machines", options.machines, "M", "How many there are (default: from Slurm)");
+  etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine"));
+  add("--interface", options.interface, "IF", "The agents' interface or IPv4 address (default: the way to etcd)");
+  command.add_option("--port", options.port, "The first agent's port; the others take the next ones")
+      ->type_name("P")
+      ->check(CLI::Range(0, 65535).description(""));
+  command.add_flag("--rejoin", options.plan.rejoin, "Start only empty agents, for a machine whose launcher has died")
+      ->needs(etcd, survive);
+
+  const auto exists = CLI::Validator(CLI::ExistingFile).description("");
+  add("--etcd-ca", options.etcd.ca_file, "FILE", "The certificate that etcd's is signed with")->check(exists);
+  add("--etcd-cert", options.etcd.cert_file, "FILE", "Our certificate")->check(exists);
+  add("--etcd-key", options.etcd.key_file, "FILE", "Its private key")->check(exists);
+  auto* user = add("--etcd-user", options.etcd.user, "NAME", "The user to log in to etcd as");
+  user->needs(add("--etcd-password-file", options.password_file, "FILE", "Holds that user's password")->needs(user));
+}
+
+}  // namespace
+
+Action define_run(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  Plan& plan = options->plan;
+  command.add_option("program", plan.program, "The program that every rank runs, and its arguments, after --");
+  command.positionals_at_end();
+  command.add_option("--nodes", plan.nodes, "Nodes on this machine, each with an agent (default: 1)")
+      ->type_name("N")
+      ->check(CLI::Range(1u, kMaxRanks).description(""));
+  command.add_option("--ranks-per-node", plan.ranks_per_node, "Copies of the program on each node (default: 1)")
+      ->type_name("R")
+      ->check(CLI::Range(1u, 4096u).description(""));
+  auto* survive = command.add_flag("--survive", plan.survive, "Carry on when ranks or nodes die");
+  command.add_flag("--restart-agents", plan.restart_agents, "Start an agent that dies again, empty")->needs(survive);
+  command.add_option("--pid-file", plan.pid_file, "Keep the job's process ids and ports here, as JSON, while it runs")
+      ->type_name("FILE");
+  command.add_option("--start-timeout", options->start_timeout, "How long to wait for every node (default: 2min)")
+      ->type_name("TIME");
+  define_machines(command, *options, survive);
+  return [options] { return run(*options); };
+}
+
+}  // namespace ferry::cli

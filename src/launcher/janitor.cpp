@@ -1,0 +1,95 @@
+#include "launcher/janitor.h"
+
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <bitset>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "base/clock.h"
+#include "net/secret.h"
+
+namespace ferry {
+namespace {
+
+constexpr pid_t kMostPids = 1 << 22;  // Linux's PID_MAX_LIMIT.
+
+// Returns whether there were any. A process that has begun to exit no longer shows an environment.
+bool kill_marked(const std::string& mark) {
+  bool found = false;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    const pid_t pid = std::atoi(entry.path().filename().c_str());
+    std::ostringstream environment;
+    if (pid > 0 && environment << std::ifstream(entry.path() / "environ").rdbuf() &&
+        environment.view().find('@' + mark) != std::string::npos)
+      found |= kill(pid, SIGKILL) == 0;
+  }
+  return found;
+}
+
+// Returns whether any are left.
+bool reap_children() {
+  pid_t reaped;
+  while ((reaped = waitpid(-1, nullptr, WNOHANG)) > 0) continue;
+  return reaped == 0;
+}
+
+}  // namespace
+
+struct Janitor::Shared {
+  std::bitset<kMostPids> groups;
+  bool dismissed = false;  // The launcher is cleaning up by itself.
+};
+
+Janitor::Janitor(std::string pid_file)
+    : pid_file_(std::move(pid_file)), mark_("ferry-" + Secret::random_text().substr(0, 16)) {
+  void* shared = mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  or_throw(shared == MAP_FAILED ? -1 : 0, "mmap");
+  shared_ = new (shared) Shared;
+  int ends[2];
+  or_throw(pipe2(ends, O_CLOEXEC), "pipe");
+  const Fd far_end(ends[0]);
+  lifeline_ = Fd(ends[1]);
+
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  pid_ = or_throw(fork(), "cannot start a process");
+  if (pid_ != 0) return;
+  setsid();
+  prctl(PR_SET_NAME, "ferry-janitor");
+  lifeline_ = {};
+  for (char byte; read(far_end.get(), &byte, 1) < 0 && errno == EINTR;) continue;
+  if (!shared_->dismissed) clean_up(true);
+  _exit(0);
+}
+
+Janitor::~Janitor() {
+  shared_->dismissed = true;
+  lifeline_ = {};
+  waitpid(pid_, nullptr, 0);
+  clean_up(reap_children());  // Orphans become our children, so without children there are no strays.
+  munmap(shared_, sizeof(Shared));
+}
+
+void Janitor::add_group(pid_t group) { shared_->groups.set(group); }
+void Janitor::remove_group(pid_t group) { shared_->groups.reset(group); }
+
+void Janitor::clean_up(bool seek_strays) const {
+  if (shared_->groups.any())
+    for (pid_t group = 2; group < kMostPids; ++group)
+      if (shared_->groups[group]) kill(-group, SIGKILL);
+  if (!pid_file_.empty()) {
+    unlink(pid_file_.c_str());
+    unlink((pid_file_ + ".new").c_str());
+  }
+  for (int round = 0; seek_strays && round < 100 && kill_marked(mark_); ++round) std::this_thread::sleep_for(10ms);
+  reap_children();
+}
+
+}  // namespace ferry

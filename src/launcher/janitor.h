@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/fd.h"
+
+namespace ferry {
+
+// Makes sure that a job leaves no process and no pid file, however its launcher ends. If that is by SIGKILL, the work
+// falls to a small process that sleeps outside the launcher's session. Must be made before any thread.
+class Janitor {
+ public:
+  explicit Janitor(std::string pid_file);
+  ~Janitor();
+
+  // Part of every rank's environment, by which descendants that have left their process group are recognised.
+  const std::string& mark() const { return mark_; }
+  void add_group(pid_t group);
+  void remove_group(pid_t group);  // It is empty, and its number may be given to a stranger.
+
+ private:
+  void clean_up(bool seek_strays) const;
+
+  struct Shared;
+  Shared* shared_;
+  const std::string pid_file_, mark_;
+  Fd lifeline_;
+  pid_t pid_;
+};
+
+}  // namespace ferry

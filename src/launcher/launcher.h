@@ -1,0 +1,42 @@
+// Starts this machine's part of a job, watches it, and leaves nothing behind.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/settings.h"
+#include "store/etcd_client.h"
+
+namespace ferry {
+
+struct Plan {
+  std::vector<std::string> program;
+  std::uint32_t nodes = 1;  // On each machine.
+  std::uint32_t ranks_per_node = 1;
+  bool survive = false, restart_agents = false;
+  std::string pid_file;
+  Duration start_timeout = 2min;
+  Settings settings{};
+
+  // For a job on several machines. Without etcd, the launcher makes up the name and the secret.
+  std::optional<EtcdAccess> etcd;
+  std::string job, secret;
+  std::uint32_t machine = 0, machines = 1;
+  bool rejoin = false;
+
+  // Nodes are numbered machine by machine, and ranks node by node.
+  std::uint32_t all_nodes() const { return machines * nodes; }
+  std::uint32_t all_ranks() const { return all_nodes() * ranks_per_node; }
+  NodeId first_node() const { return NodeId{machine * nodes}; }
+  bool is_here(NodeId node) const { return raw(node) / nodes == machine; }
+  Rank first_rank(NodeId node) const { return Rank{raw(node) * ranks_per_node}; }
+  NodeId node_of(Rank rank) const { return NodeId{raw(rank) / ranks_per_node}; }
+};
+
+// Returns the exit status. Throws std::exception if the job cannot start. It takes over the process's signals and
+// children, so the process must not have other threads yet, and should exit afterwards.
+int launch(Plan plan);
+
+}  // namespace ferry

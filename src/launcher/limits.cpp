@@ -1,0 +1,76 @@
+#include "launcher/limits.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <fstream>
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kUnlimited = UINT64_MAX, kSlack = 64;
+
+std::uint64_t raise_to_hard_limit(int resource) {
+  rlimit limit;
+  getrlimit(resource, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(resource, &limit);
+  getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+std::uint64_t number_in(const std::string& path, std::uint64_t fallback = kUnlimited) {
+  std::uint64_t value;
+  return std::ifstream(path) >> value ? value : fallback;
+}
+
+std::uint64_t threads_on_machine() {
+  std::ifstream load("/proc/loadavg");
+  std::uint64_t threads = 0;
+  load.ignore(64, '/') >> threads;
+  return threads;
+}
+
+std::string control_group() {
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);)
+    if (line.starts_with("0::")) return "/sys/fs/cgroup" + line.substr(3);
+  return "";
+}
+
+void require(std::uint64_t needed, std::string_view what, std::uint64_t limit, std::uint64_t used,
+             std::string_view knob) {
+  if (needed + used <= limit) return;
+  throw std::runtime_error(fmt::format("this job needs about {} {}, but the limit is {}{}; raise {} to {} or more",
+                                       needed, what, limit, used ? fmt::format(" and {} are in use", used) : "", knob,
+                                       needed + used));
+}
+
+}  // namespace
+
+void secure_limits(const Plan& plan) {
+  const std::uint64_t lanes = std::max(plan.settings.lanes, 1u);
+
+  // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
+  const std::uint64_t in_agent = 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node;
+  require(std::max<std::uint64_t>(in_agent, 2 * plan.nodes) + kSlack, "file descriptors in one process",
+          raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
+
+  const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 2) + 4;
+  const auto require_threads = [&](std::uint64_t limit, std::uint64_t used, std::string_view knob) {
+    require(threads, "processes and threads on this machine", limit, used, knob);
+  };
+  if (const std::uint64_t limit = raise_to_hard_limit(RLIMIT_NPROC); getuid() != 0)
+    require_threads(limit, 0, "the hard limit on processes (ulimit -Hu)");
+  require_threads(number_in("/proc/sys/kernel/pid_max"), threads_on_machine(), "sysctl kernel.pid_max");
+  require_threads(number_in("/proc/sys/kernel/threads-max"), threads_on_machine(), "sysctl kernel.threads-max");
+  for (std::string group = control_group(); group.starts_with("/sys/fs/cgroup"); group.resize(group.rfind('/')))
+    require_threads(number_in(group + "/pids.max"), number_in(group + "/pids.current", 0), group + "/pids.max");
+
+  // A program's libraries and stacks, and room for a few mappings for each shard and mirror of the node.
+  require(1024 + 8 * plan.ranks_per_node, "memory mappings in one process", number_in("/proc/sys/vm/max_map_count"), 0,
+          "sysctl vm.max_map_count");
+}
+
+}  // namespace ferry

@@ -1,0 +1,89 @@
+#include "launcher/node.h"
+
+#include <fmt/format.h>
+#include <signal.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+Fd listen_for_ranks(const std::string& name) {
+  const char* what = "cannot make a socket for the ranks";
+  Fd fd(or_throw(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(address.sun_path + 1, name.size());
+  or_throw(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), size), what);
+  or_throw(listen(fd.get(), SOMAXCONN), what);
+  return fd;
+}
+
+}  // namespace
+
+Node::Node(const AgentConfig& config, const std::string& agent_path, int input, Janitor& janitor)
+    : id_{config.node},
+      incarnation_{config.incarnation},
+      janitor_(janitor),
+      socket_name_(fmt::format("{}-{:x}", janitor.mark(), config.incarnation)),
+      listener_(listen_for_ranks(socket_name_)),
+      unsent_(nlohmann::json(config).dump() + '\n') {
+  int ends[2];
+  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "cannot make an agent's lifeline");
+  lifeline_ = Fd(ends[0]);
+  const Fd far_end(ends[1]);
+  feed_lifeline();
+  group_ = spawn({.path = agent_path,
+                  .arguments = {agent_path},
+                  .descriptors = {{input, 0}, {far_end.get(), kLifelineFd}, {listener_.get(), kRankListenerFd}}});
+  janitor_.add_group(group_);
+  processes_[group_] = {};
+}
+
+pid_t Node::start_rank(Rank rank, Command command) {
+  command.connect = fmt::format("{}@{}", raw(rank), socket_name_);
+  command.group = group_;
+  const pid_t pid = spawn(command);
+  processes_[pid] = {rank};
+  rank_pids_.push_back(pid);
+  return pid;
+}
+
+std::optional<Rank> Node::on_exit(pid_t pid) {
+  const std::optional<Rank> rank = processes_.extract(pid).mapped().rank;
+  if (rank)
+    unsent_ += nlohmann::json{{"exited", raw(*rank)}}.dump() + '\n';
+  else
+    lifeline_ = {};
+  return rank;
+}
+
+bool Node::has_rank(Rank rank) const {
+  return std::ranges::any_of(processes_, [&](const auto& entry) { return entry.second.rank == rank; });
+}
+
+bool Node::is_stopped() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.stopped; });
+}
+
+void Node::signal(int number) const {
+  kill(-group_, number);
+  for (const auto& [pid, process] : processes_)
+    if (getpgid(pid) != group_) kill(pid, number);
+}
+
+bool Node::tend() {
+  feed_lifeline();
+  if (!processes_.empty() || kill(-group_, SIGKILL) == 0) return false;
+  janitor_.remove_group(group_);
+  return true;
+}
+
+void Node::feed_lifeline() {
+  if (unsent_.empty() || !lifeline_) return;
+  const ssize_t sent = send(lifeline_.get(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent > 0) unsent_.erase(0, sent);
+}
+
+}  // namespace ferry

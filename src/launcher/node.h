@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "agent/config.h"
+#include "core/event.h"
+#include "launcher/janitor.h"
+#include "launcher/process.h"
+
+namespace ferry {
+
+// The processes of one incarnation of a node, which are one process group: an agent and, the first time, its ranks.
+class Node {
+ public:
+  Node(const AgentConfig& config, const std::string& agent_path, int input, Janitor& janitor);
+  pid_t start_rank(Rank rank, Command command);
+  // Once only the agent holds the ranks' socket, a rank that comes after the agent's death is refused.
+  void finish_starting() { listener_ = {}; }
+
+  NodeId id() const { return id_; }
+  Incarnation incarnation() const { return incarnation_; }
+  pid_t group() const { return group_; }  // Also the agent's pid.
+  Event event(EventKind kind) const { return {.kind = kind, .subject = id_, .subject_incarnation = incarnation_}; }
+
+  // What waitpid has reported. on_exit returns the rank, or nothing for the agent.
+  std::optional<Rank> on_exit(pid_t pid);
+  void on_stop(pid_t pid, bool stopped) { processes_.at(pid).stopped = stopped; }
+
+  bool has_agent() const { return processes_.contains(group_); }
+  bool has_ranks() const { return processes_.size() > (has_agent() ? 1 : 0); }
+  bool has_rank(Rank rank) const;
+  bool is_stopped() const;  // In any part.
+  const std::vector<pid_t>& rank_pids() const { return rank_pids_; }
+
+  void signal(int number) const;
+  // Call often. Feeds the lifeline, and once the agent and the ranks have exited, kills whatever they left running.
+  // True when the group is empty.
+  bool tend();
+
+  std::optional<Instant> lost_at;  // When the agent died or the node was expelled.
+
+ private:
+  struct Process {
+    std::optional<Rank> rank;
+    bool stopped = false;
+  };
+  void feed_lifeline();
+
+  const NodeId id_;
+  const Incarnation incarnation_;
+  Janitor& janitor_;
+  const std::string socket_name_;
+  Fd listener_, lifeline_;
+  std::string unsent_;  // A stopped agent does not read its lifeline.
+  pid_t group_;
+  std::map<pid_t, Process> processes_;  // Those not yet reaped.
+  std::vector<pid_t> rank_pids_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,105 @@
+#include "launcher/process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <sstream>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace ferry {
+namespace {
+
+// Runs on the parent's memory, so it makes system calls only.
+[[noreturn]] void become(const Command& command, pid_t parent, char** argv, char** envp, volatile int& error) {
+  setpgid(0, command.group);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(127);
+  // Out of the way first, in case one of ours has a number that is wanted for another.
+  int copies[8];
+  for (std::size_t i = 0; i < command.descriptors.size(); ++i)
+    copies[i] = fcntl(command.descriptors[i].first, F_DUPFD_CLOEXEC, 8);
+  for (std::size_t i = 0; i < command.descriptors.size(); ++i) dup2(copies[i], command.descriptors[i].second);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  execvpe(command.path.c_str(), argv, envp);
+  error = errno;
+  _exit(127);
+}
+
+bool is_program(const std::string& path) {
+  std::error_code ignored;
+  return std::filesystem::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;
+}
+
+void relay_terminal(Fd to) {
+  for (char buffer[4096];;) {
+    const ssize_t size = read(STDIN_FILENO, buffer, sizeof buffer);
+    if (size < 0 && errno == EIO)  // We are in the background, for now.
+      std::this_thread::sleep_for(200ms);
+    else if (size <= 0 || write(to.get(), buffer, size) != size)
+      return;
+  }
+}
+
+}  // namespace
+
+// vfork, because copying the page tables of a launcher with threads thousands of times would take most of the start.
+pid_t spawn(const Command& command) {
+  const std::string connect = "FERRY_CONNECT=" + command.connect;
+  std::vector<char*> argv, envp;
+  for (const std::string& argument : command.arguments) argv.push_back(const_cast<char*>(argument.c_str()));
+  argv.push_back(nullptr);
+  for (char** entry = environ; *entry; ++entry)
+    if (!std::string_view(*entry).starts_with("FERRY_CONNECT=")) envp.push_back(*entry);
+  if (!command.connect.empty()) envp.push_back(const_cast<char*>(connect.c_str()));
+  envp.push_back(nullptr);
+
+  const pid_t parent = getpid();
+  volatile int error = 0;
+  const pid_t child = vfork();
+  if (child == 0) become(command, parent, argv.data(), envp.data(), error);
+  if (child < 0) error = errno;
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + command.path);
+  setpgid(child, command.group);  // Where vfork is only fork, the child may not have got that far.
+  return child;
+}
+
+std::string find_program(const std::string& name) {
+  if (name.find('/') != name.npos) return is_program(name) ? name : "";
+  const char* path = std::getenv("PATH");
+  std::istringstream directories(path ? path : "/usr/bin:/bin");
+  for (std::string directory; std::getline(directories, directory, ':');)
+    if (const std::string candidate = (directory.empty() ? "." : directory) + '/' + name; is_program(candidate))
+      return candidate;
+  return "";
+}
+
+std::string beside_this_program(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+Fd forward_standard_input() {
+  if (!isatty(STDIN_FILENO)) return Fd(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
+  int ends[2];
+  or_throw(pipe2(ends, O_CLOEXEC), "pipe");
+  std::thread(relay_terminal, Fd(ends[1])).detach();  // Nothing can interrupt its read, and it owns all that it uses.
+  return Fd(ends[0]);
+}
+
+bool Exit::by_signal() const { return WIFSIGNALED(wait_status); }
+int Exit::code() const { return by_signal() ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status); }
+
+std::string Exit::text() const {
+  if (!by_signal()) return fmt::format("exited with status {}", code());
+  const char* name = sigabbrev_np(WTERMSIG(wait_status));
+  return fmt::format("was killed by signal {}{}", WTERMSIG(wait_status), name ? fmt::format(" (SIG{})", name) : "");
+}
+
+}  // namespace ferry

@@ -1,0 +1,40 @@
+// Starting processes, and saying how they ended.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace ferry {
+
+struct Command {
+  std::string path;
+  std::vector<std::string> arguments;            // From argv[0].
+  std::string connect;                           // The child's FERRY_CONNECT, if any. Otherwise it has our environment.
+  std::vector<std::pair<int, int>> descriptors;  // Ours, and its number in the child.
+  pid_t group = 0;                               // 0 starts a new one.
+};
+
+// The child is killed when the calling thread ends. Throws std::system_error.
+pid_t spawn(const Command& command);
+
+// Searches PATH as a shell would. Empty if there is no such program.
+std::string find_program(const std::string& name);
+std::string beside_this_program(const std::string& name);
+
+// Our standard input, in a form that a process outside the terminal's foreground group can read.
+Fd forward_standard_input();
+
+// How a process ended, as waitpid reports it.
+struct Exit {
+  int wait_status = 0;
+  bool by_signal() const;
+  int code() const;          // As in a shell: 128 plus the number of a signal.
+  std::string text() const;  // "exited with status 2"
+};
+
+}  // namespace ferry

@@ -1,0 +1,29 @@
+#include "launcher/signals.h"
+
+#include <sys/signalfd.h>
+
+namespace ferry {
+
+Signals::Signals() {
+  signal(SIGCHLD, SIG_DFL);
+  sigset_t set;
+  sigemptyset(&set);
+  for (int number : {SIGCHLD, SIGINT, SIGTERM, SIGQUIT}) sigaddset(&set, number);
+  struct sigaction hangup;
+  sigaction(SIGHUP, nullptr, &hangup);
+  if (hangup.sa_handler != SIG_IGN) sigaddset(&set, SIGHUP);  // Respects nohup.
+  fd_ = Fd(or_throw(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+
+  // Blocked and not ignored, so that children start with the defaults. The calls that would raise them fail instead.
+  sigaddset(&set, SIGPIPE);
+  sigaddset(&set, SIGTTIN);
+  sigprocmask(SIG_BLOCK, &set, nullptr);
+}
+
+int Signals::stop_request() {
+  for (signalfd_siginfo info; read(fd(), &info, sizeof info) > 0;)
+    if (first_ == 0 && info.ssi_signo != SIGCHLD) first_ = info.ssi_signo;
+  return first_;
+}
+
+}  // namespace ferry

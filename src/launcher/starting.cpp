@@ -1,0 +1,132 @@
+// The supervisor's first half: bringing nodes up.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "launcher/limits.h"
+#include "launcher/supervisor.h"
+
+namespace ferry {
+namespace {
+
+AgentConfig common_config(const Plan& plan, const JobStore& store) {
+  AgentConfig config{.job = plan.job, .secret = plan.secret, .machine = plan.machine, .store = store.endpoint()};
+  config.listen.address = store.agents_address();
+  for (std::uint32_t rank = 0; rank < plan.all_ranks(); ++rank) config.node_of.push_back(raw(plan.node_of(Rank{rank})));
+  return config;
+}
+
+}  // namespace
+
+int launch(Plan plan) {
+  const Command rank_command{.path = plan.rejoin ? "" : find_program(plan.program.at(0)), .arguments = plan.program};
+  if (!plan.rejoin && rank_command.path.empty()) {
+    spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);
+    return 127;
+  }
+  const std::string agent = plan.settings.agent.empty() ? beside_this_program("ferry-agent") : plan.settings.agent;
+  const std::string agent_path = find_program(agent);
+  if (agent_path.empty()) throw std::runtime_error("cannot find " + agent + "; FERRY_AGENT can say where the agent is");
+  secure_limits(plan);
+
+  if (!plan.etcd) {
+    plan.job = fmt::format("local-{}", getpid());
+    plan.secret = Secret::random_text();
+  }
+  if (plan.all_nodes() == 1) spdlog::warn("this job has one node, so its memory has no mirror");
+
+  Signals signals;
+  Janitor janitor(plan.pid_file);
+  try {
+    return Supervisor(plan, rank_command, agent_path, signals, janitor).run();
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+    return signals.stop_request() ? 128 + signals.stop_request() : 1;
+  }
+}
+
+Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent_path, Signals& signals,
+                       Janitor& janitor)
+    : plan_(plan),
+      rank_command_(std::move(rank_command)),
+      agent_path_(std::move(agent_path)),
+      signals_(signals),
+      janitor_(janitor),
+      store_(plan, [&] { return signals.stop_request() != 0; }),
+      config_(common_config(plan, store_)),
+      view_(config_.node_of),
+      outcome_(plan),
+      no_input_(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null")) {}
+
+// Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
+void Supervisor::start_all() {
+  for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
+    Node& node = start_agent(NodeId{raw(plan_.first_node()) + i});
+    for (std::uint32_t seat = 0; seat < plan_.ranks_per_node && !plan_.rejoin; ++seat) {
+      const Rank rank{raw(plan_.first_rank(node.id())) + seat};
+      const Fd input = rank == Rank{0} ? forward_standard_input() : Fd();
+      Command command = rank_command_;
+      command.descriptors = {{(input ? input : no_input_).get(), STDIN_FILENO}};
+      owners_[node.start_rank(rank, std::move(command))] = &node;
+    }
+    node.finish_starting();
+    pid_records_[node.id()]["ranks"] = node.rank_pids();
+  }
+  write_pid_file();
+}
+
+Node& Supervisor::start_agent(NodeId id) {
+  config_.node = raw(id);
+  config_.incarnation = load<std::uint64_t>(random_nonce().data()) | 1;
+  config_.listen.port = plan_.settings.port ? plan_.settings.port + raw(id) - raw(plan_.first_node()) : 0;
+  Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
+  owners_[node.group()] = &node;
+  pid_records_[id] = {
+      {"node", raw(id)}, {"group", node.group()}, {"agent", node.group()}, {"port", 0}, {"ranks", node.rank_pids()}};
+  return node;
+}
+
+void Supervisor::restart_agents() {
+  if (ending_ || is_finished()) restarts_.clear();
+  const auto restart_if_due = [&](const auto& entry) {
+    if (Clock::now() < entry.second) return false;
+    spdlog::warn("starting an empty agent for node {}", raw(entry.first));
+    start_agent(entry.first).finish_starting();
+    return true;
+  };
+  if (std::erase_if(restarts_, restart_if_due) > 0) write_pid_file();
+}
+
+// Nobody expels a node that has never joined, so the job would wait for it for ever.
+void Supervisor::check_arrivals() {
+  const auto is_joining = [&](const Node& node) {
+    return node.has_agent() && !node.lost_at && view_.node(node.id()).incarnation != node.incarnation();
+  };
+  if (pid_file_is_stale_ && std::ranges::none_of(nodes_, is_joining)) write_pid_file();
+  if (view_.started() || Clock::now() - began_ < plan_.start_timeout) return;
+  NodeId absent{0};
+  while (view_.node(absent).state != NodeState::absent) absent = NodeId{raw(absent) + 1};
+  abort_job(1,
+            fmt::format("node {}, on machine {}, did not join within {:g} s (--start-timeout)", raw(absent),
+                        raw(absent) / plan_.nodes, plan_.start_timeout / 1.0s),
+            {.subject = absent});
+}
+
+void Supervisor::write_pid_file() {
+  pid_file_is_stale_ = false;
+  if (plan_.pid_file.empty()) return;
+  for (const Node& node : nodes_)
+    if (view_.is_live(node.id(), node.incarnation()) && pid_records_[node.id()]["agent"] == node.group())
+      pid_records_[node.id()]["port"] = view_.node(node.id()).endpoint.port;
+  nlohmann::json records = nlohmann::json::array();
+  for (const auto& [id, record] : pid_records_) records.push_back(record);
+
+  const std::string draft = plan_.pid_file + ".new";
+  if (!(std::ofstream(draft) << nlohmann::json{{"nodes", records}} << std::endl) ||
+      std::rename(draft.c_str(), plan_.pid_file.c_str()) != 0)
+    spdlog::warn("cannot write {}: {}", plan_.pid_file, std::strerror(errno));
+}
+
+}  // namespace ferry

@@ -1,0 +1,225 @@
+// The supervisor's second half: deaths, and the end of the job.
+#include "launcher/supervisor.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+namespace ferry {
+namespace {
+
+constexpr Duration kTick = 100ms, kRestartDelay = 1s;
+constexpr Duration kLastWords = 500ms;  // When one rank exits with an error, another may be about to explain it.
+constexpr Duration kTermGrace = 2s;     // From SIGTERM to SIGKILL.
+constexpr Duration kExitTime = 2s;      // From closing its socket to being reaped, for a process that is exiting.
+constexpr Duration kSettleLimit = 10s;
+constexpr Rank kNoRank{UINT32_MAX};  // In an abort that is the fault of no rank and no node.
+
+void wait_for(int one, int other) {
+  pollfd fds[] = {{.fd = one, .events = POLLIN}, {.fd = other, .events = POLLIN}};
+  poll(fds, 2, kTick / 1ms);
+}
+
+}  // namespace
+
+int Supervisor::run() {
+  try {
+    start_all();
+  } catch (const std::exception& error) {
+    abort_job(1, error.what(), {.rank = kNoRank});
+  }
+  for (step(); !nodes_.empty() || !restarts_.empty(); step()) wait_for(signals_.fd(), store_.fd());
+  settle();
+  if (ending_) return ending_->status;
+  return plan_.survive ? outcome_.conclude(view_) : 0;
+}
+
+void Supervisor::step() {
+  if (const int signal = signals_.stop_request()) on_stop_request(signal);
+  read_log();
+  reap();
+  check_arrivals();
+  check_deserters();
+  restart_agents();
+  tend_nodes();
+}
+
+void Supervisor::reap() {
+  int status;
+  for (pid_t pid; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0;) {
+    const auto owner = owners_.find(pid);
+    if (owner == owners_.end()) continue;  // An orphan.
+    Node& node = *owner->second;
+    if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+      node.on_stop(pid, WIFSTOPPED(status));
+      continue;
+    }
+    owners_.erase(owner);
+    read_log();  // The process may have acted on an event, which is then the cause.
+    if (const auto rank = node.on_exit(pid))
+      on_rank_exit(node, *rank, {status});
+    else
+      on_agent_exit(node, {status});
+  }
+}
+
+void Supervisor::on_rank_exit(const Node& node, Rank rank, Exit exit) {
+  outcome_.on_rank_exit(rank, exit, Clock::now());
+  if (ending_ || node.lost_at || exit.code() == 0) return;
+  std::string cause = name_of(rank) + ' ' + exit.text();
+  if (plan_.survive) return spdlog::warn("{}", cause);
+  if (first_deserter_ && first_deserter_ != rank && !exit.by_signal())
+    cause += fmt::format(", after {} had left without calling ferry_finalize", name_of(*first_deserter_));
+  abort_job(exit.code(), cause, {.rank = rank}, exit.by_signal() ? 0s : kLastWords);
+}
+
+void Supervisor::on_agent_exit(Node& node, Exit exit) {
+  if (exit.code() == 0 || is_finished()) return;
+  const bool is_news = !node.lost_at && !ending_, expelled = exit.code() == kExpelledStatus;
+  const std::string cause = fmt::format(
+      "node {} has {}", raw(node.id()),
+      expelled ? "been expelled: it lost touch with the job for too long" : "died: its agent " + exit.text());
+  if (!plan_.survive) return abort_job(exit.by_signal() ? exit.code() : 1, cause, {.subject = node.id()});
+
+  if (is_news) spdlog::warn("{}{}", cause, node.rank_pids().empty() ? "" : "; going on without " + ranks_of(node.id()));
+  if (!node.lost_at) node.lost_at = Clock::now();
+  outcome_.on_agent_death(node.id(), Clock::now());
+  if (expelled && !node.rank_pids().empty()) outcome_.on_expulsion(node.id());
+  store_.append(node.event(EventKind::agent_exited));
+  if (plan_.restart_agents) restarts_[node.id()] = Clock::now() + kRestartDelay;
+}
+
+void Supervisor::read_log() {
+  const JobStore::News news = store_.take_news();
+  for (const Event& event : news.events) {
+    if (view_.apply(event)) on_event(event);
+    if (view_.over() && !over_at_) over_at_ = Clock::now();
+  }
+  if (news.removed && !is_finished()) {
+    aborted_ = true;
+    end_here(1, "the job's keys have gone from etcd, so it has ended without this machine");
+  }
+}
+
+void Supervisor::on_event(const Event& event) {
+  switch (event.kind) {
+    case EventKind::join:
+      pid_file_is_stale_ |= plan_.is_here(event.author);
+      break;
+    case EventKind::expel:
+      on_expel(event);
+      break;
+    case EventKind::agent_exited:
+      if (!plan_.is_here(event.subject) && !ending_) spdlog::warn("node {} has died", raw(event.subject));
+      break;
+    case EventKind::rank_failed:
+      if (!first_deserter_) first_deserter_ = event.rank;
+      if (!plan_.survive && plan_.is_here(plan_.node_of(event.rank)))
+        deserters_.emplace_back(event.rank, Clock::now() + kExitTime);
+      break;
+    case EventKind::abort: {
+      const std::string culprit = event.subject != kNoNode ? fmt::format(" because of node {}", raw(event.subject))
+                                  : event.rank != kNoRank  ? " because of " + name_of(event.rank)
+                                                           : "";
+      aborted_ = true;
+      end_here(event.status,
+               fmt::format("machine {} has ended the job with status {}{}", event.machine, event.status, culprit));
+      break;
+    }
+    default:
+      break;
+  }
+}
+
+void Supervisor::on_expel(const Event& event) {
+  bool is_news = !ending_;
+  for (Node& node : nodes_) {
+    if (node.incarnation() != event.subject_incarnation) continue;
+    is_news &= !node.lost_at;
+    if (!node.lost_at) node.lost_at = Clock::now();
+  }
+  if (view_.node(event.subject).first_incarnation == event.subject_incarnation) outcome_.on_expulsion(event.subject);
+  const std::string cause = fmt::format("node {} has been expelled: it was silent for {:g} s", raw(event.subject),
+                                        view_.rules().expel / 1.0s);
+  if (!plan_.survive) return abort_job(1, cause, {.subject = event.subject});
+  if (is_news) spdlog::warn("{}; going on without {}", cause, ranks_of(event.subject));
+}
+
+// A machine that is shutting down sends SIGTERM, and that is a death like any other.
+void Supervisor::on_stop_request(int signal) {
+  const std::string cause = fmt::format("interrupted by SIG{}", sigabbrev_np(signal));
+  if (plan_.survive && plan_.machines > 1 && (signal == SIGTERM || signal == SIGHUP))
+    end_here(128 + signal, cause + "; this machine leaves the job");
+  else
+    abort_job(128 + signal, cause, {.rank = kNoRank});
+}
+
+// Usually a deserter's exit status tells the rest. A wrapper script, though, may outlive the program that it ran.
+void Supervisor::check_deserters() {
+  for (; !deserters_.empty() && deserters_.front().second < Clock::now(); deserters_.pop_front()) {
+    const Rank rank = deserters_.front().first;
+    if (std::ranges::any_of(nodes_,
+                            [&](const Node& node) { return node.id() == plan_.node_of(rank) && node.has_rank(rank); }))
+      abort_job(1, name_of(rank) + " has left the job without calling ferry_finalize", {.rank = rank});
+  }
+}
+
+void Supervisor::tend_nodes() {
+  const bool has_healthy_ranks =
+      std::ranges::any_of(nodes_, [](const Node& node) { return node.has_ranks() && !node.lost_at; });
+  if (ending_ && !ending_->terminated && (Clock::now() >= ending_->terminate_at || !has_healthy_ranks)) {
+    ending_->terminated = true;
+    for (const Node& node : nodes_) node.signal(SIGTERM);
+    for (const Node& node : nodes_) node.signal(SIGCONT);
+  }
+  nodes_.remove_if([&](Node& node) {
+    if (should_kill(node)) node.signal(SIGKILL);
+    if (!node.tend()) return false;
+    if (node.lost_at && !is_finished()) store_.append(node.event(EventKind::node_gone));
+    return true;
+  });
+}
+
+// The ranks of a healthy node may go on for as long as they like after ferry_finalize. Those of a lost node get the
+// time that it takes them to find out.
+bool Supervisor::should_kill(const Node& node) const {
+  if (ending_) return Clock::now() >= ending_->terminate_at + kTermGrace;
+  if (!over_at_ || (node.has_ranks() && !node.lost_at)) return false;
+  return node.is_stopped() || Clock::now() >= *over_at_ + plan_.settings.timeout + kExitTime;
+}
+
+// Gives our last events the time to land, since other machines may be waiting for them.
+void Supervisor::settle() {
+  for (const Instant until = Clock::now() + kSettleLimit; !store_.is_settled(); read_log()) {
+    if (Clock::now() > until) return end_here(1, "etcd does not answer, so what became of the job is not known here");
+    wait_for(store_.fd(), -1);
+  }
+  if (is_finished()) store_.remove();
+}
+
+void Supervisor::abort_job(int status, const std::string& cause, Event event, Duration grace) {
+  if (ending_) return;
+  end_here(status, cause + "; ending the job", grace);
+  aborted_ = true;
+  event.kind = EventKind::abort;
+  event.status = status;
+  event.machine = plan_.machine;
+  store_.append(event);
+}
+
+void Supervisor::end_here(int status, const std::string& message, Duration grace) {
+  if (ending_) return;
+  spdlog::error("{}", message);
+  ending_ = {status, Clock::now() + grace};
+}
+
+std::string Supervisor::name_of(Rank rank) const {
+  return fmt::format("rank {} (node {})", raw(rank), raw(plan_.node_of(rank)));
+}
+
+std::string Supervisor::ranks_of(NodeId node) const {
+  const auto ranks = view_.layout().ranks_on(node);
+  return describe_ranks({ranks.begin(), ranks.end()});
+}
+
+}  // namespace ferry

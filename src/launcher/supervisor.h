@@ -1,0 +1,81 @@
+#pragma once
+
+#include <list>
+#include <unordered_map>
+
+#include "core/view.h"
+#include "launcher/job_store.h"
+#include "launcher/node.h"
+#include "launcher/outcome.h"
+#include "launcher/signals.h"
+
+namespace ferry {
+
+// The launcher's one loop. It turns what happens to this machine's processes into events, and events into what must
+// happen to them. It runs until they are all gone.
+class Supervisor {
+ public:
+  Supervisor(const Plan& plan, Command rank_command, std::string agent_path, Signals& signals, Janitor& janitor);
+  int run();
+
+ private:
+  // starting.cpp
+  void start_all();
+  Node& start_agent(NodeId id);
+  void restart_agents();
+  void check_arrivals();
+  void write_pid_file();
+
+  // supervisor.cpp
+  void step();
+  void reap();
+  void on_rank_exit(const Node& node, Rank rank, Exit exit);
+  void on_agent_exit(Node& node, Exit exit);
+  void read_log();
+  void on_event(const Event& event);
+  void on_expel(const Event& event);
+  void on_stop_request(int signal);
+  void check_deserters();
+  void tend_nodes();
+  bool should_kill(const Node& node) const;
+  void settle();
+
+  void abort_job(int status, const std::string& cause, Event event, Duration grace = 0s);
+  void end_here(int status, const std::string& message, Duration grace = 0s);
+  bool is_finished() const { return over_at_ || aborted_; }
+  std::string name_of(Rank rank) const;
+  std::string ranks_of(NodeId node) const;
+
+  const Plan& plan_;
+  const Command rank_command_;
+  const std::string agent_path_;
+  Signals& signals_;
+  Janitor& janitor_;
+  JobStore store_;
+  AgentConfig config_;
+  View view_;
+  Outcome outcome_;
+  const Fd no_input_;
+
+  std::list<Node> nodes_;  // Oldest first. A node that has been restarted may be here twice.
+  std::unordered_map<pid_t, Node*> owners_;
+  std::map<NodeId, Instant> restarts_;
+  std::map<NodeId, nlohmann::json> pid_records_;
+  bool pid_file_is_stale_ = true;
+
+  const Instant began_ = Clock::now();
+  std::optional<Instant> over_at_;
+  bool aborted_ = false;  // The log holds an abort, or will.
+  // Ranks that left without ferry_finalize. That is no error of ours if they exit with 0, but it may explain one.
+  std::optional<Rank> first_deserter_;
+  std::deque<std::pair<Rank, Instant>> deserters_;
+
+  struct Ending {
+    int status;
+    Instant terminate_at;
+    bool terminated = false;
+  };
+  std::optional<Ending> ending_;  // This machine's processes are being ended before their time.
+};
+
+}  // namespace ferry
