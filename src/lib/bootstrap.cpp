@@ -25,8 +25,9 @@ constexpr int kStoreStartMs = 60'000;
 
 // All that ranks learn about each other.
 struct Whereabouts {
-  std::uint64_t machine;  // The kernel and the host name.
-  std::uint64_t network;  // The kernel and the network namespace: who shares loopback, ports and abstract sockets.
+  std::uint64_t machine;  // The boot and the host name: machines cloned from one snapshot share the first.
+  std::uint64_t network;  // The namespace. Where both are equal, ranks share loopback, ports and abstract sockets.
+  auto operator<=>(const Whereabouts&) const = default;
 };
 
 // What rank 0 decides for everyone.
@@ -101,34 +102,32 @@ Whereabouts where_am_i() {
   std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
   char host[256] = "";
   gethostname(host, sizeof host - 1);
-  if (boot.empty()) boot = host;
   struct stat network = {};
   stat("/proc/self/ns/net", &network);
-  const std::hash<std::string> hash;
-  return {hash(boot + ' ' + host), hash(boot + ' ' + std::to_string(network.st_ino))};
+  return {std::hash<std::string>{}(boot + ' ' + host), network.st_ino};
 }
 
 Placement place(const std::vector<Whereabouts>& all, std::size_t me, std::uint32_t ranks_per_node) {
   struct Filling {
     std::uint32_t node, ranks;
   };
-  std::map<std::pair<std::uint64_t, std::uint64_t>, Filling> newest;  // The node that each host is filling.
+  std::map<Whereabouts, Filling> newest;  // The node that each host is filling.
   std::vector<std::size_t> leaders;
   Placement placement;
   for (std::size_t rank = 0; rank < all.size(); ++rank) {
-    Filling& filling = newest[{all[rank].machine, all[rank].network}];
+    Filling& filling = newest[all[rank]];
     if (filling.ranks == 0 || filling.ranks == ranks_per_node) {
       filling = {static_cast<std::uint32_t>(leaders.size()), 0};
       leaders.push_back(rank);
     }
     ++filling.ranks;
     placement.node_of.push_back(filling.node);
-    placement.one_network &= all[rank].network == all[me].network;
+    placement.one_network &= all[rank] == all[me];
   }
   placement.node = placement.node_of[me];
   placement.leads = leaders[placement.node] == me;
   for (std::uint32_t node = 0; node < placement.node; ++node)
-    placement.port_offset += all[leaders[node]].network == all[me].network;
+    placement.port_offset += all[leaders[node]] == all[me];
   return placement;
 }
 

@@ -1,0 +1,124 @@
+#include "armci/job.h"
+
+#include <cstdio>
+#include <cstdlib>
+#include <stdexcept>
+#include <string>
+
+#include "armci/completion.h"
+#include "armci/memory.h"
+#include "armci/waiting.h"
+#include "ferry_mpi.h"
+
+namespace ferry::armci {
+
+Job job;
+
+void fail(std::string_view message, int code) {
+  int running = 0, finished = 0, rank = 0;
+  MPI_Initialized(&running);
+  MPI_Finalized(&finished);
+  if (running && !finished) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  std::fprintf(stderr, "ferry: rank %d ends the job: %.*s\n", rank, static_cast<int>(message.size()), message.data());
+  std::fflush(nullptr);
+  if (code % 256 == 0) code = 1;
+  if (running && !finished) MPI_Abort(MPI_COMM_WORLD, code);
+  std::_Exit(code);
+}
+
+namespace {
+
+// Expelling a silent node would only lose its unmirrored memory, so unless told otherwise we give up first.
+void start_ferry(MPI_Comm comm) {
+  const bool choose_expel = !std::getenv("FERRY_EXPEL");
+  const Duration expel = std::min<Duration>(job.settings.give_up + 3 * job.settings.timeout + 30s, 1000h);
+  if (choose_expel) setenv("FERRY_EXPEL", (std::to_string(expel / 1ms) + "ms").c_str(), 0);
+  const ferry_status status = ferry_init_mpi(comm);
+  if (choose_expel) unsetenv("FERRY_EXPEL");
+  if (status != FERRY_OK) fail(ferry_last_error());
+}
+
+// Global Arrays breaks on domains that differ in size, or whose ranks are not consecutive.
+int find_domain_size(int ranks) {
+  int size = 1;
+  while (size < ranks && ferry_node_of(size) == 0) ++size;
+  for (int rank = 0; rank < ranks; ++rank)
+    if (ferry_node_of(rank) != rank / size) return 1;
+  return ranks % size == 0 ? size : 1;
+}
+
+ARMCI_Group split_world(int color) {
+  MPI_Comm comm;
+  MPI_Comm_split(job.world.comm, color, job.world.rank, &comm);
+  return adopt_group(comm);
+}
+
+ferry_address make_probe() {
+  const ferry_alloc_options options{.size = sizeof options, .unmirrored = 1};
+  ferry_address probe{};
+  patiently([&] { return ferry_alloc(1, &options, &probe.segment); });
+  while (probe.rank < job.world.size && ferry_node_of(probe.rank) != ferry_node_of(job.world.rank) + 1) ++probe.rank;
+  probe.rank %= job.world.size;
+  return probe;
+}
+
+int start(MPI_Comm comm) {
+  if (job.depth++ > 0) return 0;
+  int running;
+  MPI_Initialized(&running);
+  if (!running) fail("call MPI_Init before ARMCI_Init");
+  try {
+    job.settings = Settings::from_environment();
+  } catch (const std::invalid_argument& error) {
+    fail(error.what());
+  }
+  MPI_Comm_dup(comm, &job.world.comm);
+  MPI_Comm_set_errhandler(job.world.comm, MPI_ERRORS_ARE_FATAL);
+  job.world = job.default_group = adopt_group(job.world.comm);
+  start_ferry(job.world.comm);
+  job.next_node = make_probe();
+  job.domain_size = find_domain_size(job.world.size);
+  job.domain = split_world(job.world.rank / job.domain_size);
+  job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
+  return 0;
+}
+
+void stop() {
+  barrier(job.world);
+  forget_memory();
+  patiently(ferry_finalize);
+  for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) ARMCI_Group_free(group);
+}
+
+}  // namespace
+}  // namespace ferry::armci
+
+using namespace ferry::armci;
+
+int ARMCI_Init() { return start(MPI_COMM_WORLD); }
+int ARMCI_Init_args(int*, char***) { return start(MPI_COMM_WORLD); }
+int ARMCI_Init_thread(int) { return start(MPI_COMM_WORLD); }
+int ARMCI_Init_thread_comm(int, MPI_Comm world) { return start(world); }
+int ARMCI_Initialized() { return job.depth > 0; }
+
+int ARMCI_Finalize() {
+  if (job.depth == 1) stop();
+  if (job.depth > 0) --job.depth;
+  return 0;
+}
+
+void ARMCI_Cleanup() {}  // Nothing outlives the processes.
+void ARMCI_Error(const char* message, int code) {
+  fail(std::string(message) + " (" + std::to_string(code) + ')', code);
+}
+void armci_msg_abort(int code) { fail("the program aborted (" + std::to_string(code) + ')', code); }
+
+int armci_domain_count(armci_domain_t) { return job.world.size / job.domain_size; }
+int armci_domain_nprocs(armci_domain_t, int) { return job.domain_size; }
+int armci_domain_id(armci_domain_t, int rank) { return rank / job.domain_size; }
+int armci_domain_my_id(armci_domain_t) { return job.world.rank / job.domain_size; }
+int armci_domain_glob_proc_id(armci_domain_t, int domain, int index) { return domain * job.domain_size + index; }
+int armci_domain_same_id(armci_domain_t, int rank) { return ARMCI_Same_node(rank); }
+int ARMCI_Same_node(int rank) { return rank / job.domain_size == job.world.rank / job.domain_size; }
+
+FERRY_ARMCI_JOB_CALLS(FERRY_ARMCI_ALIAS)

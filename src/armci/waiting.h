@@ -1,0 +1,56 @@
+// ARMCI's callers ignore errors, so here every wait ends in success, or in the end of the job with a message.
+#pragma once
+
+#include "armci/job.h"
+#include "base/clock.h"
+
+namespace ferry::armci {
+
+// The timeouts of one call.
+class Patience {
+ public:
+  // Says whom the call is waiting for. Ends the job after FERRY_GIVE_UP, or if waiting cannot help.
+  [[gnu::cold]] void endure(ferry_status status);
+
+ private:
+  Instant since_ = kNever;
+};
+
+// For calls that may be made again after any timeout: gets, waits, flushes and collectives.
+template <class Call>
+void patiently(Call call) {
+  Patience patience;
+  for (ferry_status status; (status = call()) != FERRY_OK;) patience.endure(status);
+}
+
+// For writes and atomics. One that timed out after it was accepted must never be issued again.
+template <class Call>
+void exactly_once(int target, Call call) {
+  Patience patience;
+  ferry_status status;
+  while ((status = call()) == FERRY_ERR_UNREACHABLE) patience.endure(status);
+  for (; status != FERRY_OK; status = ferry_flush(target)) patience.endure(status);
+}
+
+// Between two polls for something that another rank will do in its own time. It leaves the processor to the agents and
+// to ranks with work, and checks now and then that the nodes still answer.
+class Backoff {
+ public:
+  void pause();
+
+ private:
+  Instant start_ = Clock::now(), next_probe_ = start_ + job.settings.timeout;
+};
+
+// Completes the non-blocking MPI call that `start` makes with the request that it is given.
+template <class Start>
+MPI_Status await(Start start) {
+  MPI_Request request;
+  MPI_Status status;
+  start(&request);
+  int done;
+  for (Backoff backoff; MPI_Test(&request, &done, &status), !done;) backoff.pause();
+  return status;
+}
+
+}  // namespace ferry::armci
