@@ -22,6 +22,7 @@ enum class EventKind : std::uint32_t {
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
   hand_over,    // The author, its primary, has stopped serving and changes places with the mirror.
   repaired,     // The author, its mirror, now holds a whole copy.
+  decline,      // The author, its mirror, has no room for it.
   // Appended by launchers.
   agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
   node_gone,     // So have all its ranks: nobody needs to wait out its leases.
@@ -41,7 +42,7 @@ struct Event {
   NodeId subject = kNoNode;
   Rank rank{};
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
-  std::uint32_t epoch = 0;            // The shard's epoch, which must not have changed.
+  std::uint32_t epoch = 0;            // The shard's epoch, or for a join the node's earlier joins.
   std::int32_t status = 0;
   // For join.
   Endpoint endpoint;

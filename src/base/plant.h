@@ -1,0 +1,13 @@
+// Bugs that can be built in on purpose (-DFERRY_PLANT=name), to show that the simulator and the checks catch them.
+#pragma once
+
+namespace ferry {
+
+enum class Bug { none, no_duplicate_filter, flush_without_mirror, no_direct_lease_check, repair_without_filter };
+
+#ifndef FERRY_PLANT
+#define FERRY_PLANT none
+#endif
+constexpr bool planted(Bug bug) { return bug == Bug::FERRY_PLANT; }
+
+}  // namespace ferry

@@ -1,0 +1,96 @@
+// What an operation does to a shard. The same description is used in shared memory, on the wire and in the log.
+#pragma once
+
+#include <bit>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "ferry.h"
+
+namespace ferry {
+
+// Larger transfers are cut into pieces. This bounds runs and data together.
+inline constexpr std::size_t kMaxPayload = 256 * KiB;
+inline constexpr std::size_t kMaxSegmentBytes = (std::size_t{1} << 43) - 1;
+
+enum class Verb : std::uint8_t {
+  get,
+  put,
+  accumulate,
+  fetch_add,  // The data of an atomic is an AtomicOperands.
+  swap,
+  compare_swap,
+  define,   // Gives the segment `offset` bytes of address space.
+  reserve,  // Backs a range of it with memory.
+  drop,
+};
+constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= Verb::compare_swap; }
+constexpr bool touches_bytes(Verb verb) { return verb <= Verb::compare_swap; }
+inline constexpr std::size_t kMaxReserve = 4 * MiB;  // So that one reservation holds up a lane only briefly.
+
+struct AtomicOperands {
+  std::int64_t value, expected;
+};
+
+// `count` rows of `bytes` each, `stride` apart.
+struct Run {
+  std::uint64_t offset, stride;
+  std::uint32_t bytes, count;
+};
+
+// A payload holds the runs and then, for a write, the data of all rows, packed. The scale is already in it.
+struct Action {
+  enum Flag : std::uint8_t { exact = 1, mergeable = 2, sealed = 4 };
+
+  SegmentId segment{};
+  std::uint64_t offset = 0;  // Used when there are no runs.
+  std::uint32_t bytes = 0;   // Of data.
+  std::uint32_t runs = 0;
+  Verb verb{};
+  std::uint8_t type = 0;  // A ferry_type.
+  std::uint8_t flags = 0;
+  std::uint8_t unused = 0;
+  std::int32_t quantum_exponent = 0;
+
+  bool has(Flag flag) const { return (flags & flag) != 0; }
+  std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
+  std::size_t payload_bytes() const {
+    if (is_atomic(verb)) return sizeof(AtomicOperands);
+    return touches_bytes(verb) ? data_offset() + (verb == Verb::get ? 0 : bytes) : 0;
+  }
+  bool operator==(const Action&) const = default;
+};
+
+struct Result {
+  std::int64_t value = 0;  // The old value of an atomic.
+  std::int64_t status = FERRY_OK;
+  bool operator==(const Result&) const = default;
+};
+
+constexpr std::size_t size_of(ferry_type type) {
+  return type == FERRY_INT32 || type == FERRY_FLOAT ? 4 : type == FERRY_COMPLEX_DOUBLE ? 16 : 8;
+}
+constexpr std::size_t alignment_of(ferry_type type) { return size_of(type) / (type >= FERRY_COMPLEX_FLOAT ? 2 : 1); }
+
+// Calls visit(Run) for each run; a contiguous action has one. The payload need not be aligned.
+template <class Visit>
+void for_each_run(const Action& action, Bytes payload, Visit visit) {
+  if (action.runs == 0) visit(Run{action.offset, 0, action.bytes, 1});
+  for (std::uint32_t i = 0; i < action.runs; ++i) visit(load<Run>(&payload[i * sizeof(Run)]));
+}
+
+// Whether the action is consistent in itself and with its payload. Nothing else may be asked of one that is not.
+bool is_well_formed(const Action& action, Bytes payload);
+// One past the last byte that it touches.
+std::uint64_t reach_of(const Action& action, Bytes payload);
+
+// A shard has 64 stripes, so a set of them is a word. Neighbouring 64 KiB blocks lie in different ones.
+using StripeSet = std::uint64_t;
+inline StripeSet stripes_of(SegmentId segment, std::uint64_t offset, std::uint64_t bytes) {
+  if (bytes == 0) return 0;
+  const std::uint64_t first = offset >> 16, blocks = ((offset + bytes - 1) >> 16) - first + 1;
+  return blocks >= 64 ? ~StripeSet{0} : std::rotl((StripeSet{1} << blocks) - 1, (first + 23 * slot_of(segment)) % 64);
+}
+StripeSet stripes_of(const Action& action, Bytes payload);
+
+}  // namespace ferry

@@ -1,0 +1,75 @@
+#include "memory/heap.h"
+
+#include "base/check.h"
+#include "memory/pages.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kSweepBytes = 4 * MiB;
+constexpr std::uint64_t kCheckEvery = 16 * MiB;  // Asking the kernel what is spare costs tens of microseconds.
+
+}  // namespace
+
+Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
+    : memory_(memory), free_(raw(memory.heap()), memory.shape().heap_bytes), allowance_(limit) {}
+
+Place Heap::allocate(std::uint64_t bytes) {
+  bytes = round_up(bytes, kPageBytes);
+  const std::lock_guard lock(mutex_);
+  if (bytes > allowance_) return {};
+  const auto start = free_.take(bytes, bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes);
+  if (start) allowance_ -= bytes;
+  return Place{start.value_or(0)};
+}
+
+bool Heap::reserve(Place place, std::uint64_t bytes) {
+  if ((unchecked_ += bytes) >= kCheckEvery) {
+    if (spare_memory() < kCheckEvery) return false;
+    unchecked_ = 0;
+  }
+  return reserve_pages(memory_.at(place), bytes);
+}
+
+void Heap::release(Place place, std::uint64_t bytes) {
+  bytes = round_up(bytes, kPageBytes);
+  const std::lock_guard lock(mutex_);
+  allowance_ += bytes;
+  litter_.push_back({raw(place), bytes});
+  littered_ = true;
+}
+
+bool Heap::sweep() {
+  if (!littered_.load(std::memory_order_relaxed)) return false;
+  std::unique_lock lock(mutex_);
+  if (litter_.empty()) return false;
+  Block& block = litter_.back();
+  const Block part{block.start, std::min(block.bytes, kSweepBytes)};
+  block = {block.start + part.bytes, block.bytes - part.bytes};
+  if (block.bytes == 0) litter_.pop_back();
+  littered_ = !litter_.empty();
+  lock.unlock();
+  discard_pages(memory_.at(Place{part.start}), part.bytes);
+  lock.lock();
+  free_.give(part.start, part.bytes);
+  return littered_;
+}
+
+Gate& Heap::allocate_gate() {
+  const std::lock_guard lock(mutex_);
+  if (spare_gates_.empty()) {
+    const auto start = free_.take(round_up(sizeof(Gate), kPageBytes), kPageBytes);
+    FERRY_CHECK(start);  // The heap has more address space than the limit lets segments take.
+    return *memory_.at<Gate>(Place{*start});
+  }
+  Gate& gate = *spare_gates_.back();
+  spare_gates_.pop_back();
+  return gate;
+}
+
+void Heap::release(Gate& gate) {
+  const std::lock_guard lock(mutex_);
+  spare_gates_.push_back(&gate);
+}
+
+}  // namespace ferry

@@ -1,0 +1,136 @@
+// Everything that the processes of one node share: one sparse file, mapped whole and once by each of them.
+//
+//   header | tables by rank and by node | seats | ops | bounce buffers | registered buffers | cache | heap
+//
+// Tables exist once per node. All of it starts as zeros, which is a valid state of every structure here.
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "base/layout.h"
+#include "memory/gate.h"
+
+namespace ferry {
+
+inline constexpr std::size_t kHugePageBytes = 2 * MiB;
+
+// Has one writer, and may be read from outside at any time.
+class Counter {
+ public:
+  void operator+=(std::uint64_t n) { set(get() + n); }
+  void set(std::uint64_t n) { value_.store(n, std::memory_order_relaxed); }
+  std::uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::uint64_t> value_;
+};
+
+// The door to one thread of the agent.
+struct Inbox {
+  alignas(64) OpStack ops;
+  std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
+  alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
+  Counter requests_served, bytes_sent, merges, retries;
+};
+
+// What the agent must know about one local rank, even after its death.
+struct alignas(64) Seat {
+  static constexpr std::uint32_t kHolds = 64;
+  static constexpr std::uint64_t kHoldForWriting = 1;
+
+  std::atomic<bool> finalised;
+  std::atomic<bool> exited;
+  std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
+  std::atomic<std::uint64_t> cache_hits, cache_misses;
+  std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open direct accesses, plus kHoldForWriting.
+};
+
+struct RankEntry {
+  NodeId home;
+  std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
+  std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
+  std::atomic<bool> lost[2];             // These two are indexed by is_pinned.
+  std::atomic<Place> gate[2];
+};
+
+struct NodeEntry {
+  std::atomic<Instant> lease;  // Until then, that node will not take over any shard from this one.
+  std::atomic<bool> same_machine;
+};
+
+struct NodeShape {
+  NodeId node;
+  std::uint32_t ranks, nodes, seats, ops_per_seat;
+  std::uint64_t staging_bytes, buffer_bytes;  // For each seat.
+  std::uint64_t cache_bytes, heap_bytes;
+};
+
+struct NodeHeader {
+  static constexpr std::uint32_t kConductor = kMaxLanes;  // The inbox for collectives.
+
+  NodeShape shape;
+  std::uint32_t lanes;
+  std::int32_t agent_pid;
+  std::atomic<bool> expelled;
+  std::atomic<bool> cores_to_spare;
+  std::atomic<std::uint32_t> exits;    // Seats that have `exited` set.
+  std::atomic<Instant> member_until;   // Until then, no collective will complete without this node.
+  Counter failovers, shards_at_risk;
+  Inbox inboxes[kMaxLanes + 1];
+};
+
+// A cheap handle. It owns nothing.
+class NodeMemory {
+ public:
+  static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
+  // `base` must be zeroed.
+  static NodeMemory format(std::byte* base, const NodeShape& shape, const Layout& layout);
+  explicit NodeMemory(std::byte* base) : base_(base), regions_(header().shape) {}
+
+  template <class T = std::byte>
+  T* at(Place place) const {
+    return reinterpret_cast<T*>(base_ + raw(place));
+  }
+  Place place_of(const void* pointer) const { return Place(static_cast<const std::byte*>(pointer) - base_); }
+
+  NodeHeader& header() const { return *at<NodeHeader>(Place{}); }
+  const NodeShape& shape() const { return header().shape; }
+  RankEntry& entry(Rank rank) const { return at<RankEntry>(Place{regions_.ranks})[raw(rank)]; }
+  NodeEntry& entry(NodeId node) const { return at<NodeEntry>(Place{regions_.nodes})[raw(node)]; }
+  Seat& seat(std::uint32_t seat) const { return at<Seat>(Place{regions_.seats})[seat]; }
+  Op* ops(std::uint32_t seat) const { return at<Op>(Place{regions_.ops}) + std::size_t{seat} * shape().ops_per_seat; }
+  Place staging(std::uint32_t seat) const { return Place{regions_.staging + seat * shape().staging_bytes}; }
+  Place buffers(std::uint32_t seat) const { return Place{regions_.buffers + seat * shape().buffer_bytes}; }
+  Place cache() const { return Place{regions_.cache}; }
+  Place heap() const { return Place{regions_.heap}; }
+
+  std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_pinned(shard)]; }
+  std::uint32_t seat_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_seat; }
+
+  // The agent follows no place that a rank gave it without these. They return null or nothing for a bad one.
+  Op* checked_op(Place place) const;
+  MutableBytes checked_bytes(Place place, std::size_t bytes) const;
+
+  // Visits the ops that OpStack::take or close returned, oldest first.
+  template <class Visit>
+  void for_each_op(Place newest, Visit visit) const {
+    for (Op* op = reverse(newest); op != nullptr;) {
+      Op* later = checked_op(op->next);
+      visit(*op);
+      op = later;
+    }
+  }
+
+ private:
+  struct Regions {
+    explicit Regions(const NodeShape& shape);
+    std::uint64_t ranks, nodes, seats, ops, staging, buffers, cache, heap;
+  };
+  Op* reverse(Place newest) const;
+
+  std::byte* base_;
+  Regions regions_;
+};
+
+}  // namespace ferry

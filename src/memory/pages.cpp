@@ -1,0 +1,85 @@
+#include "memory/pages.h"
+
+#include <sys/mman.h>
+
+#include <fstream>
+#include <string>
+
+#include "base/fd.h"
+#include "memory/node_memory.h"
+
+namespace ferry {
+namespace {
+
+// The number that follows `key` in a file of words, or the first word if the key is empty.
+std::uint64_t number_in(const std::string& path, std::string_view key, std::uint64_t otherwise) {
+  std::ifstream file(path);
+  for (std::string word; !key.empty() && file >> word && word != key;) {
+  }
+  std::uint64_t number;
+  return file >> number ? number : otherwise;
+}
+
+std::uint64_t leaving_slack(std::uint64_t spare, std::uint64_t total) {
+  return spare - std::min(spare, total / 32 + 64 * MiB);
+}
+
+// Batch systems set their limit on some ancestor of our group, so every level counts.
+std::uint64_t spare_in_control_groups() {
+  std::uint64_t spare = UINT64_MAX;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const bool unified = line.starts_with("0::");
+    if (!unified && line.find(":memory:") == line.npos) continue;
+    for (std::string path = line.substr(line.rfind(':') + 1) + "/"; !path.empty();) {
+      path.resize(path.rfind('/'));
+      const std::string prefix = (unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory") + path + "/memory.";
+      const std::uint64_t limit = number_in(prefix + (unified ? "max" : "limit_in_bytes"), "", UINT64_MAX);
+      if (limit > installed_memory()) continue;
+      const std::uint64_t used = number_in(prefix + (unified ? "current" : "usage_in_bytes"), "", 0);
+      const std::uint64_t room = limit + number_in(prefix + "stat", "inactive_file", 0);
+      spare = std::min(spare, leaving_slack(room - std::min(room, used), limit));
+    }
+  }
+  return spare;
+}
+
+}  // namespace
+
+Mapping::Mapping(int fd, std::size_t bytes, std::size_t offset) : bytes_(round_up(bytes, kPageBytes)) {
+  const auto map = [&](void* at, std::size_t length, int protection, int flags, int file, off_t from) {
+    void* mapped = mmap(at, length, protection, flags | MAP_NORESERVE | (file < 0 ? MAP_ANONYMOUS : 0), file, from);
+    or_throw(mapped == MAP_FAILED ? -1 : 0, "cannot map " + std::to_string(bytes / MiB) +
+                                                " MiB of address space (raise ulimit -v, or lower FERRY_MEMORY)");
+    return static_cast<std::byte*>(mapped);
+  };
+  std::byte* room = map(nullptr, bytes_ + kHugePageBytes, PROT_NONE, MAP_PRIVATE, -1, 0);
+  const std::size_t lead = -reinterpret_cast<std::uintptr_t>(room) % kHugePageBytes;
+  base_ = map(room + lead, bytes_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, offset);
+  if (lead != 0) munmap(room, lead);
+  munmap(base_ + bytes_, kHugePageBytes - lead);
+  madvise(base_, bytes_, MADV_DONTDUMP);  // A core dump would fill in every hole.
+}
+
+Mapping::~Mapping() { munmap(base_, bytes_); }
+
+bool reserve_pages(std::byte* start, std::size_t bytes) {
+  if (madvise(start, round_up(bytes, kPageBytes), MADV_POPULATE_WRITE) == 0) return true;
+  if (errno != EINVAL) return false;
+  for (std::size_t at = 0; at < bytes; at += kPageBytes)  // Before Linux 5.14.
+    (void)*static_cast<volatile const std::byte*>(start + at);
+  return true;
+}
+
+void discard_pages(std::byte* start, std::size_t bytes) {
+  if (madvise(start, bytes, MADV_REMOVE) != 0) std::memset(start, 0, bytes);
+}
+
+std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+
+std::uint64_t spare_memory() {
+  const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
+  return std::min(leaving_slack(available, installed_memory()), spare_in_control_groups());
+}
+
+}  // namespace ferry
