@@ -31,7 +31,8 @@ enum class EventKind : std::uint32_t {
 
 // What all agents must agree on. The first join of node 0 decides.
 struct JobRules {
-  std::uint32_t lanes = 1, mirror_width = 16;
+  std::uint32_t lanes = 1;  // 0 leaves the choice to the view.
+  std::uint32_t mirror_width = 16;
   Duration lease = 2s, expel = 30s;
 };
 
@@ -47,6 +48,8 @@ struct Event {
   // For join.
   Endpoint endpoint;
   std::uint64_t machine = 0;  // Nodes with equal values fail together.
+  std::uint32_t kernel = 0;   // Nodes with equal values share cores and memory, even if they pass for machines.
+  std::uint32_t cores = 0;
   JobRules rules;
 
   bool operator==(const Event& other) const { return __builtin_memcmp(this, &other, sizeof other) == 0; }

@@ -56,7 +56,7 @@ bool View::apply(const Event& event) {
     case EventKind::node_done:
       effective = authorised && node(event.author).original && !node(event.author).done;
       if (effective) nodes_[raw(event.author)].done = true, --busy_;
-      break;
+      return effective;
     case EventKind::promote:
     case EventKind::remirror:
     case EventKind::hand_over:
@@ -65,8 +65,7 @@ bool View::apply(const Event& event) {
       effective = authorised && names_rank && started() && move_shard(event);
       break;
     case EventKind::abort:
-      effective = true;
-      break;
+      return true;
   }
   version_ += effective;
   return effective;
@@ -84,6 +83,8 @@ bool View::join(const Event& event) {
   info.incarnation = event.incarnation;
   info.endpoint = event.endpoint;
   info.machine = event.machine;
+  info.kernel = event.kernel;
+  info.cores = event.cores;
   ++info.joins;
   if (first) {
     if (event.author == NodeId{0} || absent_ == nodes_.size()) rules_ = event.rules;
@@ -161,6 +162,12 @@ void View::arrived() {
   std::map<std::uint64_t, std::uint32_t> nodes_per_machine;
   for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, ++nodes_per_machine[info.machine]);
   if (2 * packing_ > nodes_.size()) packing_ = 1;
+
+  // Lanes get half of a node's share of the cores. More than four only add connections.
+  const NodeInfo& first = *std::ranges::max_element(nodes_, {}, &NodeInfo::joins);
+  const std::uint32_t share = first.cores / std::ranges::count(nodes_, first.kernel, &NodeInfo::kernel);
+  if (rules_.lanes == 0) rules_.lanes = std::clamp(share / 2, 1u, std::min(4u, layout_->ranks() / layout_->nodes()));
+  rules_.lanes = std::min(rules_.lanes, kMaxLanes);
 
   const auto any = [](NodeId) { return true; };
   for (std::uint32_t i = 0; i < layout_->ranks(); ++i) {

@@ -21,6 +21,7 @@ struct NodeInfo {
   Incarnation incarnation{}, first_incarnation{};  // The second is set when the original agent fails.
   Endpoint endpoint;
   std::uint64_t machine = 0;
+  std::uint32_t kernel = 0, cores = 0;
 };
 
 enum class Phase : std::uint8_t {
@@ -53,7 +54,7 @@ class View {
 
   const Layout& layout() const { return *layout_; }
   const JobRules& rules() const { return rules_; }
-  std::uint64_t version() const { return version_; }  // Events that took effect.
+  std::uint64_t version() const { return version_; }  // Events that changed a member or a shard.
   bool started() const { return absent_ == 0; }       // Shards have placements from here on.
   bool over() const { return started() && busy_ == 0; }
 

@@ -33,6 +33,7 @@ struct Tally {
   std::uint32_t type = 0;
   std::uint32_t refusal = FERRY_OK;  // The worst reason not to go ahead.
   std::uint32_t warning = FERRY_OK;  // The worst that a fence met.
+  std::uint64_t flags = 0;           // Or-ed together.
   std::uint32_t survivors = 0;
   std::uint32_t failures = 0;  // View::failures when it was decided.
 };

@@ -51,7 +51,8 @@ class DirectPath {
   // The lease is read before the gate, since a lease that was granted after a takeover comes after the closing.
   template <class Now>
   [[nodiscard]] bool may_trust(Now now) const {
-    const bool leased = !is_logged() || planted(Bug::no_direct_lease_check) || now() < memory_.entry(mirror_).lease.load();
+    const bool leased =
+        !is_logged() || planted(Bug::no_direct_lease_check) || now() < memory_.entry(mirror_).lease.load();
     return leased && is_open();
   }
 

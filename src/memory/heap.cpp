@@ -12,14 +12,16 @@ constexpr std::uint64_t kCheckEvery = 16 * MiB;  // Asking the kernel what is sp
 }  // namespace
 
 Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
-    : memory_(memory), free_(raw(memory.heap()), memory.shape().heap_bytes), allowance_(limit) {}
+    : memory_(memory), free_(raw(memory.heap()), memory.shape().heap_bytes), allowance_(memory.header().allowance) {
+  allowance_.set(limit);
+}
 
 Place Heap::allocate(std::uint64_t bytes) {
   bytes = round_up(bytes, kPageBytes);
   const std::lock_guard lock(mutex_);
-  if (bytes > allowance_) return {};
+  if (bytes > allowance_.get()) return {};
   const auto start = free_.take(bytes, bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes);
-  if (start) allowance_ -= bytes;
+  if (start) allowance_.set(allowance_.get() - bytes);
   return Place{start.value_or(0)};
 }
 
@@ -32,10 +34,21 @@ bool Heap::reserve(Place place, std::uint64_t bytes) {
 }
 
 void Heap::release(Place place, std::uint64_t bytes) {
-  bytes = round_up(bytes, kPageBytes);
+  release_books(place, bytes);
   const std::lock_guard lock(mutex_);
-  allowance_ += bytes;
-  litter_.push_back({raw(place), bytes});
+  allowance_ += round_up(bytes, kPageBytes);
+}
+
+Place Heap::allocate_books(std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto start = free_.take(round_up(bytes, kPageBytes), kPageBytes);
+  FERRY_CHECK(start);  // The heap has more address space than the limit lets segments take.
+  return Place{*start};
+}
+
+void Heap::release_books(Place place, std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  litter_.push_back({raw(place), round_up(bytes, kPageBytes)});
   littered_ = true;
 }
 
@@ -56,11 +69,10 @@ bool Heap::sweep() {
 }
 
 Gate& Heap::allocate_gate() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (spare_gates_.empty()) {
-    const auto start = free_.take(round_up(sizeof(Gate), kPageBytes), kPageBytes);
-    FERRY_CHECK(start);  // The heap has more address space than the limit lets segments take.
-    return *memory_.at<Gate>(Place{*start});
+    lock.unlock();
+    return *memory_.at<Gate>(allocate_books(sizeof(Gate)));
   }
   Gate& gate = *spare_gates_.back();
   spare_gates_.pop_back();

@@ -19,6 +19,10 @@ class Heap {
   [[nodiscard]] bool reserve(Place place, std::uint64_t bytes);
   void release(Place place, std::uint64_t bytes);
 
+  // The same for the agent's own small tables, which do not count against the limit and cannot be refused.
+  Place allocate_books(std::uint64_t bytes);
+  void release_books(Place place, std::uint64_t bytes);
+
   // Giving gigabytes back takes the kernel seconds, so it is done in steps. Returns whether more is left.
   bool sweep();
 
@@ -37,7 +41,7 @@ class Heap {
   std::atomic<bool> littered_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;
-  std::uint64_t allowance_;
+  Counter& allowance_;
   std::vector<Block> litter_;
   std::vector<Gate*> spare_gates_;
 };

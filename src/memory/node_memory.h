@@ -73,9 +73,9 @@ struct NodeHeader {
   std::uint32_t lanes;
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
-  std::atomic<bool> cores_to_spare;
-  std::atomic<std::uint32_t> exits;    // Seats that have `exited` set.
-  std::atomic<Instant> member_until;   // Until then, no collective will complete without this node.
+  std::atomic<std::uint32_t> exits;   // Seats that have `exited` set.
+  std::atomic<Instant> member_until;  // Until then, no collective will complete without this node.
+  Counter allowance;                  // What FERRY_MEMORY still lets the node take.
   Counter failovers, shards_at_risk;
   Inbox inboxes[kMaxLanes + 1];
 };

@@ -1,0 +1,173 @@
+#include "core/collectives.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::size_t kFanOut = 8;
+
+}  // namespace
+
+void Collectives::enter(Op& op) {
+  const MutableBytes payload = memory_.checked_bytes(op.payload, op.action.bytes);
+  const auto call = payload.size() >= sizeof(CollectiveCall) ? load<CollectiveCall>(payload.data()) : CollectiveCall{};
+  const std::size_t values_at = sizeof call + std::size_t{call.runs} * sizeof(RankRun);
+  if (call.runs == 0 || values_at > payload.size()) {
+    if (op.finish({0, FERRY_ERR_ARGUMENT})) outbox_.wake(op);
+    return;
+  }
+  Team& team = teams_[call.team];
+  if (team.members.empty())
+    for (std::size_t at = sizeof call; at < values_at; at += sizeof(RankRun))
+      team.members.push_back(load<RankRun>(&payload[at]));
+  team.entered[memory_.seat_of(op)] = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
+  open_.insert(call.team);
+}
+
+void Collectives::on_message(NodeId from, const Message& message, Bytes payload) {
+  Team& team = teams_[message.index];
+  const std::uint64_t round = message.sequence;
+  if (message.kind != Kind::outcome && round == team.finished && round > 0)
+    return send(from, Kind::outcome, message.index, round, team.outcome.encode());
+  auto contribution = Contribution::decode(payload);
+  if (!contribution || round <= team.finished) return;
+  if (message.kind == Kind::arrive) team.arrivals[from] = {round, message.failures, std::move(*contribution)};
+  if (message.kind == Kind::outcome && message.failures == view_.failures() && round == team.finished + 1 &&
+      !team.entered.empty())
+    finish(message.index, team, std::move(*contribution), from);
+}
+
+void Collectives::poll(Instant now, bool settled) {
+  for (auto at = open_.begin(); at != open_.end();) {
+    const std::uint64_t id = *at++;
+    advance(id, teams_[id], now, settled);
+  }
+}
+
+void Collectives::advance(std::uint64_t id, Team& team, Instant now, bool settled) {
+  if (team.tree.failures != view_.failures()) {
+    plant_tree(team);
+    team.arrived = false;
+    if (team.ask_at != kNever) team.ask_at = now;
+  }
+  const Tree& tree = team.tree;
+  if (tree.seats.empty()) return void(open_.erase(id));
+
+  // Nothing is acknowledged. Instead, whoever has waited for a while says again what it has, and asks around.
+  const std::uint64_t round = team.finished + 1;
+  const bool overdue = now >= team.ask_at;
+  if (overdue || team.ask_at == kNever) team.ask_at = now + view_.rules().lease / 8;
+  auto sum = settled && (overdue || !team.arrived) ? collect(team) : std::nullopt;
+  if (sum && tree.parent == kNoNode) {
+    std::uint32_t before = team.outcome.tally.survivors;
+    if (team.finished == 0)
+      for (const RankRun& run : team.members) before += run.count;
+    if (sum->tally.survivors < before)
+      sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
+    sum->tally.failures = view_.failures();
+    return finish(id, team, std::move(*sum), kNoNode);
+  }
+  if (sum) {
+    team.arrived = true;
+    send(tree.parent, Kind::arrive, id, round, sum->encode());
+  }
+  if (!overdue) return;
+  if (!sum && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round);
+  for (NodeId child : tree.children) send(child, Kind::query, id, round);
+}
+
+void Collectives::plant_tree(Team& team) const {
+  const Layout& layout = view_.layout();
+  const NodeId self = memory_.shape().node;
+  team.tree = {.failures = view_.failures()};
+  std::set<NodeId> homes;
+  for (const RankRun& run : team.members)
+    for (std::uint32_t i = run.first; i < layout.ranks() && i - run.first < run.count; ++i) {
+      if (view_.failed_at(Rank{i}) != 0) continue;
+      homes.insert(layout.home(Rank{i}));
+      if (layout.home(Rank{i}) == self) team.tree.seats.push_back(layout.seat(Rank{i}));
+    }
+  if (!homes.contains(self)) return;
+  const std::vector<NodeId> nodes(homes.begin(), homes.end());
+  const std::size_t me = std::ranges::find(nodes, self) - nodes.begin();
+  if (me > 0) team.tree.parent = nodes[(me - 1) / kFanOut];
+  for (std::size_t child = me * kFanOut + 1; child <= (me + 1) * kFanOut && child < nodes.size(); ++child)
+    team.tree.children.push_back(nodes[child]);
+}
+
+// The order is fixed by the tree, so floating-point sums repeat from run to run.
+std::optional<Contribution> Collectives::collect(const Team& team) const {
+  const auto has_entered = [&](std::uint32_t seat) { return team.entered.contains(seat); };
+  const auto has_arrived = [&](NodeId child) {
+    const auto found = team.arrivals.find(child);
+    return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
+           found->second.failures == view_.failures();
+  };
+  if (!std::ranges::all_of(team.tree.seats, has_entered) || !std::ranges::all_of(team.tree.children, has_arrived))
+    return std::nullopt;
+  Contribution sum;
+  for (std::uint32_t seat : team.tree.seats) {
+    const Entry& entry = team.entered.at(seat);
+    Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
+    one.tally.survivors = 1;
+    if (one.tally.combine == Combine::sizes) one.values.resize(2 * sizeof(SizeStep));
+    sum.add(one);
+  }
+  for (NodeId child : team.tree.children) sum.add(team.arrivals.at(child).contribution);
+  return sum;
+}
+
+void Collectives::finish(std::uint64_t id, Team& team, Contribution outcome, NodeId source) {
+  team.outcome = std::move(outcome);
+  ++team.finished;
+  const std::vector<std::byte> encoded = team.outcome.encode();
+  for (NodeId child : team.tree.children)
+    if (child != source) send(child, Kind::outcome, id, team.finished, encoded);
+  for (const auto& [seat, entry] : team.entered) release(entry, team);
+  team.entered.clear();
+  team.arrived = false;
+  team.ask_at = kNever;
+  open_.erase(id);
+}
+
+void Collectives::release(const Entry& entry, const Team& team) {
+  CollectiveCall call = entry.call;
+  const Bytes values = team.outcome.values;
+  const bool agreed = team.outcome.tally.signature == call.tally.signature;
+  const bool is_table = agreed && call.tally.combine == Combine::sizes;
+  if (is_table) call.steps = values.size() / sizeof(SizeStep);
+  if (is_table && values.size() > entry.values.size())
+    call.table = keep_table(call.segment, values);
+  else if (agreed && values.size() <= entry.values.size())
+    std::ranges::copy(values, entry.values.begin());
+  if (agreed && !is_table)
+    if (const auto table = tables_.extract(call.segment))
+      heap_.release_books(table.mapped().first, table.mapped().second);
+  call.tally = team.outcome.tally;
+  call.round = team.finished;
+  std::ranges::copy(bytes_of(call), entry.header.begin());
+  if (entry.op->finish({})) outbox_.wake(*entry.op);
+}
+
+Place Collectives::keep_table(SegmentId segment, Bytes steps) {
+  const auto [table, is_new] = tables_.try_emplace(segment);
+  if (is_new) {
+    table->second = {heap_.allocate_books(steps.size()), steps.size()};
+    std::ranges::copy(steps, memory_.at(table->second.first));
+  }
+  return table->second.first;
+}
+
+void Collectives::send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload) {
+  outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .index = id}, payload);
+}
+
+// A cut between neighbours in a tree would hold the round up for ever, unless they watch each other.
+void Collectives::add_partners(std::set<NodeId>& partners) const {
+  for (std::uint64_t id : open_) {
+    const Tree& tree = teams_.at(id).tree;
+    partners.insert(tree.parent);
+    partners.insert(tree.children.begin(), tree.children.end());
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,75 @@
+// Collectives that all survivors finish alike, whoever fails meanwhile.
+//
+// The nodes of a team's surviving ranks form a tree. Contributions go up, and the root's outcome comes down. Each
+// failure makes a new tree, and messages count only between nodes that have seen the same failures. So in any one
+// tree, either some node finished the round earlier, and then never arrives, and its outcome spreads to those who ask;
+// or none did, and the root decides afresh. Never both.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/contribution.h"
+#include "core/outbox.h"
+#include "core/view.h"
+#include "memory/heap.h"
+
+namespace ferry {
+
+class Collectives {
+ public:
+  Collectives(const NodeMemory& memory, Heap& heap, const View& view, Outbox& outbox)
+      : memory_(memory), heap_(heap), view_(view), outbox_(outbox) {}
+
+  void enter(Op& op);
+  void on_message(NodeId from, const Message& message, Bytes payload);
+  // This node arrives only once the view's failures are `settled`: nothing that the failed do can matter here any more.
+  void poll(Instant now, bool settled);
+  void add_partners(std::set<NodeId>& partners) const;
+
+ private:
+  struct Entry {
+    Op* op;
+    CollectiveCall call;
+    MutableBytes header, values;
+  };
+  struct Arrival {
+    std::uint64_t round;
+    std::uint32_t failures;
+    Contribution contribution;
+  };
+  struct Tree {
+    std::uint32_t failures = UINT32_MAX;
+    NodeId parent = kNoNode;
+    std::vector<NodeId> children;
+    std::vector<std::uint32_t> seats;  // Of this node's surviving members.
+  };
+  struct Team {
+    std::vector<RankRun> members;  // Empty until a local rank enters.
+    Tree tree;
+    std::uint64_t finished = 0;  // Rounds. Nobody is ever more than one ahead of a survivor.
+    Contribution outcome;        // Of the last of them.
+    std::map<std::uint32_t, Entry> entered;
+    std::map<NodeId, Arrival> arrivals;
+    bool arrived = false;  // In this tree.
+    Instant ask_at = kNever;
+  };
+
+  void plant_tree(Team& team) const;
+  void advance(std::uint64_t id, Team& team, Instant now, bool settled);
+  std::optional<Contribution> collect(const Team& team) const;
+  void finish(std::uint64_t id, Team& team, Contribution outcome, NodeId source);
+  void release(const Entry& entry, const Team& team);
+  Place keep_table(SegmentId segment, Bytes steps);
+  void send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload = {});
+
+  NodeMemory memory_;
+  Heap& heap_;
+  const View& view_;
+  Outbox& outbox_;
+  std::map<std::uint64_t, Team> teams_;
+  std::set<std::uint64_t> open_;  // Teams that a local rank has entered.
+  std::map<SegmentId, std::pair<Place, std::size_t>> tables_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+// Everything that an agent does besides moving data: it follows the event log, keeps leases, proposes failovers,
+// runs collectives and tells the node's ranks what they need to know. It has a thread and connections of its own, so
+// bulk data never delays a lease.
+#pragma once
+
+#include "core/collectives.h"
+#include "core/failover.h"
+
+namespace ferry {
+
+// After any batch of calls the shell calls poll, and again by next_poll or when an op is in the conductor's inbox.
+// Whenever view().version() has changed while is_member(), it hands a copy of the view to every lane.
+class Conductor {
+ public:
+  // `join` is this agent's join event.
+  Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View view, const Event& join);
+
+  void on_events(std::span<const Event> events);
+  void on_confirmed(Instant asked);
+  void on_message(NodeId from, const Message& message, Bytes payload);
+  // The process is gone. The shell then wakes every lane.
+  void on_rank_exit(std::uint32_t seat);
+
+  void poll(Instant now);
+  Instant next_poll() const { return next_poll_; }
+
+  const View& view() const { return view_; }
+  bool is_member() const { return view_.started() && joined_ && !is_expelled(); }
+  bool is_expelled() const { return memory_.header().expelled; }
+
+ private:
+  std::uint64_t lanes_version() const;
+  void publish_view();
+  bool settle_failures(Instant now);
+  bool report_exits();
+
+  NodeMemory memory_;
+  Outbox& outbox_;
+  View view_;
+  Event join_;
+  const NodeId self_;
+  Liveness liveness_;
+  Failover failover_;
+  Collectives collectives_;
+
+  bool joined_ = false, done_ = false;
+  Instant confirmed_at_, confirm_at_, tick_at_, next_poll_;
+  std::uint64_t published_version_ = 0;
+  std::uint32_t published_failures_ = 0;
+  // Failed nodes whose ranks may still be reading their cache, and until when.
+  std::map<NodeId, Instant> lingering_;
+  std::vector<bool> reported_;  // By seat.
+};
+
+}  // namespace ferry

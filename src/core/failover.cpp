@@ -1,0 +1,120 @@
+#include "core/failover.h"
+
+namespace ferry {
+
+void Failover::on_view() {
+  shards_.clear();
+  for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
+    const Placement shard = view_.placement(shard_of(Rank{rank}, false));
+    if (shard.led_by(self_) || shard.heir() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
+  }
+  std::erase_if(proposed_, [&](const auto& entry) {
+    const auto& [rank, proposal] = entry;
+    const Placement shard = view_.placement(shard_of(rank, false));
+    const bool takeover = proposal.deposes != kNoNode;
+    if (shard.epoch == proposal.epoch && (!takeover || shard.heir() == self_)) return false;
+    if (takeover) liveness_.took_shard_from(proposal.deposes);
+    return true;
+  });
+}
+
+// Those with whom this node shares a shard, and two neighbours each way, so that every node is watched.
+void Failover::add_partners(std::set<NodeId>& partners) const {
+  for (Rank rank : shards_) {
+    const Placement shard = view_.placement(shard_of(rank, false));
+    partners.insert({shard.primary, shard.mirror, view_.layout().home(rank)});
+  }
+  const std::uint32_t nodes = view_.layout().nodes();
+  for (const std::uint32_t step : {1u, nodes - 1}) {
+    int wanted = 2;
+    for (NodeId node{(raw(self_) + step) % nodes}; node != self_ && wanted > 0;
+         node = NodeId{(raw(node) + step) % nodes})
+      if (view_.is_live(node)) partners.insert(node), --wanted;
+  }
+}
+
+bool Failover::may_grant(NodeId node) const {
+  for (const auto& [rank, proposal] : proposed_)
+    if (proposal.deposes == node) return false;
+  return std::ranges::none_of(shards_, [&](Rank rank) {
+    const Placement shard = view_.placement(shard_of(rank, false));
+    return shard.phase == Phase::orphaned && shard.primary == node;
+  });
+}
+
+void Failover::poll(Instant now, bool store_is_up) {
+  const bool trusted = trusts_own_hearing(now, store_is_up) && store_is_up;
+  if (alone_for_good_) return expel(self_);
+  for (Rank rank : shards_)
+    if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
+  if (trusted)
+    for (NodeId node : liveness_.watched())
+      if (liveness_.silence(node, now) >= view_.rules().expel) expel(node);
+}
+
+// A node that hears fewer than half of its partners is more likely cut off than they are dead.
+bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
+  const JobRules& rules = view_.rules();
+  const std::vector<NodeId> partners = liveness_.watched();
+  std::size_t silent = 0, long_silent = 0;
+  for (NodeId node : partners) {
+    silent += liveness_.is_silent(node, now);
+    long_silent += liveness_.silence(node, now) >= rules.expel;
+  }
+  const bool several = partners.size() > 1;
+  alone_for_good_ |= !partners.empty() && long_silent == partners.size() && (several || !store_is_up);
+  if (several && 2 * silent > partners.size()) {
+    doubt_from_ = std::min(doubt_from_, now);
+    doubt_until_ = now + rules.lease;  // When a cut heals, partners do not all answer at once.
+  } else if (now >= doubt_until_) {
+    doubt_from_ = kNever;
+  }
+  // If most partners really are dead, nobody else will say so.
+  return doubt_from_ == kNever || (now - doubt_from_ >= rules.expel + rules.lease && silent < partners.size());
+}
+
+void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
+  const auto propose = [&](EventKind kind, NodeId mirror) {
+    if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
+    proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
+    outbox_.propose({.kind = kind, .subject = mirror, .rank = rank, .epoch = shard.epoch});
+  };
+
+  if (!shard.led_by(self_)) {
+    if (shard.heir() != self_) return;
+    const NodeInfo& primary = view_.node(shard.primary);
+    const bool orphaned = shard.phase == Phase::orphaned;
+    const bool lease_is_unused = orphaned && primary.gone && primary.joins <= 1;
+    if ((orphaned || (trusted && liveness_.is_silent(shard.primary, now))) &&
+        (lease_is_unused || liveness_.grant_has_lapsed(shard.primary, now)))
+      propose(EventKind::promote, choose_mirror(rank, now));
+    return;
+  }
+
+  const NodeId home = view_.layout().home(rank);
+  if (shard.mirror == kNoNode ? shard.phase == Phase::repairing : trusted && liveness_.is_silent(shard.mirror, now))
+    return propose(EventKind::remirror, choose_mirror(rank, now));
+  if (!trusted || shard.phase != Phase::serving || shard.mirror == home) return;
+  // The way home is to become the mirror first. The lane hands over when that copy is whole.
+  if (home != self_ && liveness_.is_steady(home, now) && has_room(home, now)) return propose(EventKind::remirror, home);
+  if (shard.mirror != kNoNode) return;
+  if (const NodeId mirror = choose_mirror(rank, now); mirror != kNoNode) propose(EventKind::remirror, mirror);
+}
+
+NodeId Failover::choose_mirror(Rank rank, Instant now) const {
+  return view_.choose_mirror(rank, self_,
+                             [&](NodeId node) { return !liveness_.is_silent(node, now) && has_room(node, now); });
+}
+
+bool Failover::has_room(NodeId node, Instant now) const {
+  const auto found = full_until_.find(node);
+  return found == full_until_.end() || now >= found->second;
+}
+
+void Failover::expel(NodeId node) {
+  const Incarnation incarnation = view_.node(node).incarnation;
+  if (accused_.emplace(node, incarnation).second)
+    outbox_.propose({.kind = EventKind::expel, .subject = node, .subject_incarnation = incarnation});
+}
+
+}  // namespace ferry

@@ -1,0 +1,50 @@
+// Decides which changes of the view to propose: moving shards, which is quick and harmless, and expelling nodes,
+// which is slow and final. Only one rule here is needed for safety: no takeover while a granted lease may be in use.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/liveness.h"
+
+namespace ferry {
+
+class Failover {
+ public:
+  Failover(NodeId self, const View& view, Liveness& liveness, Outbox& outbox)
+      : self_(self), view_(view), liveness_(liveness), outbox_(outbox) {}
+
+  void on_view();
+  void on_decline(NodeId node, Instant now) { full_until_[node] = now + view_.rules().expel; }
+  void add_partners(std::set<NodeId>& partners) const;
+
+  // Nothing is proposed on the strength of silence unless the store is answering: it would land much too late.
+  void poll(Instant now, bool store_is_up);
+  bool may_grant(NodeId node) const;
+  bool is_alone_for_good() const { return alone_for_good_; }
+
+ private:
+  struct Proposal {
+    std::uint32_t epoch;
+    NodeId deposes;  // The primary, if this is a takeover.
+  };
+
+  bool trusts_own_hearing(Instant now, bool store_is_up);
+  void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
+  NodeId choose_mirror(Rank rank, Instant now) const;
+  bool has_room(NodeId node, Instant now) const;
+  void expel(NodeId node);
+
+  const NodeId self_;
+  const View& view_;
+  Liveness& liveness_;
+  Outbox& outbox_;
+  std::vector<Rank> shards_;           // Those that this node leads or is heir to.
+  std::map<Rank, Proposal> proposed_;  // Those that may still take effect.
+  std::set<std::pair<NodeId, Incarnation>> accused_;
+  std::map<NodeId, Instant> full_until_;
+  Instant doubt_from_ = kNever, doubt_until_;
+  bool alone_for_good_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,86 @@
+// What the streams, primaries and mirrors of one lane share.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "core/outbox.h"
+#include "core/view.h"
+#include "memory/heap.h"
+
+namespace ferry {
+
+// Small limits let the simulator reach every full queue.
+struct LaneLimits {
+  std::size_t stream_window = 4 * MiB;  // Unconfirmed writes from this node to one shard. The rest wait, and merge.
+  std::size_t shard_quota = 32 * MiB;   // What a primary holds for one shard. Beyond it, origins are told to retry.
+  std::size_t repair_window = 4 * MiB;
+  std::size_t image_bytes = kMaxPayload;
+};
+// What holding a message counts against a limit.
+constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }
+
+// An op whose description the lane has copied and checked, so that its rank can no longer change it.
+struct Work {
+  Op* op;
+  ShardId shard;
+  Action action;
+  MutableBytes payload, landing;
+  std::uint32_t seat;
+};
+
+struct Envelope {
+  NodeId from;
+  Message message;
+  Payload payload;
+};
+
+class LaneContext {
+ public:
+  LaneContext(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t lane, const LaneLimits& limits)
+      : memory(memory),
+        heap(heap),
+        outbox(outbox),
+        inbox(memory.header().inboxes[lane]),
+        self(memory.shape().node),
+        lane(lane),
+        limits(limits),
+        unfinished_writes_(memory.shape().seats) {}
+
+  const NodeMemory memory;
+  Heap& heap;
+  Outbox& outbox;
+  Inbox& inbox;
+  const NodeId self;
+  const std::uint32_t lane;
+  const LaneLimits limits;
+  std::shared_ptr<const View> view;
+  std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
+  Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
+
+  bool owns(ShardId shard) const {
+    return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;
+  }
+
+  void send(NodeId to, const Message& message, Payload payload = {}) {
+    if (to != self) return outbox.send(to, message, payload.bytes());
+    loopback.push_back({self, message, std::move(payload).keep()});
+  }
+  Instant set_alarm(Instant at) {
+    alarm = std::min(alarm, at);
+    return at;
+  }
+
+  // Every op passes through accept once, and then through finish once. A malformed one is refused here.
+  std::optional<Work> accept(Op& op);
+  void finish(const Work& work, Result result);
+  bool has_unfinished() const { return unfinished_ > 0; }
+  bool has_unfinished_writes(std::uint32_t seat) const { return unfinished_writes_[seat] > 0; }
+
+ private:
+  std::size_t unfinished_ = 0;
+  std::vector<std::uint32_t> unfinished_writes_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,83 @@
+#include "core/liveness.h"
+
+namespace ferry {
+
+// What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
+// void.
+Liveness::Peer& Liveness::peer(NodeId node) {
+  const Incarnation incarnation = view_.node(node).incarnation;
+  Peer& peer = peers_.try_emplace(node, Peer{.incarnation = incarnation}).first->second;
+  if (peer.incarnation != incarnation) {
+    peer = {.incarnation = incarnation, .granted_at = peer.granted_at};
+    memory_.entry(node).lease = Instant{};
+  }
+  return peer;
+}
+
+void Liveness::set_partners(const std::set<NodeId>& partners, Instant now) {
+  for (auto& [node, known] : peers_)
+    peer(node).watched &= view_.is_live(node) && (partners.contains(node) || is_silent(node, now));
+  for (NodeId node : partners) {
+    if (!view_.is_live(node) || node == memory_.shape().node) continue;
+    Peer& partner = peer(node);
+    if (partner.watched) continue;
+    partner.watched = true;
+    partner.heard_at = now;
+  }
+}
+
+void Liveness::poll(Instant now, std::uint64_t lanes_version) {
+  const Duration lease = view_.rules().lease;
+  // Silence counts only while we were listening.
+  const Duration absent = last_poll_ != kNever && now - last_poll_ > lease / 4 ? now - last_poll_ : Duration{};
+  last_poll_ = now;
+  for (auto& [node, peer] : peers_) {
+    peer.heard_at = std::min(now, peer.heard_at + absent);
+    auto& held = memory_.entry(node).lease;
+    if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
+    if (!peer.watched || now < peer.ping_at) continue;
+    peer.ping_at = now + lease / 4;
+    outbox_.send(node, {.kind = Kind::ping, .index = std::uint64_t(now.time_since_epoch().count())}, {});
+  }
+}
+
+void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant) {
+  Peer& pinger = peer(from);
+  const Instant now = outbox_.now();
+  // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever.
+  const bool grant = may_grant && !is_silent(from, now);
+  if (grant) pinger.granted_at = now;
+  outbox_.send(from, {.kind = Kind::pong, .sequence = pinger.must_have_seen, .index = ping.index, .result = {grant}},
+               {});
+}
+
+void Liveness::on_pong(NodeId from, const Message& pong) {
+  Peer& ponger = peer(from);
+  const Instant now = outbox_.now(), asked{Duration(pong.index)};
+  if (asked > now || asked < Instant{}) return;
+  if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
+  ponger.heard_at = now;
+  if (pong.result.value == 0) return;
+  ponger.offer_until = asked + trusted_part(view_.rules().lease);
+  ponger.offer_version = pong.sequence;
+}
+
+Duration Liveness::silence(NodeId node, Instant now) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.watched ? now - found->second.heard_at : Duration{};
+}
+
+bool Liveness::is_steady(NodeId node, Instant now) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.watched && now >= found->second.steady_from &&
+         silence(node, now) < view_.rules().lease / 2;
+}
+
+std::vector<NodeId> Liveness::watched() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_)
+    if (peer.watched) nodes.push_back(node);
+  return nodes;
+}
+
+}  // namespace ferry

@@ -1,0 +1,58 @@
+// Pings, and the two things that they establish: who is silent, and leases.
+//
+// A lease is a promise from one node to another: "I will take no shard from you until a lease has passed since your
+// ping." One covers all shards of the pair. Its holder counts from before the ping was sent, and takes a tenth off for
+// clock drift, so it always gives up before the grantor moves.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/outbox.h"
+#include "core/view.h"
+#include "memory/node_memory.h"
+
+namespace ferry {
+
+constexpr Duration trusted_part(Duration lease) { return lease - lease / 10; }
+
+class Liveness {
+ public:
+  Liveness(const NodeMemory& memory, const View& view, Outbox& outbox)
+      : memory_(memory), view_(view), outbox_(outbox) {}
+
+  // Partners are pinged. One that falls silent stays a partner until it answers or fails.
+  void set_partners(const std::set<NodeId>& partners, Instant now);
+  // `lanes_version` is the newest view that every lane has acted on.
+  void poll(Instant now, std::uint64_t lanes_version);
+  void on_ping(NodeId from, const Message& ping, bool may_grant);
+  void on_pong(NodeId from, const Message& pong);
+
+  // After a takeover, a grant is good only for a node that knows which shards it has lost.
+  void took_shard_from(NodeId node) { peer(node).must_have_seen = view_.version(); }
+  bool grant_has_lapsed(NodeId node, Instant now) { return now >= peer(node).granted_at + view_.rules().lease; }
+
+  Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
+  bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= view_.rules().lease; }
+  bool is_steady(NodeId node, Instant now) const;  // It has answered for a while.
+  std::vector<NodeId> watched() const;
+
+ private:
+  struct Peer {
+    Incarnation incarnation;
+    bool watched = false;
+    Instant heard_at, steady_from = kNever, ping_at, granted_at;
+    std::uint64_t must_have_seen = 0;
+    Instant offer_until;  // A lease from it, which waits for the lanes to reach offer_version.
+    std::uint64_t offer_version = 0;
+  };
+  Peer& peer(NodeId node);
+
+  NodeMemory memory_;
+  const View& view_;
+  Outbox& outbox_;
+  std::map<NodeId, Peer> peers_;
+  Instant last_poll_ = kNever;
+};
+
+}  // namespace ferry

@@ -1,0 +1,95 @@
+// What agents say to each other: a fixed header, then a payload. Any message may be lost with its connection.
+#pragma once
+
+#include <memory>
+
+#include "memory/action.h"
+
+namespace ferry {
+
+enum class Kind : std::uint32_t {
+  // Requests travel on the connection that their sender dialled.
+  write,       // Origin to primary: number `sequence` of its stream. It has seen all up to `acked` confirmed.
+  get,         // Origin to primary: named `index`, and to see its stream up to `sequence`.
+  log_write,   // Primary to mirror: entry `index` is the write `sequence` of `origin`, if any, with its result.
+  log_filter,  // In a repair: `origin` is applied up to `sequence`. The payload holds its SavedResults.
+  log_end,     // The repair is complete.
+  probe,       // Ignored. It makes a connection that the other end has forgotten fail.
+  ping,        // `index` is the sender's time.
+  arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
+  query,       // Has that round finished?
+  outcome,     // It has. The payload is a Tally and values.
+  // Replies travel back on it.
+  data,       // Answers the get `index`.
+  durable,    // The stream is durable up to `sequence`. The payload holds the results that are not zero.
+  retry,      // A request of this `attempt` was dropped. Send everything again, later.
+  logged,     // The mirror has applied the log up to `index`.
+  log_retry,  // As retry, for the log.
+  pong,       // `index` is the ping's. If result.value is set, a lease for whoever has seen view `sequence`.
+};
+constexpr bool is_reply(Kind kind) { return kind >= Kind::data; }
+
+struct Message {
+  Kind kind{};
+  std::uint32_t payload_bytes = 0;  // Set by the sender's shell.
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint32_t failures = 0;  // View::failures at the sender. Nobody who has seen fewer may act on the message.
+  std::uint32_t attempt = 0;
+  NodeId origin = kNoNode;
+  std::uint32_t unused = 0;
+  std::uint64_t sequence = 0, acked = 0, index = 0;
+  Result result;
+  Action action;
+};
+static_assert(std::has_unique_object_representations_v<Message>, "messages are sent as their bytes");
+
+// Tables of sizes and lists of results can outgrow a piece of data.
+inline constexpr std::size_t kMaxListPayload = 32 * MiB;
+constexpr std::size_t max_payload(Kind kind) {
+  const bool list = kind == Kind::arrive || kind == Kind::outcome || kind == Kind::durable || kind == Kind::log_filter;
+  return list ? kMaxListPayload : kMaxPayload;
+}
+
+struct SavedResult {
+  std::uint64_t sequence;
+  Result result;
+};
+
+// The bytes that came with a message. Unless it owns them or they are `lasting`, they are valid only during the call
+// that delivers them; `keep` makes them last.
+class Payload {
+ public:
+  Payload() = default;
+  explicit Payload(Bytes fleeting) : bytes_(fleeting) {}
+  static Payload lasting(Bytes bytes) {
+    Payload payload(bytes);
+    payload.lasts_ = true;
+    return payload;
+  }
+  static Payload allocate(std::size_t bytes) {
+    Payload payload;
+    const std::size_t slack = bytes >= kPageBytes ? 63 : 0;  // Room to align what vector loops will read.
+    payload.storage_ = std::make_unique_for_overwrite<std::byte[]>(bytes + slack);
+    payload.bytes_ = {payload.storage_.get() + (-reinterpret_cast<std::uintptr_t>(payload.storage_.get()) & slack),
+                      bytes};
+    payload.lasts_ = true;
+    return payload;
+  }
+
+  Bytes bytes() const { return bytes_; }
+  std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
+  Payload keep() && {
+    if (lasts_ || bytes_.empty()) return std::move(*this);
+    Payload copy = allocate(bytes_.size());
+    std::memcpy(copy.storage(), bytes_.data(), bytes_.size());
+    return copy;
+  }
+
+ private:
+  std::unique_ptr<std::byte[]> storage_;
+  Bytes bytes_;
+  bool lasts_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,61 @@
+#include "core/mirror.h"
+
+#include <utility>
+
+namespace ferry {
+
+Mirror::Mirror(LaneContext& context, ShardId shard, const Placement& placement, Replica* whole)
+    : context_(context),
+      shard_(shard),
+      placement_(placement),
+      incomplete_(whole ? nullptr : std::make_unique<Replica>(context.memory, context.heap, shard)),
+      replica_(whole ? whole : incomplete_.get()) {}
+
+std::unique_ptr<Replica> Mirror::on_entry(const Message& entry, Bytes payload) {
+  if (replica_ == nullptr) return nullptr;
+  if (entry.index > applied_ + 1) {
+    context_.send(placement_.primary,
+                  {.kind = Kind::log_retry, .shard = shard_, .epoch = entry.epoch, .attempt = entry.attempt});
+    return nullptr;
+  }
+  owes_ack_ = true;
+  if (entry.index <= applied_) return nullptr;
+  if (!apply(entry, payload)) {
+    replica_ = nullptr;
+    incomplete_.reset();
+    propose(EventKind::decline);
+    return nullptr;
+  }
+  ++applied_;
+  if (entry.kind != Kind::log_end || !incomplete_) return nullptr;
+  propose(EventKind::repaired);
+  return std::move(incomplete_);
+}
+
+// Fails, having changed nothing, if this node cannot do what the primary did.
+bool Mirror::apply(const Message& entry, Bytes payload) {
+  const bool has_origin = raw(entry.origin) < context_.view->layout().nodes();
+  if (entry.kind == Kind::log_filter && has_origin) {
+    Progress& progress = replica_->filter()[entry.origin];
+    progress.applied = entry.sequence;
+    for (std::size_t at = 0; at + sizeof(SavedResult) <= payload.size(); at += sizeof(SavedResult))
+      progress.results.push_back(load<SavedResult>(&payload[at]));
+  }
+  if (entry.kind != Kind::log_write) return true;
+  if (entry.action.verb == Verb::get || !is_well_formed(entry.action, payload)) return false;
+  if (!is_refusal(entry.result.status) && is_refusal(replica_->execute(entry.action, payload).status)) return false;
+  if (has_origin) replica_->record(entry.origin, entry.sequence, entry.acked, entry.result);
+  return true;
+}
+
+void Mirror::acknowledge() {
+  if (std::exchange(owes_ack_, false))
+    context_.send(placement_.primary,
+                  {.kind = Kind::logged, .shard = shard_, .epoch = placement_.epoch, .index = applied_});
+}
+
+void Mirror::propose(EventKind kind) {
+  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch});
+}
+
+}  // namespace ferry

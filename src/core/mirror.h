@@ -1,0 +1,33 @@
+// The mirror of one shard in one epoch. It applies the log in order and at once: it takes no lock and keeps no queue,
+// so two nodes that mirror each other can never wait for each other.
+#pragma once
+
+#include "core/lane_context.h"
+#include "core/replica.h"
+
+namespace ferry {
+
+class Mirror {
+ public:
+  // With a `whole` copy it follows on from that. With null it builds a new one from a repair.
+  Mirror(LaneContext& context, ShardId shard, const Placement& placement, Replica* whole);
+
+  // Returns the new copy, once, when its repair is complete. The caller must keep it while this mirror lives.
+  [[nodiscard]] std::unique_ptr<Replica> on_entry(const Message& entry, Bytes payload);
+  // Once for a batch of entries.
+  void acknowledge();
+
+ private:
+  bool apply(const Message& entry, Bytes payload);
+  void propose(EventKind kind);
+
+  LaneContext& context_;
+  const ShardId shard_;
+  const Placement placement_;
+  std::unique_ptr<Replica> incomplete_;
+  Replica* replica_;  // Null after declining.
+  std::uint64_t applied_ = 0;
+  bool owes_ack_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,31 @@
+// All that the protocol core can do to the world. The agent implements it with sockets, and the simulator without.
+#pragma once
+
+#include "core/event.h"
+#include "core/message.h"
+#include "memory/op.h"
+
+namespace ferry {
+
+// No call blocks, or calls back into the core.
+class Outbox {
+ public:
+  virtual ~Outbox() = default;
+
+  // Leases are checked against the time after a message arrived, which no argument passed in earlier can give.
+  virtual Instant now() = 0;
+
+  // To the same thread of another node. The payload is not needed after the call. Requests to one node arrive in
+  // order, and so do replies; if any is lost, the node that dialled gets on_reset.
+  virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
+  // Whether replies to that node are piling up.
+  virtual bool congested(NodeId node) = 0;
+
+  virtual void wake(Op& op) = 0;
+
+  // As EventLog::append, which signs it with this agent's name, and EventLog::confirm.
+  virtual void propose(Event event) = 0;
+  virtual void confirm(Instant asked) = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,258 @@
+#include "core/primary.h"
+
+#include "base/plant.h"
+#include "memory/arithmetic.h"
+
+namespace ferry {
+
+Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own)
+    : context_(context),
+      shard_(shard),
+      placement_(placement),
+      replica_(replica),
+      gate_(replica.gate()),
+      own_(own),
+      log_(context, shard, placement),
+      failures_seen_(context.view->failures()) {}
+
+// ---- The life of an epoch ----
+
+bool Primary::poll() {
+  if (state_ == State::quiescing) start();
+  if (state_ == State::filling && repair_) repair_->advance();
+  if (state_ == State::serving && must_hand_over()) {
+    stop();  // First, so that the successor need not wait out our lease.
+    context_.outbox.propose({.kind = EventKind::hand_over, .rank = owner_of(shard_), .epoch = placement_.epoch});
+  }
+  if (state_ != State::serving) return false;
+
+  bool worked = has_local_writes();
+  drain_local_log();
+  for (; !parked_.empty(); parked_.pop_front(), worked = true) {
+    const std::size_t weight = weight_of(parked_.front().payload.bytes().size());
+    if (!try_request(parked_.front())) break;
+    waiting_weight_ -= weight;
+  }
+  if (parked_.empty() && retry_lock_at_ != kNever) {
+    retry_lock_at_ = kNever;
+    lock_backoff_.reset();
+    gate_.wanted = 0;
+  }
+  send_confirmations();
+  open_to_ranks();
+  return worked;
+}
+
+// The gate is closed, so once every stripe has been seen free, no rank is writing or ever will be.
+void Primary::start() {
+  if (!gate_.is_unlocked()) {
+    retry_lock_at_ = lock_backoff_.after(context_.outbox.now());
+    return;
+  }
+  retry_lock_at_ = kNever;
+  lock_backoff_.reset();
+  state_ = State::filling;
+  if (placement_.phase == Phase::repairing && is_logged()) repair_.emplace(replica_, log_, context_.limits);
+  on_view();
+}
+
+void Primary::on_view() {
+  if (state_ == State::filling && context_.view->placement(shard_).phase == Phase::serving) serve();
+  if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
+    cut_off_index_ = log_.end();
+    gate_.cut_off = log_.durable() >= cut_off_index_;
+  }
+}
+
+// Both copies are equal now, which makes everything in them durable.
+void Primary::serve() {
+  state_ = State::serving;
+  repair_.reset();
+  log_.advance(log_.end(), [](ShardLog::Entry&) {});
+  for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
+  for (Stripe& stripe : gate_.stripes) stripe.settled = stripe.version.load();
+  gate_.mirror = placement_.mirror;
+  gate_.unprotected = !is_logged() && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
+  gate_.cut_off = true;
+  context_.memory.gate_of(shard_) = context_.memory.place_of(&gate_);
+}
+
+void Primary::stop() {
+  state_ = State::stopped;
+  gate_.opening = 0;
+  gate_.wanted = 0;
+  retry_lock_at_ = kNever;
+  close_local_log();
+}
+
+// A shard goes home as soon as its home holds a whole copy. A damaged copy gives way to the one that is not.
+bool Primary::must_hand_over() const {
+  if (!is_logged()) replica_.accept_damage();
+  return replica_.is_damaged() || placement_.mirror == context_.view->layout().home(owner_of(shard_));
+}
+
+// ---- The ranks of this node ----
+
+// A rank must never overtake a write of its own that is still being relayed.
+void Primary::open_to_ranks() {
+  const bool closed = gate_.opening.load(std::memory_order_relaxed) == 0;
+  if (!closed && !(is_logged() && gate_.log.is_closed())) return;
+  if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
+  if (is_logged()) gate_.log.open();
+  if (closed) gate_.opening = context_.heap.next_opening();
+}
+
+void Primary::take_local_writes(Place newest) {
+  context_.memory.for_each_op(newest, [&](Op& op) {
+    const auto work = context_.accept(op);
+    if (!work) return;
+    if (work->shard != shard_ || work->action.verb == Verb::get) return context_.finish(*work, {0, FERRY_ERR_ARGUMENT});
+    const Message write{.sequence = own_.adopt(*work), .acked = own_.acked(), .action = work->action};
+    commit(context_.self, write, {op.result.value}, Payload::lasting(work->payload),
+           stripes_of(work->action, work->payload));
+  });
+}
+
+// ---- Requests ----
+
+void Primary::on_request(Envelope request) {
+  const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
+  const bool adds_weight = request.message.kind == Kind::write || !parked_.empty() || !held_.empty();
+  if (state_ != State::serving || (full && adds_weight)) return refuse(request);
+  if (parked_.empty() && try_request(request)) return;
+  waiting_weight_ += weight_of(request.payload.bytes().size());
+  parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
+}
+
+void Primary::refuse(const Envelope& request) {
+  context_.send(request.from,
+                {.kind = Kind::retry, .shard = shard_, .epoch = placement_.epoch, .attempt = request.message.attempt});
+}
+
+bool Primary::try_request(Envelope& request) {
+  if (!context_.view->is_live(request.from)) return true;  // It failed while this was parked.
+  return request.message.kind == Kind::write ? try_write(request) : try_get(request);
+}
+
+// With the stripes held, every earlier local write to them is in the local log, and must be logged first.
+bool Primary::lock(StripeSet stripes) {
+  if (!gate_.try_lock(stripes, Holder::lane)) {
+    gate_.wanted = stripes;
+    const Instant now = context_.outbox.now();
+    if (retry_lock_at_ == kNever || now >= retry_lock_at_) retry_lock_at_ = lock_backoff_.after(now);
+    return false;
+  }
+  lock_backoff_.reset();
+  drain_local_log();
+  return true;
+}
+
+bool Primary::try_write(Envelope& request) {
+  const Message& write = request.message;
+  const Progress& progress = replica_.filter()[request.from];
+  if (write.sequence <= progress.applied && !planted(Bug::no_duplicate_filter)) {
+    confirm(request.from, progress.durable);
+    return true;
+  }
+  if (write.sequence > progress.applied + 1 && !planted(Bug::repair_without_filter)) return refuse(request), true;
+
+  const StripeSet stripes = stripes_of(write.action, request.payload.bytes());
+  if (!lock(stripes)) return false;
+  gate_.begin_write(stripes, Holder::lane);
+  const Result result = replica_.execute(write.action, request.payload.bytes());
+  gate_.end_write(stripes);
+  gate_.unlock(stripes);
+  context_.inbox.requests_served += 1;
+  commit(request.from, write, result, std::move(request.payload), stripes);
+  return true;
+}
+
+bool Primary::try_get(const Envelope& request) {
+  const Message& get = request.message;
+  const Action& action = get.action;
+  const Bytes runs = request.payload.bytes();
+  const bool overtook = get.sequence > 0 && get.sequence > replica_.filter()[request.from].applied;
+  if (overtook || context_.outbox.congested(request.from)) return refuse(request), true;
+
+  Message reply{.kind = Kind::data, .shard = shard_, .epoch = placement_.epoch, .index = get.index};
+  const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
+  if (base == nullptr) reply.result.status = FERRY_ERR_BOUNDS;
+  const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
+  const StripeSet stripes = stable ? 0 : stripes_of(action, runs);
+  if (!stable && !lock(stripes)) return false;
+
+  // The bytes cannot change while we hold their stripes, so they are those of this instant.
+  if (is_logged() && context_.outbox.now() >= context_.memory.entry(placement_.mirror).lease.load()) {
+    refuse(request);
+  } else if (base == nullptr) {
+    context_.send(request.from, reply);
+  } else {
+    context_.inbox.requests_served += 1;
+    Payload data = action.runs == 0 ? Payload({base + action.offset, action.bytes}) : Payload::allocate(action.bytes);
+    if (action.runs != 0) gather(action, runs, base, data.storage());
+    if (!is_logged() || gate_.is_settled(stripes)) {
+      context_.send(request.from, reply, std::move(data));
+    } else {
+      waiting_weight_ += weight_of(action.bytes);
+      held_.push_back({log_.end(), request.from, reply, std::move(data).keep()});
+    }
+  }
+  gate_.unlock(stripes);
+  return true;
+}
+
+// ---- Durability ----
+
+void Primary::commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes) {
+  replica_.record(origin, write.sequence, write.acked, result);
+  if (state_ == State::stopped) return;  // Its stream sends it to whoever serves next.
+  if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
+  if (!is_logged()) return;
+  log_.append({{.kind = Kind::log_write,
+                .origin = origin,
+                .sequence = write.sequence,
+                .acked = write.acked,
+                .result = result,
+                .action = write.action},
+               std::move(payload),
+               stripes});
+}
+
+void Primary::on_log_reply(NodeId from, const Message& reply) {
+  if (from != placement_.mirror || reply.epoch != placement_.epoch || state_ == State::stopped) return;
+  reply.kind == Kind::logged ? on_durable(reply.index) : log_.on_retry(reply.attempt);
+}
+
+void Primary::on_durable(std::uint64_t index) {
+  log_.advance(index, [&](const ShardLog::Entry& entry) {
+    if (state_ != State::serving) return;
+    gate_.settle(entry.stripes);
+    confirm(entry.message.origin, entry.message.sequence);
+  });
+  if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;
+  for (; !held_.empty() && held_.front().index <= log_.durable(); held_.pop_front()) {
+    HeldReply& reply = held_.front();
+    waiting_weight_ -= weight_of(reply.data.bytes().size());
+    context_.send(reply.to, reply.message, std::move(reply.data));
+  }
+}
+
+void Primary::confirm(NodeId origin, std::uint64_t sequence) {
+  std::uint64_t& durable = replica_.filter()[origin].durable;
+  durable = std::max(durable, sequence);
+  if (to_confirm_.empty() || to_confirm_.back() != origin) to_confirm_.push_back(origin);
+}
+
+// Each confirmation repeats every result that its origin may lack, so losing one loses nothing.
+void Primary::send_confirmations() {
+  std::ranges::sort(to_confirm_);
+  for (auto at = to_confirm_.begin(); at != to_confirm_.end(); at = std::upper_bound(at, to_confirm_.end(), *at)) {
+    const Progress& progress = replica_.filter()[*at];
+    context_.send(*at,
+                  {.kind = Kind::durable, .shard = shard_, .epoch = placement_.epoch, .sequence = progress.durable},
+                  Payload(std::as_bytes(std::span(progress.results))));
+  }
+  to_confirm_.clear();
+}
+
+}  // namespace ferry

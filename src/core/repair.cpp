@@ -1,0 +1,35 @@
+#include "core/repair.h"
+
+#include "base/plant.h"
+
+namespace ferry {
+
+void Repair::advance() {
+  while (!ended_ && log_.weight() < limits_.repair_window)
+    segment_ != replica_.segments().end() ? append_image() : append_end();
+}
+
+void Repair::append_image() {
+  const auto [segment, size] = *segment_;
+  const auto append = [&, segment = segment](Verb verb, std::uint64_t offset, std::uint32_t bytes, Bytes data = {}) {
+    const Action action{.segment = segment, .offset = offset, .bytes = bytes, .verb = verb};
+    log_.append({{.kind = Kind::log_write, .action = action}, Payload::lasting(data)});
+  };
+  if (offset_ == 0) append(Verb::define, size, 0);
+  if (offset_ % kMaxReserve == 0) append(Verb::reserve, offset_, std::min(size - offset_, kMaxReserve));
+  const Bytes image(replica_.find(segment, size) + offset_, std::min(size - offset_, limits_.image_bytes));
+  append(Verb::put, offset_, image.size(), image);
+  offset_ += image.size();
+  if (offset_ == size) ++segment_, offset_ = 0;
+}
+
+void Repair::append_end() {
+  if (!planted(Bug::repair_without_filter))
+    for (const auto& [origin, progress] : replica_.filter())
+      log_.append({{.kind = Kind::log_filter, .origin = origin, .sequence = progress.applied},
+                   Payload(std::as_bytes(std::span(progress.results)))});
+  log_.append({{.kind = Kind::log_end}});
+  ended_ = true;
+}
+
+}  // namespace ferry

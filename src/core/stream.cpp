@@ -1,0 +1,211 @@
+#include "core/stream.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "memory/arithmetic.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kLookBack = 32;  // Finding a partner is worth only a bounded search.
+
+bool can_merge(const Action& action) {
+  return action.verb == Verb::accumulate && action.has(Action::mergeable) && action.runs == 0;
+}
+
+template <class Requests>
+auto* find_recent(Requests& requests, const Action& action) {
+  int budget = kLookBack;
+  for (auto at = requests.rbegin(); at != requests.rend() && budget-- > 0; ++at)
+    if (at->work.action == action) return &*at;
+  return decltype(&requests.back()){};
+}
+
+}  // namespace
+
+bool Stream::Request::carries(std::uint32_t seat) const {
+  return work.seat == seat || std::ranges::any_of(riders, [seat](const Work& rider) { return rider.seat == seat; });
+}
+
+Stream::Stream(LaneContext& context, ShardId shard)
+    : context_(context), shard_(shard), placement_(context.view->placement(shard)) {}
+
+void Stream::submit(const Work& work) {
+  if (placement_.phase == Phase::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
+  if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
+    // Every write to a sealed segment was confirmed long ago, so this get need not queue.
+    if (!share_fetch(work)) transmit(gets_.emplace_back(work));
+    return;
+  }
+  // Whatever this rank has waiting must now go first, unless this op can join it.
+  const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.seat); });
+  if (earlier != held_.end() && earlier->work.action != work.action) ready_.splice(ready_.end(), held_, earlier);
+  if (!merge(work)) {
+    // While one sum is on its way to a range, the next one gathers here.
+    const bool hold = can_merge(work.action) && held_.size() < kLookBack && is_ahead(work.action);
+    (hold ? held_ : ready_).emplace_back(work);
+  }
+  pump();
+}
+
+bool Stream::share_fetch(const Work& get) {
+  Request* fetch = get.action.runs == 0 ? find_recent(gets_, get.action) : nullptr;
+  if (fetch == nullptr || fetch->work.op->sealing != get.op->sealing) return false;
+  fetch->riders.push_back(get);
+  return true;
+}
+
+bool Stream::merge(const Work& write) {
+  Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
+  if (sum == nullptr) return false;
+  if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
+    sum->warning = FERRY_ERR_INEXACT;
+  sum->riders.push_back(write);
+  context_.inbox.merges += 1;
+  return true;
+}
+
+bool Stream::is_ahead(const Action& action) const {
+  return find_recent(ready_, action) != nullptr || find_recent(writes_, action) != nullptr;
+}
+
+void Stream::release_held() {
+  for (auto at = held_.begin(); at != held_.end();) {
+    const auto held = at++;
+    if (!is_ahead(held->work.action)) ready_.splice(ready_.end(), held_, held);
+  }
+}
+
+void Stream::pump() {
+  while (can_send() && !ready_.empty()) {
+    Request& next = ready_.front();
+    const bool is_get = next.work.action.verb == Verb::get;
+    if (!is_get && in_flight_ >= context_.limits.stream_window) return;
+    if (!is_get) in_flight_ += weight_of(next.work.payload.size());
+    next.sequence = is_get ? numbered_ : ++numbered_;
+    Requests& sent = is_get ? gets_ : writes_;
+    sent.splice(sent.end(), ready_, ready_.begin());
+    transmit(next);
+  }
+}
+
+std::uint64_t Stream::adopt(const Work& work) {
+  FERRY_CHECK(held_.empty());
+  in_flight_ += weight_of(work.payload.size());
+  return writes_.emplace_back(work).sequence = ++numbered_;
+}
+
+void Stream::transmit(Request& request) {
+  if (!can_send()) return;
+  const Action& action = request.work.action;
+  const bool is_get = action.verb == Verb::get;
+  if (is_get) request.tag = ++last_tag_;
+  // Our own primary may log the staged bytes themselves: it needs them only until the write is durable.
+  const Bytes payload = request.work.payload;
+  context_.send(placement_.primary,
+                {.kind = is_get ? Kind::get : Kind::write,
+                 .shard = shard_,
+                 .epoch = placement_.epoch,
+                 .failures = context_.view->failures(),
+                 .attempt = attempt_,
+                 .sequence = request.sequence,
+                 .acked = acked_,
+                 .index = request.tag,
+                 .action = action},
+                action.runs == 0 ? Payload::lasting(payload) : Payload(payload));
+}
+
+void Stream::suspend() {
+  if (!can_send() || (writes_.empty() && gets_.empty())) return;
+  ++attempt_;
+  resume_at_ = context_.set_alarm(backoff_.after(context_.outbox.now()));
+}
+
+void Stream::resend() {
+  resume_at_ = kNever;
+  context_.inbox.retries += !writes_.empty() || !gets_.empty();
+  for (Request& write : writes_) transmit(write);
+  for (Request& get : gets_) transmit(get);
+  pump();
+}
+
+void Stream::on_view() {
+  const Placement old = std::exchange(placement_, context_.view->placement(shard_));
+  if (placement_.epoch == old.epoch && placement_.phase == old.phase) return;
+  ++attempt_;
+  backoff_.reset();
+  if (placement_.phase != Phase::lost) return resend();
+  for (Requests* list : {&writes_, &gets_, &ready_, &held_})
+    while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
+}
+
+void Stream::on_reset(NodeId node) {
+  if (node == placement_.primary) suspend();
+}
+
+void Stream::on_alarm(Instant now) {
+  if (now >= resume_at_) resend();
+  context_.set_alarm(resume_at_);
+}
+
+NodeId Stream::take_silent_node() {
+  const bool waiting = can_send() && !(writes_.empty() && gets_.empty());
+  return !std::exchange(heard_, !waiting) && waiting ? placement_.primary : kNoNode;
+}
+
+void Stream::on_reply(NodeId from, const Message& reply, Bytes payload) {
+  if (!is_current(from, reply)) return;
+  heard_ = true;
+  if (reply.kind == Kind::durable) on_durable(reply.sequence, payload);
+  if (reply.kind == Kind::data) on_data(reply, payload);
+  if (reply.kind == Kind::retry && reply.attempt == attempt_) suspend();
+}
+
+void Stream::on_durable(std::uint64_t sequence, Bytes results) {
+  if (sequence <= acked_ || sequence > numbered_) return;
+  const bool unprotected = placement_.mirror == kNoNode && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
+  while (acked_ < sequence) {
+    ++acked_;
+    Result result;
+    for (; results.size() >= sizeof(SavedResult); results = results.subspan(sizeof(SavedResult))) {
+      const auto saved = load<SavedResult>(results.data());
+      if (saved.sequence > acked_) break;
+      if (saved.sequence == acked_) result = saved.result;
+    }
+    if (result.status == FERRY_OK)
+      result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
+    in_flight_ -= weight_of(writes_.front().work.payload.size());
+    finish(writes_, writes_.begin(), result);
+  }
+  backoff_.reset();
+  release_held();
+  pump();
+}
+
+MutableBytes Stream::landing(NodeId from, const Message& reply) {
+  const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
+  const bool wanted = is_current(from, reply) && get != gets_.end() && get->work.landing.size() == reply.payload_bytes;
+  return wanted ? get->work.landing : MutableBytes();
+}
+
+void Stream::on_data(const Message& reply, Bytes payload) {
+  const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
+  if (get == gets_.end()) return;
+  if (reply.result.status == FERRY_OK) {
+    if (payload.size() != get->work.landing.size()) return;
+    for (const Work& rider : get->riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
+    if (payload.data() != get->work.landing.data())
+      std::memcpy(get->work.landing.data(), payload.data(), payload.size());
+  }
+  backoff_.reset();
+  finish(gets_, get, reply.result);
+}
+
+void Stream::finish(Requests& list, Requests::iterator request, Result result) {
+  for (const Work& rider : request->riders) context_.finish(rider, result);
+  context_.finish(request->work, result);
+  list.erase(request);
+}
+
+}  // namespace ferry
