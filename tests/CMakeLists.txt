@@ -1,6 +1,7 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+add_subdirectory(store)
 add_subdirectory(halcyon)
 if(TARGET ferry)
   add_subdirectory(behaviour)

@@ -1,0 +1,168 @@
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <deque>
+#include <future>
+#include <random>
+#include <thread>
+
+#include "net/socket.h"
+#include "store/log_wire.h"
+#include "store/recorder.h"
+
+namespace ferry::test {
+namespace {
+
+const Secret kSecret("secret", "job");
+
+LogFactory client_of(Endpoint server, const Secret& secret = kSecret) {
+  return [=](EventLog::Listener listener) { return connect_to_log(server, secret, std::move(listener)); };
+}
+
+bool becomes(short ready, const Fd& fd, Duration within) {
+  pollfd one{.fd = fd.get(), .events = ready};
+  return poll(&one, 1, within / 1ms) > 0;
+}
+
+Fd connect_raw(Endpoint server) {
+  Fd fd = dial_tcp(server);
+  EXPECT_TRUE(becomes(POLLOUT, fd, 1min));
+  return fd;
+}
+
+// Relays one connection at a time, and cuts each after a random number of bytes.
+class Cutter {
+ public:
+  explicit Cutter(Endpoint server) : thread_([=, this](std::stop_token stop) { run(server, stop); }) {}
+  Endpoint endpoint() const { return local_endpoint(listener_.get()); }
+
+ private:
+  void run(Endpoint server, std::stop_token stop) {
+    for (std::minstd_rand random(1); !stop.stop_requested();) {
+      if (!becomes(POLLIN, listener_, 10ms)) continue;
+      const Fd ends[] = {accept_tcp(listener_.get()), connect_raw(server)};
+      std::size_t budget[] = {random() % 3000, random() % 3000};
+      for (int from = 0; budget[0] > 0 && budget[1] > 0 && !stop.stop_requested(); from ^= 1) {
+        if (!becomes(POLLIN, ends[from], 1ms)) continue;
+        char bytes[3000];
+        const ssize_t size = recv(ends[from].get(), bytes, budget[from], 0);
+        if (size <= 0 || send(ends[from ^ 1].get(), bytes, size, MSG_NOSIGNAL) != size) break;
+        budget[from] -= size;
+      }
+    }
+  }
+
+  const Fd listener_ = listen_tcp({kLoopback, 0});
+  std::jthread thread_;
+};
+
+class Embedded : public testing::Test {
+ protected:
+  std::optional<LogServer> server{std::in_place, Endpoint{kLoopback, 0}, kSecret, make_memory_log};
+  const Endpoint endpoint = server->endpoint();
+};
+
+TEST_F(Embedded, AThousandClientsSeeOneOrder) {
+  rlimit files;
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+
+  std::deque<Recorder> clients;
+  for (std::uint32_t i = 0; i < 1000; ++i) clients.emplace_back(client_of(endpoint))->append(numbered(i, 0));
+  await("every join", [&] { return progress_in(clients[0].events()).size() == 1000; });
+  const std::vector<Event> log = clients[0].events();
+  for (Recorder& client : clients) {
+    client.await_size(log.size());
+    ASSERT_TRUE(std::equal(log.begin(), log.end(), client.events().begin()));
+  }
+}
+
+TEST_F(Embedded, AConfirmationFollowsAllThatAnybodyHadSeen) {
+  Recorder writer(client_of(endpoint));
+  for (std::uint32_t i = 0; i < 20'000; ++i) writer->append(numbered(0, i));
+  writer.await_size(20'000);
+  EXPECT_GE(Recorder(client_of(endpoint)).confirm(), 20'000u);
+}
+
+TEST_F(Embedded, ConnectionsCutAtAnyByteLoseNothing) {
+  const Cutter cutter(endpoint);
+  Recorder steady(client_of(endpoint)), shaky(client_of(cutter.endpoint()));
+  for (std::uint32_t i = 0; i < 200; ++i) {
+    shaky->append(numbered(1, i));
+    if (i % 5 == 4) await("the events to land", [&] { return progress_in(shaky.events())[NodeId{1}] > i; });
+  }
+  const std::vector<Event> seen = shaky.events();
+  steady.await_size(seen.size());
+  EXPECT_TRUE(std::equal(seen.begin(), seen.end(), steady.events().begin()));
+}
+
+TEST_F(Embedded, StrangersNeitherReadNorWriteNorDelay) {
+  std::vector<Fd> silent;
+  for (int i = 0; i < 100; ++i) silent.push_back(connect_raw(endpoint));
+  Recorder other_job(client_of(endpoint, Secret("secret", "another job")));
+  other_job->append(numbered(9, 0));
+
+  log_wire::Stream forger(connect_raw(endpoint));
+  forger.put(log_wire::Hello{});
+  forger.put(log_wire::Message{.event = numbered(9, 0)});
+  forger.send();
+
+  Recorder member(client_of(endpoint));
+  member->append(numbered(0, 0));
+  await("the forger to be dropped", [&] { return !forger.receive(); });
+  EXPECT_TRUE(forger.take<log_wire::Challenge>());
+  EXPECT_FALSE(forger.take<std::byte>());
+  member.await_size(1);
+  EXPECT_EQ(member.confirm(), 1u);
+  EXPECT_EQ(member.events()[0], numbered(0, 0));
+  EXPECT_EQ(other_job.size(), 0u);
+}
+
+TEST(EmbeddedClient, DoesNotBelieveAnImpostor) {
+  const Fd listener = listen_tcp({kLoopback, 0});
+  Recorder client(client_of(local_endpoint(listener.get())));
+  ASSERT_TRUE(becomes(POLLIN, listener, 1min));
+  log_wire::Stream impostor(accept_tcp(listener.get()));
+  impostor.put(random_nonce());
+  impostor.send();
+  std::optional<log_wire::Hello> hello;
+  await("a hello", [&] { return impostor.receive() && (hello = impostor.take<log_wire::Hello>()); });
+  impostor.put(hello->signature);
+  impostor.put(log_wire::Message{.event = numbered(9, 0)});
+  impostor.send();
+  await("the client to hang up", [&] { return !impostor.receive(); });
+  EXPECT_EQ(client.size(), 0u);
+}
+
+TEST_F(Embedded, AStalledClientDelaysNeitherOthersNorTheEnd) {
+  std::promise<void> release;
+  std::atomic<bool> is_stalled = false;
+  const auto stall = [&, released = release.get_future().share()](auto) { is_stalled = true, released.wait(); };
+  const auto stalled = connect_to_log(endpoint, kSecret, {.on_events = stall});
+
+  constexpr std::uint32_t kMoreThanSocketsHold = 200'000;
+  Recorder writer(client_of(endpoint));
+  for (std::uint32_t i = 0; i < kMoreThanSocketsHold; ++i) writer->append(numbered(0, i));
+  writer.await_size(kMoreThanSocketsHold);
+  await("the stall", [&] { return is_stalled.load(); });
+  server.reset();
+  release.set_value();
+}
+
+TEST(EmbeddedServer, HandsOverItsLastEventsBeforeItGoes) {
+  EventLog* backing = nullptr;
+  std::optional<LogServer> server(std::in_place, Endpoint{kLoopback, 0}, kSecret, [&](EventLog::Listener listener) {
+    auto log = make_memory_log(std::move(listener));
+    backing = log.get();
+    return log;
+  });
+  Recorder client(client_of(server->endpoint()));
+  client.confirm();
+  for (std::uint32_t i = 0; i < 100; ++i) backing->append(numbered(0, i));
+  server.reset();
+  client.await_size(100);
+}
+
+}  // namespace
+}  // namespace ferry::test

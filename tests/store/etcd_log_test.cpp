@@ -1,0 +1,153 @@
+#include <signal.h>
+
+#include <atomic>
+#include <deque>
+#include <thread>
+
+#include "store/etcd_cluster.h"
+#include "store/etcd_meeting.h"
+#include "store/recorder.h"
+
+namespace ferry::test {
+namespace {
+
+class EtcdLog : public testing::Test {
+ protected:
+  LogFactory log_on(std::size_t member) { return log_through(etcd.access(), member); }
+  LogFactory log_through(const EtcdAccess& access, std::size_t member) {
+    return [=, this](EventLog::Listener listener) {
+      return make_etcd_log({access, run, member, 10ms, [this] { ++removals; }}, std::move(listener));
+    };
+  }
+
+  // Every client writes, and each must then see all of it, once and in one order.
+  void write_and_check(
+      std::uint32_t count, const std::function<void()>& halfway = [] {}) {
+    for (const std::uint32_t end = written + count; written < end; ++written) {
+      if (written == end - count / 2) halfway();
+      for (std::uint32_t i = 0; i < clients.size(); ++i) clients[i]->append(numbered(i, written));
+      std::this_thread::sleep_for(1ms);
+    }
+    const std::size_t total = written * clients.size();
+    clients[0].await_size(total);
+    for (Recorder& client : clients) {
+      ASSERT_EQ(client.confirm(), total);
+      ASSERT_EQ(client.events(), clients[0].events());
+    }
+    for (const auto& [writer, progress] : progress_in(clients[0].events())) ASSERT_EQ(progress, written);
+  }
+
+  void SetUp() override {
+    for (std::size_t member = 0; member < 3; ++member) clients.emplace_back(log_on(member));
+  }
+
+  EtcdCluster etcd;
+  const EtcdRun run = meet({.access = etcd.access(), .job = "job", .secret = {"secret", "job"}, .limit = 1min}).run;
+  std::atomic<int> removals = 0;
+  std::deque<Recorder> clients;
+  std::uint32_t written = 0;
+};
+
+TEST_F(EtcdLog, SurvivesTheDeathOfEachMember) {
+  for (int member = 0; member < 3; ++member) {
+    write_and_check(100, [&] { etcd.kill(member); });
+    etcd.start(member);
+  }
+}
+
+TEST_F(EtcdLog, SurvivesTheSilenceOfEachMember) {
+  for (int member = 0; member < 3; ++member) {
+    write_and_check(100, [&] { etcd.signal(member, SIGSTOP); });
+    etcd.signal(member, SIGCONT);
+  }
+  write_and_check(100);
+}
+
+TEST_F(EtcdLog, AClientThatOnlyListensLeavesASilentMember) {
+  write_and_check(2);
+  etcd.signal(0, SIGSTOP);
+  clients[1]->append(numbered(1, 2));
+  clients[0].await_size(7);
+}
+
+TEST_F(EtcdLog, ConfirmsNothingWithoutAQuorumAndLosesNothingInAnOutage) {
+  write_and_check(10);
+  etcd.kill(1);
+  etcd.kill(2);
+  const Instant cut = Clock::now();
+  write_and_check(10, [&] {
+    for (; Clock::now() < cut + 3s; std::this_thread::sleep_for(10ms)) clients[0]->confirm(Clock::now());
+    EXPECT_FALSE(clients[0].has_confirmation_since(cut));
+    etcd.kill(0);
+    for (int member = 0; member < 3; ++member) etcd.start(member);
+  });
+  EXPECT_EQ(removals, 0);
+}
+
+// The last member of another cluster is what a member on the wrong side of a cut is: alive, leaderless and out of date.
+TEST_F(EtcdLog, PassesOverAMemberThatIsCutOff) {
+  EtcdCluster other;
+  other.kill(1);
+  other.kill(2);
+  write_and_check(10);
+  EtcdAccess access = etcd.access();
+  access.urls[0] = other.access().urls[0];
+  EXPECT_EQ(Recorder(log_through(access, 0)).confirm(), 30u);
+}
+
+TEST_F(EtcdLog, SurvivesCompaction) {
+  write_and_check(20);
+  etcd.compact();
+  Recorder late(log_on(1));
+  write_and_check(20, [&] { etcd.kill(0); });  // Its client resumes from a revision that may be gone.
+  EXPECT_EQ(late.confirm(), 120u);
+  EXPECT_EQ(late.events(), clients[0].events());
+}
+
+TEST_F(EtcdLog, RemovalLeavesNoKeyAndComesAfterTheLastEvent) {
+  write_and_check(10);
+  ASSERT_TRUE(remove_run(etcd.access(), run, 1min));
+  await("everybody to notice", [&] { return removals == 3; });
+
+  Recorder late(log_on(0));
+  late->append(numbered(7, 0));
+  await("the latecomer to notice", [&] { return removals == 4; });
+  EXPECT_EQ(late.events(), clients[0].events());
+  EXPECT_TRUE(etcd.keys().empty());
+
+  etcd.compact();
+  Recorder too_late(log_on(0));
+  too_late->confirm(Clock::now());
+  await("the last to notice", [&] { return removals == 5; });
+  EXPECT_FALSE(too_late.has_confirmation_since({}));
+}
+
+TEST(EtcdSecurity, NeedsTheCertificatesAndThePassword) {
+  EtcdCluster etcd(1, EtcdCluster::Security::certificates_and_password);
+  Meeting meeting{.job = "job", .secret = {"secret", "job"}, .limit = 1h};
+  for (auto field : {&EtcdAccess::ca_file, &EtcdAccess::user, &EtcdAccess::password}) {
+    meeting.access = etcd.access();
+    (meeting.access.*field).clear();
+    EXPECT_THROW(meet(meeting), EtcdError);  // At once, and not after the limit.
+  }
+  meeting.access = etcd.access();
+  meeting.access.cert_file = meeting.access.key_file = "";
+  meeting.limit = 1s;  // This one may look like a mere reset.
+  EXPECT_THROW(meet(meeting), EtcdError);
+
+  meeting.access = etcd.access();
+  meeting.limit = 1min;
+  const EtcdRun run = meet(meeting).run;
+  Recorder client([&](EventLog::Listener listener) { return make_etcd_log({etcd.access(), run}, listener); });
+  client->append(numbered(0, 0));
+  client.await_size(1);
+  etcd.kill(0);  // It forgets who was logged in.
+  etcd.start(0);
+  client->append(numbered(0, 1));
+  client.await_size(2);
+  EXPECT_TRUE(remove_run(etcd.access(), run, 1min));
+  EXPECT_TRUE(etcd.keys().empty());
+}
+
+}  // namespace
+}  // namespace ferry::test

@@ -1,0 +1,107 @@
+#include "store/etcd_meeting.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "store/etcd_cluster.h"
+#include "store/recorder.h"
+
+namespace ferry::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::ThrowsMessage;
+
+class EtcdMeeting : public testing::Test {
+ protected:
+  Meeting machine(std::uint32_t number, std::uint32_t machines = 2) const {
+    return {etcd.access(), "job", number, machines, "--nodes 2", Secret("open sesame", "job"), 1min};
+  }
+  static std::future<Admission> arrive(const Meeting& meeting) { return std::async(std::launch::async, meet, meeting); }
+
+  void expect_refusal(const std::vector<Meeting>& meetings, const std::string& message) {
+    std::vector<std::future<Admission>> attempts;
+    for (const Meeting& meeting : meetings) attempts.push_back(arrive(meeting));
+    for (auto& attempt : attempts)
+      EXPECT_THAT([result = attempt.share()] { result.get(); }, ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+    EXPECT_TRUE(etcd.keys().empty());
+  }
+
+  EtcdCluster etcd{1};
+};
+
+TEST_F(EtcdMeeting, MachinesShareARunAndKeepTheSecretOut) {
+  std::vector<std::future<Admission>> others;
+  for (std::uint32_t i = 1; i < 16; ++i) others.push_back(arrive(machine(i, 16)));
+  const EtcdRun run = meet(machine(0, 16)).run;
+  for (auto& other : others) EXPECT_EQ(other.get().run.prefix, run.prefix);
+  EXPECT_EQ(find_running_job(machine(3, 16)).run.prefix, run.prefix);
+  for (const auto& entry : etcd.keys()) EXPECT_THAT(entry.key + entry.value, Not(HasSubstr("sesame")));
+
+  ASSERT_TRUE(remove_run(etcd.access(), run, 1min));
+  EXPECT_TRUE(etcd.keys().empty());
+  EXPECT_THAT([&] { find_running_job(machine(3, 16)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("nothing to rejoin")));
+}
+
+TEST_F(EtcdMeeting, LeftoversOfACrashedJobAreNotBelieved) {
+  const auto log_of = [&](const EtcdRun& run) {
+    return [=, this](EventLog::Listener listener) { return make_etcd_log({etcd.access(), run}, listener); };
+  };
+  auto second = arrive(machine(1));
+  const EtcdRun crashed = meet(machine(0)).run;
+  second.get();
+  Recorder old(log_of(crashed));
+  old->append(numbered(0, 0));
+  old.await_size(1);
+
+  second = arrive(machine(1));
+  ASSERT_EQ(second.wait_for(500ms), std::future_status::timeout);
+  const EtcdRun fresh = meet(machine(0)).run;
+  EXPECT_EQ(second.get().run.prefix, fresh.prefix);
+  EXPECT_EQ(Recorder(log_of(fresh)).confirm(), 0u);
+  EXPECT_EQ(old.confirm(), 1u);  // Had it not crashed after all, it would be none the worse.
+}
+
+TEST_F(EtcdMeeting, ALauncherKilledWhileItWaitsDoesNotHoldUpTheNextJob) {
+  const nlohmann::json abandoned = {{"lease", EtcdClient(etcd.access(), 0).grant_lease(1h)},
+                                    {"revision", 1},
+                                    {"shape", "another"},
+                                    {"signature", ""},
+                                    {"tickets", nlohmann::json::array()},
+                                    {"refusal", ""}};
+  EtcdClient(etcd.access(), 0).put("/ferry/job/run", abandoned.dump(), abandoned["lease"]);
+  auto second = arrive(machine(1));
+  await("its answer to the abandoned run", [&] { return etcd.keys().size() == 2; });
+  const EtcdRun fresh = meet(machine(0)).run;
+  EXPECT_EQ(second.get().run.prefix, fresh.prefix);
+}
+
+TEST_F(EtcdMeeting, EverybodyHearsOfADisagreement) {
+  Meeting odd = machine(1);
+  odd.shape = "--nodes 3";
+  expect_refusal({machine(0), odd}, "machine 0 has --machines 2 --nodes 2, but machine 1 has --machines 2 --nodes 3");
+}
+
+TEST_F(EtcdMeeting, EverybodyHearsOfAWrongSecret) {
+  Meeting odd = machine(1);
+  odd.secret = Secret("open barley", "job");
+  expect_refusal({machine(0), odd}, "different secret files");
+}
+
+TEST_F(EtcdMeeting, EverybodyHearsOfANumberGivenTwice) {
+  expect_refusal({machine(0, 3), machine(1, 3), machine(1, 3)}, "both given --machine 1");
+}
+
+TEST_F(EtcdMeeting, EverybodyHearsWhoNeverCame) {
+  Meeting first = machine(0, 4), second = machine(1, 4);
+  first.limit = 3s;
+  expect_refusal({first, second}, "machines 2, 3 of job job did not turn up");
+  second.limit = 100ms;
+  expect_refusal({second}, "machine 0 of job job did not turn up");
+}
+
+}  // namespace
+}  // namespace ferry::test
