@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 
 #include <optional>
-#include <vector>
+#include <string>
 
 #include "base/fd.h"
 #include "core/event.h"
@@ -45,23 +45,22 @@ class Stream {
 
   template <class Record>
   void put(const Record& record) {
-    const Bytes bytes = bytes_of(record);
-    out_.insert(out_.end(), bytes.begin(), bytes.end());
+    out_.append(reinterpret_cast<const char*>(bytes_of(record).data()), sizeof record);
   }
   bool has_unsent() const { return !out_.empty(); }
   // A failure is left for receive() to find, after whatever the peer sent before it.
   void send() {
     if (out_.empty()) return;
     const ssize_t sent = ::send(fd(), out_.data(), out_.size(), MSG_NOSIGNAL);
-    if (sent > 0) out_.erase(out_.begin(), out_.begin() + sent);
+    if (sent > 0) out_.erase(0, sent);
   }
 
   // Reads once. False when the connection has ended.
   bool receive() {
-    in_.erase(in_.begin(), in_.begin() + std::exchange(taken_, 0));
-    std::byte buffer[32 * KiB];
+    in_.erase(0, std::exchange(taken_, 0));
+    char buffer[32 * KiB];
     const ssize_t got = recv(fd(), buffer, sizeof buffer, 0);
-    if (got > 0) in_.insert(in_.end(), buffer, buffer + got);
+    if (got > 0) in_.append(buffer, got);
     return got > 0 || (got < 0 && (errno == EAGAIN || errno == EINTR));
   }
   template <class Record>
@@ -72,7 +71,7 @@ class Stream {
 
  private:
   Fd fd_;
-  std::vector<std::byte> in_, out_;
+  std::string in_, out_;
   std::size_t taken_ = 0;
 };
 
