@@ -1,0 +1,155 @@
+// Jobs on several machines, each of which is a launcher on this one.
+#include <deque>
+
+#include "launcher/rig.h"
+#include "store/etcd_cluster.h"
+
+namespace ferry::test {
+namespace {
+
+const std::string kSecretText = "open sesame, and be quick about it";
+
+class Machines : public testing::Test {
+ protected:
+  explicit Machines(int members = 1, EtcdCluster::Security security = {}) : etcd(members, security) {}
+
+  std::string common_options() const {
+    return fmt::format("--nodes 2 --interface lo --secret-file {} {}", secret_file, etcd.options());
+  }
+  Launcher& start(int machine, const std::string& options, const std::string& environment = "") {
+    return machines.emplace_back(
+        fmt::format("{} --job job --machines 3 --machine {} {}", common_options(), machine, options), program.command(),
+        environment);
+  }
+  void start_all(const std::string& options = "", const std::string& environment = "") {
+    for (int machine = 0; machine < 3; ++machine) start(machine, options, environment);
+    for (int machine = 0; machine < 3; ++machine) await_ranks(machines[machine], 2 * machine, 2 * machine + 1);
+  }
+  void expect_success_on(std::initializer_list<int> indices, const std::string& message = "") {
+    program.finish();
+    for (int index : indices) machines[index].expect_end(0, message);
+    EXPECT_TRUE(etcd.keys().empty());
+  }
+
+  EtcdCluster etcd;
+  const Scratch scratch;
+  const std::string secret_file = scratch.write("secret", kSecretText);
+  const Barriers program;
+  std::deque<Launcher> machines;
+};
+
+class MachinesWithThreeMembers : public Machines {
+ protected:
+  MachinesWithThreeMembers() : Machines(3) {}
+};
+
+class SecureMachines : public Machines {
+ protected:
+  SecureMachines() : Machines(1, EtcdCluster::Security::certificates_and_password) {}
+};
+
+TEST_F(Machines, AreNumberedInOrderAndKeepTheSecretToThemselves) {
+  start_all();
+  EXPECT_THAT(machines[2].output(), HasSubstr("rank 5 of 6 is on node 5"));
+  EXPECT_EQ(machines[1].node(0)["node"], 2);
+
+  std::string exposed;
+  for (const auto& entry : etcd.keys()) exposed += entry.key + entry.value;
+  for (const char* file : {"cmdline", "environ"})
+    for (pid_t pid : {machines[0].node(0)["agent"], machines[0].node(0)["ranks"][0]})
+      exposed += read_file(fmt::format("/proc/{}/{}", pid, file));
+  EXPECT_THAT(exposed, Not(HasSubstr("sesame")));
+  EXPECT_THAT(exposed, Not(HasSubstr("736573616d65")));
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(SecureMachines, LogInOverTls) {
+  start_all();
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(Machines, TakeTheirPlacesFromSlurm) {
+  for (int machine = 0; machine < 2; ++machine)
+    machines.emplace_back(
+        common_options(), program.command(),
+        fmt::format("SLURM_JOB_ID=77 SLURM_STEP_ID=3 SLURM_STEP_NUM_NODES=2 SLURM_NODEID={}", machine));
+  machines[1].await_output("rank 3 of 4");
+  EXPECT_THAT(etcd.keys().at(0).key, testing::StartsWith("/ferry/slurm-77.3/"));
+  expect_success_on({0, 1});
+}
+
+TEST_F(Machines, UseTheAddressAndPortsThatTheyAreGiven) {
+  const std::string& url = etcd.access().urls[0];
+  const std::string address = url.substr(7, url.rfind(':') - 7);  // No other test has this one.
+  Launcher job(
+      fmt::format("--nodes 2 --job job --machine 0 --machines 1 --interface {} --port 14000 --secret-file {} {}",
+                  address, secret_file, etcd.options()),
+      program.command());
+  EXPECT_EQ(job.node(1)["port"], 14001);
+  shell(fmt::format(": </dev/tcp/{}/14001", address));
+  program.finish();
+  job.expect_end(0);
+}
+
+TEST_F(Machines, ADeathEndsTheJobEverywhere) {
+  start_all();
+  machines[1].signal_rank(1, 0, SIGKILL);
+  for (Launcher& machine : machines) machine.expect_end(137, "rank 3 (node 3)");
+  EXPECT_TRUE(etcd.keys().empty());
+}
+
+TEST_F(Machines, ADestroyedMachinePreventsNeitherTheEndNorTheCleanUp) {
+  start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=4s");
+  machines[0].signal(SIGKILL);
+  machines[1].await_output("node 0 has been expelled");
+  expect_success_on({1, 2}, "ranks 0-1 did not survive");
+}
+
+TEST_F(Machines, AMachineThatShutsDownLeavesTheOthersRunning) {
+  start_all("--survive");
+  machines[2].signal(SIGTERM);
+  machines[2].expect_end(143, "this machine leaves the job");
+  expect_success_on({0, 1}, "ranks 4-5 did not survive");
+}
+
+TEST_F(Machines, AMachineRejoinsEmpty) {
+  start_all("--survive");
+  machines[1].signal(SIGKILL);
+  await("the machine to be down", [&] { return machines[1].has_left_nothing(); });
+  EXPECT_TRUE(start(1, "--survive --rejoin").node(1)["ranks"].empty());
+  expect_success_on({0, 2, 3}, "ranks 2-3 did not survive");
+}
+
+TEST_F(MachinesWithThreeMembers, OutliveOneMemberAndWaitForAll) {
+  start_all("--survive");
+  etcd.signal(0, SIGSTOP);
+  machines[0].signal_node(0, SIGKILL);
+  machines[2].await_output("node 0 has died");
+
+  for (int member = 0; member < 3; ++member) etcd.kill(member);
+  machines[1].await_output("no member of etcd answers");
+  program.finish();
+  for (int member = 0; member < 3; ++member) etcd.start(member);
+  expect_success_on({0, 1, 2}, "rank 0 did not survive");
+}
+
+TEST_F(Machines, SayWhyTheyCannotStart) {
+  start(0, "");
+  start(1, "--ranks-per-node 2");
+  for (Launcher& machine : machines) machine.expect_end(1, "the machines disagree");
+  start(0, "--start-timeout 1s").expect_end(1, "machines 1, 2 of job job did not turn up");
+  start(1, "--survive --rejoin").expect_end(1, "nothing to rejoin");
+  start(3, "").expect_end(2, "less than --machines 3");
+
+  Launcher& waiting = start(0, "");
+  await("machine 0 to wait", [&] { return !etcd.keys().empty(); });
+  waiting.signal(SIGINT);
+  waiting.expect_end(130, "interrupted");
+  EXPECT_TRUE(etcd.keys().empty());
+
+  etcd.kill(0);
+  start(0, "--start-timeout 1s").expect_end(1, "etcd at " + etcd.access().urls[0]);
+}
+
+}  // namespace
+}  // namespace ferry::test
