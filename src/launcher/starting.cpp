@@ -104,7 +104,7 @@ void Supervisor::check_arrivals() {
   const auto is_joining = [&](const Node& node) {
     return node.has_agent() && !node.lost_at && view_.node(node.id()).incarnation != node.incarnation();
   };
-  if (pid_file_is_stale_ && std::ranges::none_of(nodes_, is_joining)) write_pid_file();
+  if (pid_file_is_stale_ && (view_.started() || std::ranges::none_of(nodes_, is_joining))) write_pid_file();
   if (view_.started() || Clock::now() - began_ < plan_.start_timeout) return;
   NodeId absent{0};
   while (view_.node(absent).state != NodeState::absent) absent = NodeId{raw(absent) + 1};
