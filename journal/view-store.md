@@ -17,7 +17,7 @@ propose at the same moment. The first design said "compare-and-swap in the view 
    rules, and the simulator runs the real ones.
 
 Measured with a throw-away program on the shipped etcd client: three members of etcd 3.4.23 on loopback with two cores
-each, on a shared 32-core machine, three runs. Each writer makes one change of 80 bytes, all at the same moment. The
+each, on a shared 32-core machine, three runs. Each writer makes one change of under 100 bytes, all at the same moment. The
 document's time ends with the last successful swap, without back-off and with nobody watching, but it includes opening
 the connections. The log's ends when every writer has *seen* every change.
 
@@ -32,7 +32,7 @@ machine's events travel in batches. Its time still grows tenfold for four times 
 to n watchers. That is why etcd has one client for each machine and not one for each agent: the launcher serves its
 agents from its own copy. That server takes 207 to 268 ms to connect 1,000 clients and show each the others' joins.
 
-The price is that the log only grows, by 80 bytes an event, and that a restarted agent reads all of it.
+The price is that the log only grows, by 88 bytes an event, and that a restarted agent reads all of it.
 
 ## What etcd needed
 

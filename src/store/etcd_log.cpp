@@ -136,7 +136,7 @@ class EtcdLog final : public EventLog {
       throw;
     }
     last_contact_ = Clock::now();
-    if (std::exchange(warned_, false)) spdlog::warn("etcd answers again");
+    if (std::exchange(warned_, false)) logger_->warn("etcd answers again");
   }
 
   void answer() {
@@ -156,15 +156,16 @@ class EtcdLog final : public EventLog {
   }
 
   void note_trouble(const EtcdError& error) {
-    spdlog::debug("{}", error.what());
+    logger_->debug("{}", error.what());
     if (Clock::now() - last_contact_ > kWarnAfter && !std::exchange(warned_, true))
-      spdlog::warn("no member of etcd answers; failovers and the end of the job wait for it ({})", error.what());
+      logger_->warn("no member of etcd answers; failovers and the end of the job wait for it ({})", error.what());
   }
 
   const EtcdLogOptions options_;
   const EtcdRun& run_ = options_.run;
   const Listener listener_;
   const std::string writer_ = Secret::random_text().substr(0, 16);
+  const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
   EtcdClient etcd_;
 
   std::int64_t delivered_ = run_.revision;  // The listener has every event up to this revision, and no other.
