@@ -1,2 +1,2 @@
-add_library(ferry_net STATIC secret.cpp socket.cpp)
-target_link_libraries(ferry_net PUBLIC ferry_base PRIVATE PkgConfig::sodium)
+add_library(ferry_net STATIC acceptor.cpp decoder.cpp links.cpp secret.cpp send_queue.cpp socket.cpp)
+target_link_libraries(ferry_net PUBLIC ferry_core PRIVATE PkgConfig::sodium)

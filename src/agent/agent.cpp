@@ -1,0 +1,135 @@
+#include "agent/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "store/embedded.h"
+
+namespace ferry {
+namespace {
+
+std::uint32_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
+}
+
+std::uint32_t kernel_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return std::hash<std::string>{}(boot_id);
+}
+
+}  // namespace
+
+Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view,
+             NodeFile& file, Lifeline& lifeline)
+    : Worker(file.memory(), secret, {NodeId{config.node}, NodeHeader::kConductor, Incarnation{config.incarnation}}),
+      config_(config),
+      settings_(settings),
+      secret_(secret),
+      file_(file),
+      lifeline_(lifeline),
+      acceptor_(poller_, secret, config.listen, std::bind_front(&Agent::on_connection, this)),
+      log_(connect_to_log(config.store, secret,
+                          {[this](std::span<const Event> events) {
+                             post([this, copy = std::vector(events.begin(), events.end())] { on_events(copy); });
+                           },
+                           [this](Instant asked) { post([this, asked] { conductor_.on_confirmed(asked); }); }})),
+      conductor_(file.memory(), file.heap(), *this, view, join_event()),
+      reception_(poller_, Fd(kRankListenerFd), file.memory(), view.layout(),
+                 std::bind_front(&Agent::on_rank_exit, this)) {
+  poller_.add(lifeline_.fd(), on_lifeline_);
+}
+
+// A rank that outlives its agent must not wait for it.
+Agent::~Agent() { file_.memory().header().expelled = true; }
+
+Event Agent::join_event() const {
+  return {.kind = EventKind::join,
+          .author = name_.node,
+          .incarnation = name_.incarnation,
+          .endpoint = acceptor_.endpoint(),
+          .machine = config_.machine,
+          .kernel = kernel_id(),
+          .cores = usable_cores(),
+          .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel}};
+}
+
+int Agent::run() {
+  read_lifeline();
+  for (;;) {
+    const Instant now = Clock::now();
+    conductor_.poll(now);
+    links_.flush();
+    acceptor_.tidy(now);
+    reception_.tidy();
+    if (const auto status = exit_status(now)) return *status;
+    sleep_until(conductor_.next_poll(), [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
+  }
+}
+
+void Agent::on_events(const std::vector<Event>& events) {
+  conductor_.on_events(events);
+  const View& view = conductor_.view();
+  if (!conductor_.is_member() || std::exchange(shown_version_, view.version()) == view.version()) return;
+  spdlog::debug("view {}: {} failures, {} shards at risk", view.version(), view.failures(),
+                file_.memory().header().shards_at_risk.get());
+  links_.on_view(view);
+  const auto copy = std::make_shared<const View>(view);
+  if (lanes_.empty()) return start_lanes(copy);
+  for (const auto& lane : lanes_) lane->show(copy);
+}
+
+void Agent::start_lanes(const std::shared_ptr<const View>& view) {
+  std::vector<int> descriptors{file_.fd(), doorbell()};
+  for (std::uint32_t lane = 0; lane < view->rules().lanes; ++lane) {
+    lanes_.push_back(std::make_unique<LaneThread>(file_.memory(), file_.heap(), secret_,
+                                                  AgentName{name_.node, lane, name_.incarnation}, *log_, view,
+                                                  settings_.spin));
+    descriptors.push_back(lanes_.back()->doorbell());
+  }
+  acceptor_.start(name_.node, name_.incarnation);
+  if (view->node(name_.node).original) reception_.open(std::move(descriptors));
+  spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
+}
+
+void Agent::on_connection(Fd socket, const Hello& hello) {
+  if (hello.to.channel == NodeHeader::kConductor) return links_.adopt(std::move(socket), hello);
+  if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
+}
+
+void Agent::on_rank_exit(std::uint32_t seat) {
+  conductor_.on_rank_exit(seat);
+  for (const auto& lane : lanes_) lane->ring();
+}
+
+void Agent::read_lifeline() {
+  if (lifeline_.is_cut()) return;
+  while (const auto line = lifeline_.read(false))
+    if (line->contains("exited")) reception_.report_exit(Rank{line->at("exited").get<std::uint32_t>()});
+  if (lifeline_.is_cut()) poller_.remove(lifeline_.fd());
+}
+
+std::optional<int> Agent::exit_status(Instant now) {
+  const NodeMemory& memory = file_.memory();
+  if (conductor_.is_expelled()) {
+    if (leave_at_ == kNever) {
+      spdlog::warn("the job has gone on without this node");
+      lanes_.clear();
+      leave_at_ = now + 200ms;  // Time for our last word to reach the store.
+    }
+    return now >= leave_at_ ? std::optional(kExpelledStatus) : std::nullopt;
+  }
+  if (conductor_.view().over()) return 0;
+  if (config_.supervised) return lifeline_.is_cut() ? std::optional(1) : std::nullopt;
+
+  // With no launcher to end it, the agent ends when its ranks have.
+  if (reception_.is_deserted() && now - started_at_ > settings_.expel) return 1;
+  if (memory.header().exits == memory.shape().seats)
+    for (std::uint32_t seat = 0; seat < memory.shape().seats; ++seat)
+      if (!memory.seat(seat).finalised) return 1;
+  return std::nullopt;
+}
+
+}  // namespace ferry

@@ -1,0 +1,51 @@
+// The agent's main thread: the shell around the Conductor. It also owns the port, the ranks' socket and the lanes.
+#pragma once
+
+#include "agent/config.h"
+#include "agent/lane_thread.h"
+#include "agent/lifeline.h"
+#include "agent/node_file.h"
+#include "agent/reception.h"
+#include "core/conductor.h"
+#include "net/acceptor.h"
+
+namespace ferry {
+
+class Agent final : public Worker {
+ public:
+  Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view, NodeFile& file,
+        Lifeline& lifeline);
+  ~Agent() override;
+
+  int run();  // Returns the exit status.
+
+ private:
+  Event join_event() const;
+  void on_events(const std::vector<Event>& events);
+  void start_lanes(const std::shared_ptr<const View>& view);
+  void on_connection(Fd socket, const Hello& hello);
+  void on_rank_exit(std::uint32_t seat);
+  void read_lifeline();
+  std::optional<int> exit_status(Instant now);
+  EventLog& event_log() override { return *log_; }
+  void on_message(NodeId from, const Message& message, Payload payload) override {
+    conductor_.on_message(from, message, payload.bytes());
+  }
+
+  const AgentConfig& config_;
+  const Settings& settings_;
+  const Secret& secret_;
+  NodeFile& file_;
+  Lifeline& lifeline_;
+  Poller::Handler on_lifeline_ = [this](std::uint32_t) { read_lifeline(); };
+  Acceptor acceptor_;
+  std::unique_ptr<EventLog> log_;
+  Conductor conductor_;
+  Reception reception_;
+  std::vector<std::unique_ptr<LaneThread>> lanes_;
+  std::uint64_t shown_version_ = 0;
+  const Instant started_at_ = Clock::now();
+  Instant leave_at_ = kNever;
+};
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+#include "agent/lane_thread.h"
+
+#include <fmt/format.h>
+
+#include "base/spinner.h"
+
+namespace ferry {
+
+LaneThread::LaneThread(const NodeMemory& memory, Heap& heap, const Secret& secret, AgentName name, EventLog& log,
+                       std::shared_ptr<const View> view, Duration spin)
+    : Worker(memory, secret, name), log_(log), spin_(spin), lane_(memory, heap, *this, name.channel) {
+  links_.on_view(*view);
+  lane_.on_view(std::move(view));
+  thread_ = std::thread([this] { run(); });
+}
+
+LaneThread::~LaneThread() {
+  post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+void LaneThread::show(std::shared_ptr<const View> view) {
+  post([this, view] {
+    links_.on_view(*view);
+    lane_.on_view(view);
+  });
+}
+
+void LaneThread::adopt(Fd socket, const Hello& hello) {
+  post([this, socket = std::make_shared<Fd>(std::move(socket)), hello] { links_.adopt(std::move(*socket), hello); });
+}
+
+void LaneThread::run() {
+  pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", name_.channel).c_str());
+  const auto look = [this] { return poller_.wait({}, [] {}); };
+  const auto has_work = [this] { return lane_.has_work(); };
+  Spinner spinner;
+  // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.
+  Duration usual_gap = spin_;
+  while (!stopping_) {
+    const Instant now = Clock::now();
+    bool again = lane_.poll(now);
+    again |= links_.flush();
+    if (again) {
+      look();
+      continue;
+    }
+    const Instant due = lane_.next_poll();
+    const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
+    if (!spinner.spin(limit, [&] { return has_work() || look(); })) sleep_until(due, has_work);
+    usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,37 @@
+// The shell around one Lane.
+#pragma once
+
+#include <thread>
+
+#include "agent/worker.h"
+#include "core/lane.h"
+
+namespace ferry {
+
+class LaneThread final : public Worker {
+ public:
+  LaneThread(const NodeMemory& memory, Heap& heap, const Secret& secret, AgentName name, EventLog& log,
+             std::shared_ptr<const View> view, Duration spin);
+  ~LaneThread() override;
+
+  // From any thread.
+  void show(std::shared_ptr<const View> view);
+  void adopt(Fd socket, const Hello& hello);
+
+ private:
+  void run();
+  EventLog& event_log() override { return log_; }
+  void on_message(NodeId from, const Message& message, Payload payload) override {
+    lane_.on_message(from, message, std::move(payload));
+  }
+  MutableBytes landing(NodeId from, const Message& message) override { return lane_.landing(from, message); }
+  void on_reset(NodeId node) override { lane_.on_reset(node); }
+
+  EventLog& log_;
+  const Duration spin_;
+  Lane lane_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace ferry

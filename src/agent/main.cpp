@@ -1,0 +1,58 @@
+// ferry-agent: one process for each node. config.h says how it is started.
+#include <malloc.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "agent/agent.h"
+#include "store/embedded.h"
+
+namespace ferry {
+namespace {
+
+void prepare_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  // Payloads come and go all the time. Handing their pages back to the kernel would only fault them in again.
+  mallopt(M_MMAP_THRESHOLD, 4 * MiB);
+  mallopt(M_TRIM_THRESHOLD, 64 * MiB);
+  mallopt(M_TOP_PAD, 1 * MiB);
+}
+
+int run_agent() {
+  Lifeline lifeline{Fd(kLifelineFd)};
+  const auto first_line = lifeline.read(true);
+  if (!first_line) throw std::runtime_error("this program is started by `ferry run` and by libferry, not by hand");
+  auto config = first_line->get<AgentConfig>();
+  const Settings settings = Settings::from_environment();
+  spdlog::set_pattern(fmt::format("ferry: node {}: %v", config.node));
+  spdlog::set_level(spdlog::level::from_str(settings.log));
+  prepare_process();
+
+  const Secret secret(config.secret, config.job);
+  std::optional<LogServer> store;
+  if (config.store.port == 0) {
+    config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
+    lifeline.write({{"store", config.store}});
+  }
+  const View view(config.node_of);
+  NodeFile file(NodeId{config.node}, view.layout(), settings);
+  return Agent(config, settings, secret, view, file, lifeline).run();
+}
+
+}  // namespace
+}  // namespace ferry
+
+int main() try {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("agent"));
+  spdlog::set_pattern("ferry-agent: %v");
+  return ferry::run_agent();
+} catch (const std::exception& error) {
+  spdlog::error("{}", error.what());
+  return 1;
+}

@@ -1,0 +1,92 @@
+#include "agent/reception.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+namespace ferry {
+
+Reception::Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
+                     std::function<void(std::uint32_t)> on_exit)
+    : poller_(poller),
+      listener_(std::move(listener)),
+      memory_(memory),
+      layout_(layout),
+      on_exit_(std::move(on_exit)),
+      taken_(memory.shape().seats) {
+  or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
+  poller_.add(listener_.get(), on_listener_);
+}
+
+void Reception::admit() {
+  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (!socket || getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != geteuid()) return;
+  Guest& guest = guests_.emplace_back(std::move(socket), Fd(syscall(SYS_pidfd_open, peer.pid, 0)));
+  guest.on_socket = [this, &guest](std::uint32_t) { greet(guest); };
+  guest.on_process = [this, &guest](std::uint32_t) { see_off(guest); };
+  poller_.add(guest.socket.get(), guest.on_socket);
+  if (guest.process) poller_.add(guest.process.get(), guest.on_process);
+}
+
+void Reception::greet(Guest& guest) {
+  if (!guest.socket) return;
+  Greeting greeting;
+  const ssize_t count = recv(guest.socket.get(), &greeting, sizeof greeting, 0);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (guest.seat >= 0) {
+    // A rank closes its socket only when it can no longer touch the memory: on finalising, exec or death.
+    if (count <= 0) see_off(guest);
+    return;
+  }
+  const bool expected = count == sizeof greeting && greeting.version == kProtocolVersion && is_local(greeting.rank);
+  if (!expected || taken_[layout_.seat(Rank(greeting.rank))]) {
+    if (count > 0) spdlog::warn("refused a rank that is not of this node, came twice, or uses another version of ferry");
+    return see_off(guest);
+  }
+  guest.seat = layout_.seat(Rank(greeting.rank));
+  taken_[guest.seat] = true;
+  ++arrivals_;
+  if (!descriptors_.empty()) welcome(guest);
+}
+
+void Reception::open(std::vector<int> descriptors) {
+  descriptors_ = std::move(descriptors);
+  for (const Guest& guest : guests_)
+    if (guest.socket && guest.seat >= 0) welcome(guest);
+}
+
+void Reception::welcome(const Guest& guest) const {
+  Welcome welcome{NodeMemory::bytes_needed(memory_.shape()), std::uint64_t(guest.seat)};
+  iovec part{&welcome, sizeof welcome};
+  const std::size_t bytes = descriptors_.size() * sizeof(int);
+  alignas(cmsghdr) char control[CMSG_SPACE((kMaxLanes + 2) * sizeof(int))] = {};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = CMSG_SPACE(bytes)};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  *header = {CMSG_LEN(bytes), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(header), descriptors_.data(), bytes);
+  if (sendmsg(guest.socket.get(), &message, MSG_NOSIGNAL) >= 0 || errno == EPIPE) return;
+  spdlog::error("cannot hand its memory to a rank: {}", std::strerror(errno));
+  shutdown(guest.socket.get(), SHUT_RDWR);
+}
+
+void Reception::see_off(Guest& guest) {
+  if (!guest.socket) return;
+  guest.socket = Fd();
+  guest.process = Fd();
+  if (guest.seat >= 0) on_exit_(guest.seat);
+}
+
+void Reception::report_exit(Rank rank) {
+  if (!is_local(raw(rank)) || taken_[layout_.seat(rank)]) return;
+  taken_[layout_.seat(rank)] = true;
+  on_exit_(layout_.seat(rank));
+}
+
+void Reception::tidy() {
+  guests_.remove_if([](const Guest& guest) { return !guest.socket; });
+}
+
+}  // namespace ferry

@@ -1,0 +1,49 @@
+// Lets this node's ranks in, and notices when they have gone.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "memory/node_memory.h"
+#include "memory/welcome.h"
+#include "net/poller.h"
+
+namespace ferry {
+
+class Reception {
+ public:
+  Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
+            std::function<void(std::uint32_t seat)> on_exit);
+
+  // Ranks wait until this is called, with the descriptors that Welcome lists.
+  void open(std::vector<int> descriptors);
+  // The launcher's word, which counts only for a rank that never came.
+  void report_exit(Rank rank);
+  bool is_deserted() const { return arrivals_ == 0; }
+  void tidy();  // Not from a handler.
+
+ private:
+  struct Guest {
+    Fd socket, process;  // A pidfd, where there are any: a child of the rank may keep the socket open.
+    std::int64_t seat = -1;
+    Poller::Handler on_socket, on_process;
+  };
+  void admit();
+  void greet(Guest& guest);
+  void welcome(const Guest& guest) const;
+  void see_off(Guest& guest);
+  bool is_local(std::uint64_t rank) const { return rank < layout_.ranks() && layout_.home(Rank(rank)) == memory_.shape().node; }
+
+  Poller& poller_;
+  Fd listener_;
+  NodeMemory memory_;
+  const Layout& layout_;
+  std::function<void(std::uint32_t)> on_exit_;
+  Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
+  std::list<Guest> guests_;
+  std::vector<bool> taken_;  // By seat. A rank is let in only once.
+  std::uint32_t arrivals_ = 0;
+  std::vector<int> descriptors_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,77 @@
+// What every thread of the agent has: descriptors to wait on, links to its peers, and a doorbell. It is the core's Outbox.
+#pragma once
+
+#include <sys/eventfd.h>
+
+#include <mutex>
+
+#include "base/futex.h"
+#include "core/outbox.h"
+#include "memory/node_memory.h"
+#include "net/links.h"
+#include "store/event_log.h"
+
+namespace ferry {
+
+class Worker : public Outbox, protected Links::Listener {
+ public:
+  // These three may be called from any thread.
+  int doorbell() const { return doorbell_.get(); }
+  void ring() const { eventfd_write(doorbell_.get(), 1); }
+  // Runs the task on this worker's thread. Tasks keep their order.
+  void post(std::function<void()> task) {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    ring();
+  }
+
+  Instant now() final { return Clock::now(); }
+  void send(NodeId to, const Message& message, Bytes payload) final {
+    inbox_.bytes_sent += sizeof message + payload.size();
+    links_.send(to, message, payload);
+  }
+  bool congested(NodeId node) final { return links_.congested(node); }
+  void wake(Op& op) final { wake_all(op.state); }
+  void propose(Event event) final {
+    event.author = name_.node;
+    event.incarnation = name_.incarnation;
+    event_log().append(event);
+  }
+  void confirm(Instant asked) final { event_log().confirm(asked); }
+
+ protected:
+  Worker(const NodeMemory& memory, const Secret& secret, AgentName name)
+      : name_(name), inbox_(memory.header().inboxes[name.channel]), links_(poller_, secret, name, *this) {
+    poller_.add(doorbell_.get(), on_doorbell_, EPOLLIN | EPOLLET);
+  }
+  virtual EventLog& event_log() = 0;
+
+  // A rank pushes and then reads `asleep`; we set it and then look for work. One of us sees the other.
+  template <class HasWork>
+  bool sleep_until(Instant deadline, HasWork has_work) {
+    inbox_.asleep = true;
+    const Duration limit = has_work() ? Duration{} : deadline == kNever ? 1h : deadline - Clock::now();
+    return poller_.wait(limit, [this] { inbox_.asleep.store(false, std::memory_order_relaxed); });
+  }
+
+  const AgentName name_;
+  Inbox& inbox_;
+  Poller poller_;
+  Links links_;
+
+ private:
+  void run_tasks() {
+    std::unique_lock lock(mutex_);
+    const auto tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (const auto& task : tasks) task();
+  }
+
+  // Edge-triggered, so it never has to be read: its count would take centuries to overflow.
+  Fd doorbell_{or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
+  Poller::Handler on_doorbell_ = [this](std::uint32_t) { run_tasks(); };
+  std::mutex mutex_;
+  std::vector<std::function<void()>> tasks_;
+};
+
+}  // namespace ferry

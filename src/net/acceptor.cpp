@@ -1,0 +1,75 @@
+#include "net/acceptor.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include "net/socket.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kPatience = 20s;
+
+// Strangers must not use up the descriptors. A member that is pushed out with them dials again.
+std::size_t most_callers() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(limit.rlim_cur / 4, 4096);
+}
+
+}  // namespace
+
+Acceptor::Acceptor(Poller& poller, const Secret& secret, Endpoint at, Deliver deliver)
+    : poller_(poller), secret_(secret), listener_(listen_tcp(at)), deliver_(std::move(deliver)) {}
+
+Endpoint Acceptor::endpoint() const { return local_endpoint(listener_.get()); }
+
+void Acceptor::start(NodeId self, Incarnation incarnation) {
+  self_ = self;
+  incarnation_ = incarnation;
+  poller_.add(listener_.get(), on_listener_);
+}
+
+void Acceptor::accept_some() {
+  for (int turn = 0; turn < 64; ++turn) {
+    Fd socket = accept_tcp(listener_.get());
+    if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
+      poller_.remove(listener_.get());  // It would stay ready, and we would spin.
+      resume_at_ = Clock::now() + 50ms;
+    }
+    if (!socket) return;
+    const Nonce challenge = random_nonce();
+    if (send(socket.get(), &challenge, sizeof challenge, MSG_NOSIGNAL) != sizeof challenge) continue;
+    Caller& caller = callers_.emplace_back(std::move(socket), Clock::now(), challenge);
+    caller.handler = [this, &caller](std::uint32_t) { listen_to(caller); };
+    poller_.add(caller.socket.get(), caller.handler);
+  }
+}
+
+void Acceptor::listen_to(Caller& caller) {
+  const Hello& hello = caller.hello;
+  const ssize_t count = recv(caller.socket.get(), reinterpret_cast<char*>(&caller.hello) + caller.received,
+                             sizeof hello - caller.received, 0);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count > 0 && (caller.received += count) < sizeof hello) return;
+
+  Fd socket = std::move(caller.socket);
+  poller_.remove(socket.get());
+  const bool member = count > 0 && hello.version == kProtocolVersion && hello.challenge == caller.challenge &&
+                      secret_.verify(hello.signed_part(), hello.signature);
+  if (!member || hello.to != AgentName{self_, hello.from.channel, incarnation_}) return;
+  const Signature proof = secret_.sign(bytes_of(hello));
+  if (send(socket.get(), &proof, sizeof proof, MSG_NOSIGNAL) == sizeof proof) deliver_(std::move(socket), hello);
+}
+
+void Acceptor::tidy(Instant now) {
+  if (now >= resume_at_) {
+    resume_at_ = kNever;
+    poller_.add(listener_.get(), on_listener_);
+  }
+  if (callers_.empty()) return;
+  callers_.remove_if([now](const Caller& caller) { return !caller.socket || now - caller.since > kPatience; });
+  for (const std::size_t most = most_callers(); callers_.size() > most;) callers_.pop_front();
+}
+
+}  // namespace ferry

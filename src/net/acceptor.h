@@ -1,0 +1,45 @@
+// The agent's one port. It passes on connections of the job's members; all others cost a descriptor for a while.
+#pragma once
+
+#include <list>
+
+#include "base/endpoint.h"
+#include "net/handshake.h"
+#include "net/poller.h"
+
+namespace ferry {
+
+class Acceptor {
+ public:
+  using Deliver = std::function<void(Fd, const Hello&)>;
+
+  // Until `start`, callers wait in the kernel's queue.
+  Acceptor(Poller& poller, const Secret& secret, Endpoint at, Deliver deliver);
+  Endpoint endpoint() const;
+  void start(NodeId self, Incarnation incarnation);
+  void tidy(Instant now);  // Not from a handler.
+
+ private:
+  struct Caller {
+    Fd socket;  // Empty once it has been dealt with.
+    Instant since;
+    Nonce challenge;
+    Hello hello;
+    std::size_t received = 0;
+    Poller::Handler handler;
+  };
+  void accept_some();
+  void listen_to(Caller& caller);
+
+  Poller& poller_;
+  const Secret& secret_;
+  Fd listener_;
+  Deliver deliver_;
+  Poller::Handler on_listener_ = [this](std::uint32_t) { accept_some(); };
+  NodeId self_{};
+  Incarnation incarnation_{};
+  std::list<Caller> callers_;  // Oldest first.
+  Instant resume_at_ = kNever;
+};
+
+}  // namespace ferry

@@ -1,0 +1,62 @@
+#include "net/decoder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ferry {
+
+bool Decoder::feed(Bytes bytes, Sink& sink) {
+  while (!bytes.empty()) {
+    if (header_bytes_ < sizeof message_) {
+      const std::size_t count = std::min(bytes.size(), sizeof message_ - header_bytes_);
+      std::memcpy(reinterpret_cast<std::byte*>(&message_) + header_bytes_, bytes.data(), count);
+      bytes = bytes.subspan(count);
+      header_bytes_ += count;
+      if (header_bytes_ == sizeof message_ && !begin_payload(bytes, sink)) return false;
+      continue;
+    }
+    const std::size_t count = std::min(bytes.size(), message_.payload_bytes - payload_bytes_);
+    if (const MutableBytes to = window(sink); !to.empty()) std::memcpy(to.data(), bytes.data(), count);
+    bytes = bytes.subspan(count);
+    filled(count, sink);
+  }
+  return true;
+}
+
+bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
+  const std::size_t size = message_.payload_bytes;
+  if (message_.kind > Kind::pong || size > max_payload(message_.kind)) return false;
+  since_bulk_ = size >= 16 * KiB ? 0 : std::min<std::uint32_t>(since_bulk_ + 1, UINT16_MAX);
+  if (size <= bytes.size()) {
+    header_bytes_ = 0;
+    sink.deliver(message_, Payload(bytes.first(size)));
+    bytes = bytes.subspan(size);
+    return true;
+  }
+  payload_bytes_ = 0;
+  unwanted_ = false;
+  if (message_.kind != Kind::data) payload_ = Payload::allocate(size);
+  return true;
+}
+
+MutableBytes Decoder::destination(Sink& sink) {
+  if (message_.kind != Kind::data) return {payload_.storage(), message_.payload_bytes};
+  const MutableBytes landing = unwanted_ ? MutableBytes() : sink.landing(message_);
+  unwanted_ = landing.empty();
+  return landing;
+}
+
+MutableBytes Decoder::window(Sink& sink) {
+  const MutableBytes whole = header_bytes_ < sizeof message_ ? MutableBytes() : destination(sink);
+  return whole.empty() ? whole : whole.subspan(payload_bytes_);
+}
+
+void Decoder::filled(std::size_t bytes, Sink& sink) {
+  payload_bytes_ += bytes;
+  if (payload_bytes_ < message_.payload_bytes) return;
+  header_bytes_ = 0;
+  if (message_.kind != Kind::data) return sink.deliver(message_, std::exchange(payload_, {}));
+  if (const Bytes landed = destination(sink); !landed.empty()) sink.deliver(message_, Payload(landed));
+}
+
+}  // namespace ferry

@@ -1,0 +1,41 @@
+// Turns the bytes of a connection into messages. It does no I/O, and trusts nothing.
+// A message is delivered whole or not at all, so a connection that breaks never leaves half a write.
+#pragma once
+
+#include "core/message.h"
+
+namespace ferry {
+
+class Decoder {
+ public:
+  class Sink {
+   public:
+    virtual MutableBytes landing(const Message& message) = 0;  // As Lane::landing.
+    virtual void deliver(const Message& message, Payload payload) = 0;
+
+   protected:
+    ~Sink() = default;
+  };
+
+  // Returns false if the bytes are not messages. The connection is then useless.
+  [[nodiscard]] bool feed(Bytes bytes, Sink& sink);
+
+  // Where the next bytes may be received in place, saving a copy; `filled` then says how many were. May be empty.
+  MutableBytes window(Sink& sink);
+  void filled(std::size_t bytes, Sink& sink);
+
+  // Whether large payloads came lately, so that reading far ahead would only copy the next one twice.
+  bool is_bulky() const { return since_bulk_ < 8; }
+
+ private:
+  bool begin_payload(Bytes& bytes, Sink& sink);
+  MutableBytes destination(Sink& sink);
+
+  Message message_;
+  std::size_t header_bytes_ = 0, payload_bytes_ = 0;  // Received so far.
+  Payload payload_;                                   // Unless it is the data of a get, which lands in place.
+  bool unwanted_ = false;
+  std::uint32_t since_bulk_ = UINT16_MAX;
+};
+
+}  // namespace ferry

@@ -1,0 +1,202 @@
+#include "net/links.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "net/socket.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::size_t kScratchBytes = 128 * KiB;
+constexpr std::size_t kBulkyLookAhead = 1 * KiB;
+constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
+constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
+constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
+
+}  // namespace
+
+struct Links::Connection final : Decoder::Sink {
+  enum class State { awaiting_challenge, awaiting_proof, open, dropped };
+
+  Connection(Listener& listener, NodeId node) : listener(listener), node(node) {}
+  MutableBytes landing(const Message& message) override { return listener.landing(node, message); }
+  void deliver(const Message& message, Payload payload) override {
+    if (state == State::open) listener.on_message(node, message, std::move(payload));
+  }
+
+  Listener& listener;
+  const NodeId node;
+  Incarnation incarnation{};
+  std::uint64_t dial = 0;
+  bool dialled = false;
+  Fd socket;
+  Poller::Handler handler;
+  State state = State::open;
+  std::unique_ptr<Hello> hello;  // During the handshake, as is what has come of the other side's next step.
+  std::vector<std::byte> greeting;
+  Decoder decoder;
+  SendQueue queue;
+  bool listed = false;  // In unflushed_.
+  bool full = false;    // Waiting for the socket to take more.
+};
+
+Links::Links(Poller& poller, const Secret& secret, AgentName self, Listener& listener)
+    : poller_(poller),
+      secret_(secret),
+      self_(self),
+      listener_(listener),
+      scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
+
+Links::~Links() = default;
+
+void Links::on_view(const View& view) {
+  view_ = &view;
+  for (auto& [node, peer] : peers_)
+    for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
+      if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
+}
+
+std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
+  auto connection = std::make_unique<Connection>(listener_, node);
+  connection->incarnation = view_->node(node).incarnation;
+  connection->dialled = dialled;
+  connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
+  if (socket) {
+    // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
+    const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
+    poller_.add(socket.get(), connection->handler);
+  }
+  connection->socket = std::move(socket);
+  return connection;
+}
+
+void Links::adopt(Fd socket, const Hello& hello) {
+  if (!view_->is_live(hello.from.node, hello.from.incarnation)) return;
+  auto& accepted = peers_[hello.from.node].accepted;
+  if (accepted && accepted->dial > hello.dial) return;
+  if (accepted) drop(*accepted);
+  accepted = open(std::move(socket), hello.from.node, false);
+  accepted->dial = hello.dial;
+}
+
+void Links::drop(Connection& connection) {
+  if (std::exchange(connection.state, Connection::State::dropped) == Connection::State::dropped) return;
+  connection.socket = Fd();
+  backlog_ -= connection.queue.size();
+  Peer& peer = peers_[connection.node];
+  dropped_.push_back(std::move(connection.dialled ? peer.dialled : peer.accepted));
+}
+
+// ---- Sending ----
+
+void Links::send(NodeId to, const Message& message, Bytes payload) {
+  if (!view_->is_live(to)) return;
+  Peer& peer = peers_[to];
+  if (!is_reply(message.kind) && !peer.dialled) {
+    peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
+    peer.dialled->state = Connection::State::awaiting_challenge;
+    peer.dialled->dial = ++dials_;
+    if (!peer.dialled->socket) drop(*peer.dialled);
+  }
+  Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
+  if (connection == nullptr) return;
+
+  Message header = message;
+  header.payload_bytes = payload.size();
+  const bool writable = connection->state == Connection::State::open && !connection->full;
+  const bool at_once = writable && payload.size() >= kSendAtOnce;
+  connection->queue.append(bytes_of(header));
+  if (!at_once) connection->queue.append(payload);
+  backlog_ += sizeof header + (at_once ? 0 : payload.size());
+  if (at_once) return transmit(*connection, payload);
+  if (writable && !std::exchange(connection->listed, true)) unflushed_.push_back(connection);
+}
+
+void Links::transmit(Connection& connection, Bytes tail) {
+  backlog_ -= connection.queue.size();
+  const bool alive = connection.queue.flush(connection.socket.get(), tail);
+  backlog_ += connection.queue.size();
+  if (!alive) return drop(connection);
+  const bool full = connection.queue.size() > 0;
+  if (std::exchange(connection.full, full) != full)
+    poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+bool Links::congested(NodeId node) {
+  if (backlog_ < kTotalBacklog) return false;
+  const auto& accepted = peers_[node].accepted;
+  return accepted && accepted->queue.size() >= kPeerBacklog;
+}
+
+bool Links::flush() {
+  for (Connection* connection : unflushed_) {
+    connection->listed = false;
+    if (connection->state == Connection::State::open && !connection->full) transmit(*connection);
+  }
+  unflushed_.clear();
+  if (dropped_.empty()) return false;
+  for (const auto& connection : std::exchange(dropped_, {}))
+    if (connection->dialled) listener_.on_reset(connection->node);
+  return true;
+}
+
+// ---- Receiving ----
+
+void Links::on_ready(Connection& connection, std::uint32_t events) {
+  using State = Connection::State;
+  if (connection.state == State::open && (events & EPOLLOUT) != 0) transmit(connection);
+  if (connection.state == State::dropped || (events & ~EPOLLOUT) == 0) return;
+  connection.state == State::open ? receive(connection) : shake_hands(connection);
+}
+
+void Links::shake_hands(Connection& connection) {
+  using State = Connection::State;
+  const int fd = connection.socket.get();
+  auto& greeting = connection.greeting;
+  const std::size_t wanted = connection.state == State::awaiting_challenge ? sizeof(Nonce) : sizeof(Signature);
+  const ssize_t count = recv(fd, scratch_.get(), wanted - greeting.size(), 0);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count <= 0) return drop(connection);
+  greeting.insert(greeting.end(), scratch_.get(), scratch_.get() + count);
+  if (greeting.size() < wanted) return;
+
+  const std::vector<std::byte> step = std::exchange(greeting, {});
+  if (connection.state == State::awaiting_proof) {
+    if (!secret_.verify(bytes_of(*connection.hello), load<Signature>(step.data()))) return drop(connection);
+    connection.hello.reset();
+    connection.state = State::open;
+    return transmit(connection);
+  }
+  Hello hello{.from = self_,
+              .to = {connection.node, self_.channel, connection.incarnation},
+              .dial = connection.dial,
+              .challenge = load<Nonce>(step.data()),
+              .counter_challenge = random_nonce()};
+  hello.signature = secret_.sign(hello.signed_part());
+  connection.hello = std::make_unique<Hello>(hello);
+  connection.state = State::awaiting_proof;
+  if (::send(fd, &hello, sizeof hello, MSG_NOSIGNAL) != sizeof hello) drop(connection);
+}
+
+void Links::receive(Connection& connection) {
+  Decoder& decoder = connection.decoder;
+  for (std::size_t total = 0; total < kReadBudget && connection.state == Connection::State::open;) {
+    const MutableBytes window = decoder.window(connection);
+    iovec parts[] = {{window.data(), window.size()},
+                     {scratch_.get(), decoder.is_bulky() ? kBulkyLookAhead : kScratchBytes}};
+    msghdr message{.msg_iov = parts, .msg_iovlen = 2};
+    const ssize_t count = recvmsg(connection.socket.get(), &message, MSG_DONTWAIT);
+    if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+    if (count <= 0) return drop(connection);
+    const std::size_t in_place = std::min<std::size_t>(count, window.size());
+    if (in_place > 0) decoder.filled(in_place, connection);
+    if (!decoder.feed({scratch_.get(), count - in_place}, connection)) return drop(connection);
+    if (std::size_t(count) < window.size() + parts[1].iov_len) return;
+    total += count;
+  }
+}
+
+}  // namespace ferry

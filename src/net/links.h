@@ -1,0 +1,69 @@
+// One thread's connections to the same thread of other agents. Each side dials for its own requests, on demand, and
+// gets the replies on that connection. Nothing here blocks, and every socket is always read.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "core/view.h"
+#include "net/decoder.h"
+#include "net/handshake.h"
+#include "net/poller.h"
+#include "net/send_queue.h"
+
+namespace ferry {
+
+class Links {
+ public:
+  class Listener {
+   public:
+    virtual void on_message(NodeId from, const Message& message, Payload payload) = 0;
+    virtual MutableBytes landing(NodeId, const Message&) { return {}; }
+    virtual void on_reset(NodeId) {}
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Links(Poller& poller, const Secret& secret, AgentName self, Listener& listener);
+  ~Links();
+
+  // Drops the connections of agents that have failed. The view must stay valid until the next call.
+  void on_view(const View& view);
+  // A connection that another agent dialled, after its handshake.
+  void adopt(Fd socket, const Hello& hello);
+
+  // As Outbox::send and Outbox::congested. Small messages wait for flush, so that many share a system call.
+  void send(NodeId to, const Message& message, Bytes payload);
+  bool congested(NodeId node);
+  // Also reports resets, and returns whether there were any. Not to be called from a handler.
+  bool flush();
+
+ private:
+  struct Connection;
+  struct Peer {
+    std::unique_ptr<Connection> dialled, accepted;
+  };
+
+  std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
+  void on_ready(Connection& connection, std::uint32_t events);
+  void shake_hands(Connection& connection);
+  void receive(Connection& connection);
+  void transmit(Connection& connection, Bytes tail = {});
+  void drop(Connection& connection);
+
+  Poller& poller_;
+  const Secret& secret_;
+  const AgentName self_;
+  Listener& listener_;
+  const View* view_ = nullptr;
+  std::unordered_map<NodeId, Peer> peers_;
+  std::vector<Connection*> unflushed_;
+  std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
+  std::size_t backlog_ = 0;                           // Of all send queues.
+  std::uint64_t dials_ = 0;
+  std::unique_ptr<std::byte[]> scratch_;
+};
+
+}  // namespace ferry

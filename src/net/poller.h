@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+
+#include "base/clock.h"
+#include "base/fd.h"
+
+namespace ferry {
+
+// One thread's set of descriptors. Level-triggered.
+class Poller {
+ public:
+  using Handler = std::function<void(std::uint32_t events)>;
+
+  Poller() : epoll_(or_throw(epoll_create1(EPOLL_CLOEXEC), "epoll_create")) {}
+
+  // The handler must outlive the call of `wait` during which its descriptor is closed or removed.
+  void add(int fd, Handler& handler, std::uint32_t events = EPOLLIN) { control(EPOLL_CTL_ADD, fd, &handler, events); }
+  void change(int fd, Handler& handler, std::uint32_t events) { control(EPOLL_CTL_MOD, fd, &handler, events); }
+  void remove(int fd) { control(EPOLL_CTL_DEL, fd, nullptr, 0); }
+
+  // Runs the handlers of what is ready, and returns whether anything was. `awake` is called before them.
+  template <class Awake>
+  bool wait(Duration limit, Awake awake) {
+    epoll_event ready[64];
+    const int count = collect(ready, std::size(ready), std::max(limit, Duration{}));
+    awake();
+    for (int i = 0; i < count; ++i) (*static_cast<Handler*>(ready[i].data.ptr))(ready[i].events);
+    return count > 0;
+  }
+
+ private:
+  void control(int operation, int fd, Handler* handler, std::uint32_t events) {
+    epoll_event event{events, {.ptr = handler}};
+    or_throw(epoll_ctl(epoll_.get(), operation, fd, &event), "epoll_ctl");
+  }
+  int collect(epoll_event* ready, int room, Duration limit) {
+    if (limit > Duration{} && precise_) {
+      const timespec timeout{limit / 1s, (limit % 1s).count()};
+      const int count = epoll_pwait2(epoll_.get(), ready, room, &timeout, nullptr);
+      precise_ = count >= 0 || errno == EINTR;  // Linux has it since 5.11.
+      return count;
+    }
+    return epoll_wait(epoll_.get(), ready, room, std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(limit, 1h)).count());
+  }
+
+  Fd epoll_;
+  bool precise_ = true;
+};
+
+}  // namespace ferry
