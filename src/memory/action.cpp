@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace ferry {
-namespace {
-
-std::uint64_t span_of(const Run& run) { return (run.count - 1) * run.stride + run.bytes; }
-
-}  // namespace
 
 bool is_well_formed(const Action& action, Bytes payload) {
   if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
@@ -32,7 +27,7 @@ bool is_well_formed(const Action& action, Bytes payload) {
 
 std::uint64_t reach_of(const Action& action, Bytes payload) {
   std::uint64_t reach = 0;
-  for_each_run(action, payload, [&](const Run& run) { reach = std::max(reach, run.offset + span_of(run)); });
+  for_each_run(action, payload, [&](const Run& run) { reach = std::max(reach, run.offset + run.span()); });
   return reach;
 }
 
@@ -40,7 +35,7 @@ StripeSet stripes_of(const Action& action, Bytes payload) {
   StripeSet stripes = 0;
   if (touches_bytes(action.verb))
     for_each_run(action, payload,
-                 [&](const Run& run) { stripes |= stripes_of(action.segment, run.offset, span_of(run)); });
+                 [&](const Run& run) { stripes |= stripes_of(action.segment, run.offset, run.span()); });
   return stripes;
 }
 

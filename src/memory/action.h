@@ -36,6 +36,8 @@ struct AtomicOperands {
 struct Run {
   std::uint64_t offset, stride;
   std::uint32_t bytes, count;
+
+  std::uint64_t span() const { return (count - 1) * stride + bytes; }
 };
 
 // A payload holds the runs and then, for a write, the data of all rows, packed. The scale is already in it.

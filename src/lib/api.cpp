@@ -1,0 +1,99 @@
+// The C interface: joining and leaving the job, and what can be asked about it.
+#include <charconv>
+
+#include "lib/client.h"
+
+namespace ferry {
+
+Client* the_client = nullptr;
+
+namespace {
+
+Ticket parse_ticket(const std::string& text) {
+  std::uint32_t rank;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), rank);
+  if (error != std::errc{} || *rest != '@') throw std::invalid_argument("FERRY_CONNECT is for the launcher to set");
+  return {Rank{rank}, rest + 1};
+}
+
+constexpr ferry_bootstrap kAlone{
+    .size = sizeof(ferry_bootstrap),
+    .ranks = 1,
+    .allgather = [](void*, const void* mine, void* all, size_t bytes) { return std::memcpy(all, mine, bytes), 0; },
+    .broadcast = [](void*, void*, size_t, int) { return 0; }};
+
+Status join(const ferry_bootstrap* bootstrap) {
+  if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
+  const Settings settings = Settings::from_environment();
+  const bool launched = bootstrap == nullptr && !settings.connect.empty();
+  the_client = new Client(
+      launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);
+  return FERRY_OK;
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_init() {
+  return guarded(__func__, [] { return join(nullptr); });
+}
+
+ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
+  return guarded(__func__, [&] {
+    const bool whole = bootstrap && bootstrap->size >= sizeof *bootstrap && bootstrap->allgather && bootstrap->broadcast &&
+                       bootstrap->rank >= 0 && bootstrap->rank < bootstrap->ranks;
+    return whole ? join(bootstrap) : explain(FERRY_ERR_ARGUMENT, "the bootstrap is incomplete");
+  });
+}
+
+ferry_status ferry_finalize() {
+  const Status status = in_job(__func__, [](Client& client) {
+    Rounds rounds(client.attachment, client.ledger, client.history, client.world, std::hash<std::string_view>{}("finalize"));
+    if (const Status status = rounds.begin(client.transfers)) return status;
+    if (const Status status = rounds.run()) return status;
+    client.attachment.memory().seat(client.attachment.seat()).finalised = true;
+    return rounds.warning();
+  });
+  if (status == FERRY_OK || status > FERRY_ERR_TIMEOUT) delete std::exchange(the_client, nullptr);
+  return status;
+}
+
+int ferry_rank() { return the_client ? int(the_client->attachment.rank()) : -1; }
+
+int ferry_size() { return the_client ? the_client->attachment.ranks() : 0; }
+
+int ferry_node_of(int rank) {
+  return rank >= 0 && rank < ferry_size() ? int(the_client->attachment.memory().entry(Rank(rank)).home) : -1;
+}
+
+int ferry_rank_failed(int rank) {
+  if (rank < 0 || rank >= ferry_size()) return 0;
+  const std::uint32_t failed_at = the_client->attachment.memory().entry(Rank(rank)).failed_at;
+  return failed_at != 0 && failed_at <= the_client->history.failures;
+}
+
+ferry_status ferry_node_counters(ferry_counters* counters) {
+  return in_job(__func__, [&](Client& client) {
+    if (const Status status = require(counters && counters->size >= sizeof(size_t), "counters->size is not set")) return status;
+    const NodeMemory& memory = client.attachment.memory();
+    const NodeHeader& header = memory.header();
+    ferry_counters all{.size = counters->size, .failovers = header.failovers.get(), .shards_at_risk = header.shards_at_risk.get()};
+    clockid_t agent;
+    if (timespec used; clock_getcpuclockid(header.agent_pid, &agent) == 0 && clock_gettime(agent, &used) == 0)
+      all.agent_cpu_ns = used.tv_sec * 1'000'000'000ull + used.tv_nsec;
+    for (const Inbox& inbox : header.inboxes) {
+      all.requests_served += inbox.requests_served.get();
+      all.bytes_sent += inbox.bytes_sent.get();
+      all.merges += inbox.merges.get();
+      all.retries += inbox.retries.get();
+    }
+    for (std::uint32_t seat = 0; seat < memory.shape().seats; ++seat) {
+      all.cache_hits += memory.seat(seat).cache_hits;
+      all.cache_misses += memory.seat(seat).cache_misses;
+    }
+    std::memcpy(counters, &all, std::min(counters->size, sizeof all));
+    return FERRY_OK;
+  });
+}

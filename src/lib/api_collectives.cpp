@@ -1,0 +1,179 @@
+// The C interface: collectives, segments among them.
+//
+// A rank whose own arguments are wrong still takes part, so that every rank gets the error and none hangs.
+#include <cmath>
+
+#include "lib/allocation.h"
+#include "lib/client.h"
+
+namespace ferry {
+namespace {
+
+constexpr double kDefaultQuantum = 0x1p-30;
+
+template <class... Arguments>
+std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
+  std::uint64_t signature = std::hash<std::string_view>{}(call);
+  ((signature = scramble(signature + std::uint64_t(arguments))), ...);
+  return signature;
+}
+
+// Runs body(Rounds&) between the opening fence and the closing verdict.
+template <class Body>
+Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
+  Rounds rounds(client.attachment, client.ledger, client.history, team, signature);
+  if (const Status status = rounds.begin(client.transfers)) return status;
+  client.accesses.tidy();
+  const Status status = body(rounds);
+  if (status != FERRY_OK) client.history.untold = std::max(client.history.untold, rounds.warning());
+  return status != FERRY_OK ? status : std::max(rounds.warning(), std::exchange(client.history.untold, FERRY_OK));
+}
+
+Status read_options(const ferry_alloc_options* given, ferry_alloc_options& options) {
+  options = {.quantum = kDefaultQuantum};
+  if (given == nullptr) return FERRY_OK;
+  if (given->size != 0 && given->size < sizeof(size_t)) return explain(FERRY_ERR_ARGUMENT, "options->size is wrong");
+  ferry_alloc_options copy{};
+  std::memcpy(&copy, given, given->size == 0 ? sizeof copy : std::min(given->size, sizeof copy));
+  if (!is_known(copy.sums, FERRY_SUMS_RELAXED)) return explain(FERRY_ERR_ARGUMENT, "options->sums is unknown");
+  if (copy.quantum == 0) copy.quantum = kDefaultQuantum;
+  if (int exponent; std::frexp(copy.quantum, &exponent) != 0.5) return explain(FERRY_ERR_ARGUMENT, "the quantum is not a power of two");
+  options = copy;
+  return FERRY_OK;
+}
+
+// A slot that no member uses, and an id that has never been used. `id` stays empty if there is no such slot.
+Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id) {
+  constexpr std::uint32_t kHalf = SegmentTable::kFirstGroupSlot;
+  if (team.id == client.world.id) {
+    for (std::uint32_t slot = 0; slot < kHalf && id == SegmentId{}; ++slot)
+      if (!client.segments.is_used(slot)) id = SegmentId{(client.history.world_round + 1) * kSegmentSlots + slot};
+    return FERRY_OK;
+  }
+  std::array<std::uint64_t, kHalf / 64> used{};
+  for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
+  const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
+  for (std::uint32_t i = 0; i < kHalf && id == SegmentId{}; ++i)
+    if ((used[i / 64] >> i % 64 & 1) == 0) id = SegmentId{scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i};
+  return status;
+}
+
+Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given, ferry_segment* handle) {
+  ferry_alloc_options options;
+  const Status refusal = std::max(read_options(given, options), require(handle, "the pointer to the segment is null"));
+  const int exponent = options.sums == FERRY_SUMS_EXACT ? std::ilogb(options.quantum) : 0;
+  return collective(client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
+    rounds.refuse(refusal);
+    SegmentId id{};
+    if (const Status status = choose_id(client, team, rounds, id)) return status;
+    if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
+    Segment& segment = client.segments.entry(slot_of(id));
+    segment.pinned = options.unmirrored != 0;
+    segment.sums = options.sums;
+    segment.quantum_exponent = exponent;
+    segment.sealing = 0;
+    segment.team = team;
+    if (const Status status = Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, segment, bytes))
+      return status;
+    segment.id = id;
+    handle->id = raw(id);
+    return FERRY_OK;
+  });
+}
+
+// Without a valid handle there is no telling who else takes part, so that is refused at once.
+Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
+  Segment* segment;
+  if (const Status status = client.find(handle, segment)) return status;
+  return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
+    const Status status = rounds.run();
+    if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
+    return status;
+  });
+}
+
+// A long vector takes several rounds. If ranks fail between them it starts again, so that all of it is of the same ranks.
+Status reduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine combine) {
+  std::vector<std::byte> result(values.begin(), values.end());
+  std::size_t at = 0;
+  do {
+    const std::uint32_t survivors = rounds.survivors();
+    const std::size_t part = std::min(rounds.room(), result.size() - at);
+    if (const Status status = rounds.run(combine, MutableBytes(result).subspan(at, part), type)) return status;
+    const bool again = at > 0 && rounds.survivors() != survivors;
+    if (again) std::ranges::copy(values, result.begin());
+    at = again ? 0 : at + part;
+  } while (at < result.size());
+  std::ranges::copy(result, values.begin());
+  return FERRY_OK;
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry_segment* segment) {
+  return in_job(__func__, [&](Client& client) { return allocate(client, client.world, bytes, options, segment); });
+}
+
+ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
+                               ferry_segment* segment) {
+  return in_job(__func__, [&](Client& client) {
+    if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
+    std::vector<int> members(ranks, ranks + count);
+    std::ranges::sort(members);
+    const bool valid = members.front() >= 0 && members.back() < ferry_size() && std::ranges::binary_search(members, ferry_rank()) &&
+                       std::ranges::adjacent_find(members) == members.end();
+    if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them")) return status;
+    std::vector<RankRun> runs;
+    for (const std::uint32_t rank : members) {
+      if (runs.empty() || runs.back().first + runs.back().count != rank) runs.push_back({rank, 0});
+      ++runs.back().count;
+    }
+    if (const Status status = require(runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps")) return status;
+    return allocate(client, Team(std::move(runs)), bytes, options, segment);
+  });
+}
+
+ferry_status ferry_free(ferry_segment handle) {
+  return in_job(__func__, [&](Client& client) {
+    Segment* segment;
+    if (const Status status = client.find(handle, segment)) return status;
+    return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
+      const Status status = Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment->id, *segment);
+      if (status == FERRY_OK) segment->id = SegmentId{};
+      return status;
+    });
+  });
+}
+
+ferry_status ferry_seal(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, true); });
+}
+
+ferry_status ferry_unseal(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, false); });
+}
+
+ferry_status ferry_barrier() {
+  return in_job(__func__, [](Client& client) {
+    return collective(client, client.world, signature_of("barrier"), [](Rounds& rounds) { return rounds.run(); });
+  });
+}
+
+ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction) {
+  return in_job(__func__, [&](Client& client) {
+    const bool known = is_known(type, FERRY_COMPLEX_DOUBLE) && is_known(reduction, FERRY_MAX) &&
+                       (type < FERRY_COMPLEX_FLOAT || reduction == FERRY_SUM);
+    Status refusal = require(known, "no such reduction of such a type");
+    if (known) refusal = require(values || count == 0, "the values are null");
+    if (known && count > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the count overflows");
+    const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction) : 0;
+    return collective(client, client.world, signature, [&](Rounds& rounds) {
+      rounds.refuse(refusal);
+      if (refusal != FERRY_OK) return rounds.run();
+      return reduce(rounds, {static_cast<std::byte*>(values), count * size_of(type)}, type, Combine(raw(Combine::sum) + reduction));
+    });
+  });
+}

@@ -1,0 +1,83 @@
+#include "lib/attachment.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "base/check.h"
+#include "memory/welcome.h"
+
+namespace ferry {
+namespace {
+
+Fd connect_to_agent(const std::string& name) {
+  Fd socket(or_throw(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  or_throw(TEMP_FAILURE_RETRY(connect(socket.get(), reinterpret_cast<sockaddr*>(&address), size)),
+           "cannot reach this node's agent");
+  return socket;
+}
+
+Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
+  Welcome welcome;
+  iovec part{&welcome, sizeof welcome};
+  alignas(cmsghdr) char control[CMSG_SPACE((kMaxLanes + 2) * sizeof(int))];
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  if (TEMP_FAILURE_RETRY(recvmsg(socket, &message, MSG_CMSG_CLOEXEC)) != sizeof welcome)
+    throw std::runtime_error("this node's agent has ended or refused this rank; a rank can join its job only once");
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message))
+    for (std::size_t at = 0; CMSG_LEN(at) < header->cmsg_len; at += sizeof(int))
+      descriptors.emplace_back(load<int>(CMSG_DATA(header) + at));
+  if ((message.msg_flags & MSG_CTRUNC) != 0 || descriptors.size() < 3)
+    throw std::runtime_error("too many open files; raise ulimit -n");
+  return welcome;
+}
+
+}  // namespace
+
+Attachment::Attachment(const Ticket& ticket, const Settings& settings)
+    : settings_(settings), rank_(ticket.rank), socket_(connect_to_agent(ticket.socket_name)) {
+  const Greeting greeting{.rank = raw(rank_)};
+  or_throw(send(socket_.get(), &greeting, sizeof greeting, MSG_NOSIGNAL), "cannot reach this node's agent");
+  const Welcome welcome = await_welcome(socket_.get(), descriptors_);
+  seat_ = welcome.seat;
+  memory_.emplace(mapping_.emplace(memory_file(), welcome.memory_bytes).base());
+}
+
+void Attachment::submit(Op& op, std::uint32_t channel) const {
+  FERRY_CHECK(memory_->header().inboxes[channel].ops.push(op, memory_->place_of(&op)));
+  ring(channel);
+}
+
+void Attachment::ring(std::uint32_t channel) const {
+  if (memory_->header().inboxes[channel].asleep)
+    eventfd_write(descriptors_[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
+}
+
+bool Attachment::has_lost_agent() const {
+  pollfd agent{socket_.get(), POLLRDHUP};
+  if (poll(&agent, 1, 0) > 0) memory_->header().expelled = true;
+  return is_expelled();
+}
+
+std::string Attachment::describe(ShardId shard) const {
+  const RankEntry& entry = memory_->entry(owner_of(shard));
+  const NodeId primary = is_pinned(shard) ? entry.home : entry.primary.load();
+  return "rank " + std::to_string(raw(owner_of(shard))) + " (on node " +
+         std::to_string(raw(primary == kNoNode ? entry.home : primary)) + ")";
+}
+
+Status Patience::check(const Attachment& attachment) {
+  const Instant now = Clock::now();
+  const Duration step = last_ == kNever ? Duration{} : std::min(now - last_, 4 * kSlice);
+  last_ = now;
+  waited_ += step;
+  const bool look = (unchecked_ += step) >= kSlice || waited_ >= limit_;
+  if (look) unchecked_ = {};
+  if (look ? attachment.has_lost_agent() : attachment.is_expelled()) return FERRY_ERR_EXPELLED;
+  return waited_ >= limit_ ? FERRY_ERR_TIMEOUT : FERRY_OK;
+}
+
+}  // namespace ferry

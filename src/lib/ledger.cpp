@@ -1,0 +1,209 @@
+#include "lib/ledger.h"
+
+#include <algorithm>
+
+#include "base/futex.h"
+
+namespace ferry {
+
+Ledger::Ledger(const Attachment& attachment, Buffers& buffers)
+    : attachment_(attachment), buffers_(buffers), pool_(attachment.memory(), attachment.seat()) {}
+
+// ---- Issuing ----
+
+Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience patience, Flight*& flight) {
+  if (bytes >= kPageBytes && flying_.size() <= 64) reap();  // A buffer that has just come back is still warm.
+  std::optional<Slot> slot = pool_.take(shard, bytes);
+  while (!slot && (reap(), !(slot = pool_.take(shard, bytes)))) {
+    if (const Status status = patience.check(attachment_); status != FERRY_OK)
+      return status != FERRY_ERR_TIMEOUT
+                 ? status
+                 : explain(FERRY_ERR_UNREACHABLE, "earlier operations on " + attachment_.describe(shard) +
+                                                      " are stuck, and hold all the buffers that it may have");
+    // Any op may make room, and the oldest of this target is the likeliest.
+    const auto same = std::ranges::find(flying_, shard, [](const Flight* other) { return other->slot.shard; });
+    sleep_on(lock, op(same != flying_.end() ? **same : *flying_.front()), 1ms);
+  }
+  if (slot->index >= flights_.size()) flights_.resize(slot->index + 1);
+  flight = &flights_[slot->index];
+  flight->slot = *slot;
+  flight->old = nullptr;
+  flight->rows.clear();
+  Op& fresh = op(*flight);
+  fresh.state.store(Op::pending, std::memory_order_relaxed);
+  fresh.shard = shard;
+  fresh.payload = attachment_.memory().place_of(buffer(*flight));
+  fresh.result = {};
+  return FERRY_OK;
+}
+
+void Ledger::launched(Flight& flight, Flight::Use use, RequestId id) {
+  flight.use = use;
+  flight.request = id;
+  flight.serial = ++serial_;
+  if (id != RequestId::none) ++request(id).flights;
+  if (flight.is_write()) {
+    Writes& writes = writes_[flight.slot.shard];
+    ++writes.all;
+    writes.relayed += use != Flight::Use::direct_write;
+  }
+  flying_.push_back(&flight);
+}
+
+// ---- Completion ----
+
+void Ledger::reap() {
+  std::erase_if(flying_, [this](Flight* flight) { return op(*flight).is_done() && (land(*flight), true); });
+}
+
+void Ledger::land(Flight& flight) {
+  const Op& done = op(flight);
+  const ShardId shard = flight.slot.shard;
+  const auto status = static_cast<Status>(done.result.status);
+  if (flight.old != nullptr && is_done(status)) *flight.old = done.result.value;
+  if (flight.use != Flight::Use::read_in_place && status == FERRY_OK && !flight.rows.empty()) {
+    const std::byte* data = attachment_.memory().at(done.landing);
+    Piece{flight.rows, 0}.for_each_row([&](std::byte* to, std::uint64_t, std::size_t bytes) {
+      std::memcpy(to, data, bytes);
+      data += bytes;
+    });
+  }
+  if (flight.is_write()) {
+    const auto writes = writes_.find(shard);
+    writes->second.relayed -= flight.use != Flight::Use::direct_write;
+    if (--writes->second.all == 0) writes_.erase(writes);
+    if (flight.use != Flight::Use::errand) note(shard, status);
+  }
+  if (flight.request != RequestId::none) {
+    Request& owner = request(flight.request);
+    owner.status = std::max(owner.status, status);
+    --owner.flights;
+    if (status == FERRY_ERR_LOST) explain(status, attachment_.describe(shard));
+  }
+  pool_.give_back(flight.slot);
+}
+
+// Sleeps on the newest op that is awaited, since the older ones are usually done by the time that it is.
+template <class Awaited>
+Status Ledger::await(Lock& lock, Patience patience, Awaited awaited) {
+  for (std::size_t before = 0;;) {
+    reap();
+    const Flight* newest = nullptr;
+    std::size_t count = 0;
+    for (const Flight* flight : flying_)
+      if (awaited(*flight)) newest = flight, ++count;
+    if (newest == nullptr) return FERRY_OK;
+    const bool progress = std::exchange(before, count) != count;
+    Status status = patience.check(attachment_);
+    if (progress && status != FERRY_ERR_EXPELLED) patience.renew(), status = FERRY_OK;
+    if (status == FERRY_ERR_TIMEOUT) explain(status, "no answer from " + attachment_.describe(newest->slot.shard));
+    if (status != FERRY_OK) return status;
+    sleep_on(lock, op(*newest), patience.slice());
+  }
+}
+
+// Another thread may reuse the op meanwhile. Then this wakes too early or, within the limit, too late.
+void Ledger::sleep_on(Lock& lock, Op& op, Duration limit) {
+  thread_local Spinner spinner;
+  lock.unlock();
+  if (!spinner.spin(std::min(limit, attachment_.settings().spin), [&] { return op.is_done(); })) {
+    std::uint32_t state = Op::pending;
+    if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
+      sleep_while(op.state, Op::watched, limit);
+  }
+  lock.lock();
+}
+
+// ---- Requests ----
+
+RequestId Ledger::open_request() {
+  if (free_requests_.empty()) {
+    requests_.emplace_back();
+    free_requests_.push_back(requests_.size() - 1);
+  }
+  const std::uint32_t index = free_requests_.back();
+  free_requests_.pop_back();
+  requests_[index] = {.generation = requests_[index].generation + 1, .open = true};
+  return RequestId{std::uint64_t{requests_[index].generation} << 32 | (index + 1)};
+}
+
+bool Ledger::is_open(RequestId id) const {
+  const std::uint32_t index = std::uint32_t(raw(id)) - 1;
+  return index < requests_.size() && requests_[index].open && requests_[index].generation == raw(id) >> 32;
+}
+
+void Ledger::close(RequestId id) {
+  request(id).open = false;
+  free_requests_.push_back(std::uint32_t(raw(id)) - 1);
+}
+
+bool Ledger::is_complete(RequestId id) {
+  if (request(id).flights > 0) reap();
+  return request(id).flights == 0;
+}
+
+Status Ledger::wait(Lock& lock, RequestId id, Patience patience) {
+  if (request(id).flights > 0) {
+    const Status status = await(lock, patience, [id](const Flight& flight) { return flight.request == id; });
+    if (status == FERRY_ERR_EXPELLED) abandon(id);
+    if (status != FERRY_OK) return status;
+  }
+  close(id);
+  return request(id).status;
+}
+
+void Ledger::abandon(RequestId id) {
+  for (Flight* flight : flying_) {
+    if (flight->request != id) continue;
+    if (flight->use == Flight::Use::read_in_place && !op(*flight).is_done())
+      buffers_.withdraw(flight->rows[0].local, flight->rows[0].remote.bytes);
+    flight->request = RequestId::none;
+    flight->old = nullptr;
+    flight->rows.clear();
+  }
+  close(id);
+}
+
+// ---- Writes ----
+
+bool Ledger::has_writes(ShardId shard, bool relayed) {
+  const auto any = [&] {
+    const auto writes = writes_.find(shard);
+    return writes != writes_.end() && (!relayed || writes->second.relayed > 0);
+  };
+  return !writes_.empty() && any() && (reap(), any());
+}
+
+bool Ledger::repeats(ShardId shard, const Action& action) const {
+  if (flying_.empty()) return false;
+  const Flight& last = *flying_.back();
+  return last.is_write() && last.slot.shard == shard && op(last).action == action && !op(last).is_done();
+}
+
+Status Ledger::await_writes(Lock& lock, ShardId shard) {
+  return await(lock, Patience(attachment_.settings().timeout), [&, until = serial_](const Flight& flight) {
+    return flight.is_write() && flight.slot.shard == shard && flight.serial <= until;
+  });
+}
+
+Status Ledger::flush(Lock& lock, std::optional<Rank> target) {
+  const auto covers = [&](ShardId shard) { return !target || owner_of(shard) == *target; };
+  Status worst = FERRY_OK;
+  if (!writes_.empty())
+    worst = await(lock, Patience(attachment_.settings().timeout), [&, until = serial_](const Flight& flight) {
+      return flight.is_write() && covers(flight.slot.shard) && flight.serial <= until;
+    });
+  if (worst != FERRY_OK) return worst;
+  std::erase_if(notes_, [&](const auto& note) {
+    if (covers(note.first) && note.second > worst)
+      worst = explain(note.second, "a write to " + attachment_.describe(note.first));
+    return covers(note.first);
+  });
+  return worst;
+}
+
+void Ledger::note(ShardId shard, Status status) {
+  if (status != FERRY_OK) notes_[shard] = std::max(notes_[shard], status);
+}
+
+}  // namespace ferry

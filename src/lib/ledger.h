@@ -1,0 +1,103 @@
+// The rank's side of every op that the agent has: what to do when it is done, and who is waiting for it.
+// One mutex guards it all. Every function but `lock` needs it held, and those that take the Lock drop it to sleep.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "base/spinner.h"
+#include "lib/buffers.h"
+#include "lib/op_pool.h"
+#include "lib/patch.h"
+
+namespace ferry {
+
+using Lock = std::unique_lock<std::mutex>;
+enum class RequestId : std::uint64_t { none };
+
+struct Flight {
+  enum class Use : std::uint8_t {
+    read,           // `rows` says where its data goes.
+    read_in_place,  // Into a registered buffer.
+    relayed_write,
+    direct_write,  // Applied already, and waiting for the mirror.
+    errand,        // Defines, reserves or drops. Only its request hears how it went.
+    collective,    // Its outcome is copied to `rows`.
+  };
+  Slot slot;
+  Use use;
+  RequestId request;
+  std::int64_t* old;  // For an atomic.
+  std::vector<Rows> rows;
+  std::uint64_t serial;
+
+  bool is_write() const { return use >= Use::relayed_write && use <= Use::errand; }
+};
+
+class Ledger {
+ public:
+  Ledger(const Attachment& attachment, Buffers& buffers);
+  Lock lock() { return Lock(mutex_); }
+
+  // ---- Issuing: begin, fill in the op and the flight, hand the op over, and then launched. ----
+
+  // Waits for room. Gives FERRY_ERR_UNREACHABLE if none comes.
+  Status begin(Lock& lock, ShardId shard, std::size_t bytes, Patience patience, Flight*& flight);
+  Op& op(const Flight& flight) const { return pool_.op(flight.slot); }
+  std::byte* buffer(const Flight& flight) const { return pool_.buffer(flight.slot); }
+  void launched(Flight& flight, Flight::Use use, RequestId request = {});
+
+  // ---- Requests: each stands for any number of flights. ----
+
+  RequestId open_request();
+  bool is_open(RequestId id) const;
+  // Unless it times out, this closes the request and gives the worst status of its flights.
+  Status wait(Lock& lock, RequestId id, Patience patience);
+  bool is_complete(RequestId id);
+  void abandon(RequestId id);
+
+  // ---- Writes ----
+
+  // Whether a write to the shard is unfinished; with `relayed`, one that the direct path would overtake.
+  bool has_writes(ShardId shard, bool relayed);
+  // The last of them, if it is an unfinished accumulate just like this.
+  bool repeats(ShardId shard, const Action& action) const;
+  Status await_writes(Lock& lock, ShardId shard);
+  // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
+  Status flush(Lock& lock, std::optional<Rank> target);
+  void note(ShardId shard, Status status);  // For the flush that covers it.
+
+ private:
+  struct Request {
+    std::uint32_t generation = 0, flights = 0;
+    Status status = FERRY_OK;
+    bool open = false;
+  };
+  struct Writes {
+    std::uint32_t all = 0, relayed = 0;
+  };
+
+  Request& request(RequestId id) { return requests_[std::uint32_t(raw(id)) - 1]; }
+  void close(RequestId id);
+  void reap();
+  void land(Flight& flight);
+  template <class Awaited>
+  Status await(Lock& lock, Patience patience, Awaited awaited);
+  void sleep_on(Lock& lock, Op& op, Duration limit);
+
+  const Attachment& attachment_;
+  Buffers& buffers_;
+  std::mutex mutex_;
+  OpPool pool_;
+  std::deque<Flight> flights_;   // By the index of their op. Grows only as far as ops are used.
+  std::vector<Flight*> flying_;  // In the order launched.
+  std::uint64_t serial_ = 0;
+  std::vector<Request> requests_;
+  std::vector<std::uint32_t> free_requests_;
+  std::pmr::unsynchronized_pool_resource entries_;
+  std::pmr::unordered_map<ShardId, Writes> writes_{&entries_};  // Of those in flying_.
+  std::map<ShardId, Status> notes_;
+};
+
+}  // namespace ferry

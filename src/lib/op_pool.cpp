@@ -1,0 +1,72 @@
+#include "lib/op_pool.h"
+
+namespace ferry {
+namespace {
+
+static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of the bitmap");
+
+std::uint64_t page_bits(const Slot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
+
+template <class Map, class Key>
+std::size_t held_by(const Map& map, Key key) {
+  const auto found = map.find(key);
+  return found == map.end() ? 0 : found->second;
+}
+
+template <class Map, class Key>
+void deduct(Map& map, Key key, std::size_t weight) {
+  const auto found = map.find(key);
+  if ((found->second -= weight) == 0) map.erase(found);
+}
+
+}  // namespace
+
+OpPool::OpPool(const NodeMemory& memory, std::uint32_t seat)
+    : memory_(memory),
+      ops_(memory.ops(seat)),
+      staging_(memory.at(memory.staging(seat))),
+      free_pages_(memory.shape().staging_bytes / kMaxPayload, ~std::uint64_t{0}),
+      free_weight_(free_pages_.size() * 64),
+      least_weight_(round_up(free_weight_, memory.shape().ops_per_seat) / memory.shape().ops_per_seat) {
+  for (std::uint32_t index = memory.shape().ops_per_seat; index-- > 0;) free_ops_.push_back(index);
+}
+
+std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
+  Slot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
+            .shard = shard,
+            .node = memory_.entry(owner_of(shard)).home};
+  const std::size_t need = weight(slot), of_node = held_by(by_node_, slot.node), of_shard = held_by(by_shard_, shard);
+  if (of_node + of_shard + need > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+  slot.index = free_ops_.back();
+  free_ops_.pop_back();
+  free_weight_ -= need;
+  by_node_[slot.node] += need;
+  by_shard_[shard] += need;
+  return slot;
+}
+
+bool OpPool::take_pages(Slot& slot) {
+  for (std::size_t word = 0; word < free_pages_.size(); ++word) {
+    std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
+    for (std::uint32_t run = 1; run < slot.pages && starts != 0;) {
+      const std::uint32_t step = std::min(run, slot.pages - run);
+      starts &= starts >> step;
+      run += step;
+    }
+    if (starts == 0) continue;
+    slot.first_page = word * 64 + std::countr_zero(starts);
+    free_pages_[word] &= ~page_bits(slot);
+    return true;
+  }
+  return false;
+}
+
+void OpPool::give_back(const Slot& slot) {
+  if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
+  free_ops_.push_back(slot.index);
+  free_weight_ += weight(slot);
+  deduct(by_node_, slot.node, weight(slot));
+  deduct(by_shard_, slot.shard, weight(slot));
+}
+
+}  // namespace ferry

@@ -1,0 +1,53 @@
+// A rank's ops and bounce buffers: one bounded pool for all targets.
+//
+// A target may take only a share of what is left, and so may a node. However many of them stall, the others find room.
+#pragma once
+
+#include <memory_resource>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "memory/node_memory.h"
+
+namespace ferry {
+
+struct Slot {
+  std::uint32_t index;  // Of its op.
+  std::uint32_t first_page, pages;
+  ShardId shard;
+  NodeId node;
+};
+
+class OpPool {
+ public:
+  OpPool(const NodeMemory& memory, std::uint32_t seat);
+
+  // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.
+  std::optional<Slot> take(ShardId shard, std::size_t bytes);
+  void give_back(const Slot& slot);
+
+  Op& op(const Slot& slot) const { return ops_[slot.index]; }
+  std::byte* buffer(const Slot& slot) const {
+    return slot.pages == 0 ? op(slot).small : staging_ + slot.first_page * kPageBytes;
+  }
+
+ private:
+  // An op costs at least its share of the pages, so that ops and pages run out together.
+  std::size_t weight(const Slot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
+  bool take_pages(Slot& slot);
+
+  const NodeMemory& memory_;
+  Op* ops_;
+  std::byte* staging_;
+  // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
+  std::vector<std::uint64_t> free_pages_;
+  std::vector<std::uint16_t> free_ops_;
+  std::size_t free_weight_, least_weight_;
+  // Only targets with something in flight have an entry.
+  std::pmr::unsynchronized_pool_resource entries_;
+  std::pmr::unordered_map<ShardId, std::size_t> by_shard_{&entries_};
+  std::pmr::unordered_map<NodeId, std::size_t> by_node_{&entries_};
+};
+
+}  // namespace ferry

@@ -1,0 +1,128 @@
+#include "lib/patch.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace ferry {
+namespace {
+
+// Gathers rows into pieces that are as full as they can be.
+class Cutter {
+ public:
+  explicit Cutter(const std::function<bool(const Piece&)>& emit) : emit_(emit) {}
+
+  bool add(std::byte* local, std::size_t local_stride, std::size_t offset, std::size_t stride, std::size_t bytes,
+           std::size_t count) {
+    if (count == 1) stride = local_stride = 0;
+    if (stride == bytes && local_stride == bytes) return add(local, 0, offset, 0, bytes * count, 1);
+    while (count > 0 && bytes > 0) {
+      std::size_t taken = 1;
+      if (bytes > kLongRow) {
+        if (!flush()) return false;
+        Patch(local, offset, bytes).cut([&](const Piece& piece) { return going_ = emit_(piece); });
+      } else {
+        if (room() < bytes && !flush()) return false;
+        taken = std::min(count, room() / bytes);
+        rows_.push_back({{offset, stride, std::uint32_t(bytes), std::uint32_t(taken)}, local, local_stride});
+        bytes_ += bytes * taken;
+      }
+      count -= taken, local += taken * local_stride, offset += taken * stride;
+    }
+    return going_;
+  }
+
+  bool flush() {
+    if (going_ && !rows_.empty()) going_ = emit_({rows_, std::uint32_t(bytes_)});
+    rows_.clear();
+    bytes_ = 0;
+    return going_;
+  }
+
+ private:
+  static constexpr std::size_t kLongRow = kMaxPayload / 4;  // Longer rows travel on their own.
+  std::size_t room() const {
+    return kMaxPayload - std::min(kMaxPayload, round_up((rows_.size() + 1) * sizeof(Run), 16) + bytes_);
+  }
+
+  const std::function<bool(const Piece&)>& emit_;
+  std::vector<Rows> rows_;
+  std::size_t bytes_ = 0;
+  bool going_ = true;
+};
+
+bool is_empty(const ferry_shape& shape) {
+  return std::find(shape.count, shape.count + shape.dimensions, 0) != shape.count + shape.dimensions;
+}
+
+// Wide enough that no sum of 64-bit terms overflows. Products are capped before they are added.
+using Wide = unsigned __int128;
+Wide capped(Wide value) { return std::min<Wide>(value, UINT64_MAX); }
+
+[[gnu::cold]] Status out_of_bounds(Wide reach, std::uint64_t size) {
+  if (reach > UINT64_MAX / 2) return explain(FERRY_ERR_BOUNDS, "its offset, sizes or strides overflow");
+  return explain(FERRY_ERR_BOUNDS, "it reaches to byte " + std::to_string(std::uint64_t(reach)) +
+                                       ", but the target's part has " + std::to_string(size));
+}
+
+}  // namespace
+
+Status Patch::check(std::uint64_t size, std::size_t element, std::size_t alignment) const {
+  Wide reach = offset_;
+  std::size_t lengths = 0, offsets = offset_;  // Or-ed together.
+  bool null = false;
+  const auto include = [&](const void* local, Wide offset, Wide span) {
+    reach = std::max(reach, offset + span);
+    null |= local == nullptr && span > 0;
+  };
+  if (is_vector_) {
+    for (const ferry_piece& piece : pieces_) {
+      include(piece.local, Wide{offset_} + piece.offset, piece.bytes);
+      lengths |= piece.bytes, offsets |= piece.offset;
+    }
+  } else if (shape_ == nullptr) {
+    include(local_, offset_, lengths = bytes_);
+  } else if (shape_->dimensions < 1 || shape_->dimensions > 8) {
+    return explain(FERRY_ERR_ARGUMENT, "a shape has 1 to 8 dimensions");
+  } else if (!is_empty(*shape_)) {
+    lengths = shape_->count[0];
+    Wide span = lengths, local_span = lengths, total = lengths;
+    for (int d = 1; d < shape_->dimensions; ++d) {
+      const Wide steps = shape_->count[d] - 1;
+      span += capped(steps * shape_->remote_stride[d]);
+      local_span += capped(steps * shape_->local_stride[d]);
+      total = capped(total * shape_->count[d]);
+      if (steps > 0) offsets |= shape_->remote_stride[d];
+    }
+    if (std::max(local_span, total) > UINT64_MAX / 2) return out_of_bounds(UINT64_MAX, size);
+    include(local_, offset_, span);
+  }
+  if (reach > size) return out_of_bounds(reach, size);
+  if (null) return explain(FERRY_ERR_ARGUMENT, "the local buffer is null");
+  if ((lengths & (element - 1)) != 0) return explain(FERRY_ERR_ARGUMENT, "a length is not a whole number of elements");
+  if ((offsets & (alignment - 1)) != 0) return explain(FERRY_ERR_ARGUMENT, "an offset or a stride is misaligned");
+  return FERRY_OK;
+}
+
+void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
+  Cutter cutter(emit);
+  for (const ferry_piece& piece : pieces_)
+    if (!cutter.add(writable(piece.local), 0, offset_ + piece.offset, 0, piece.bytes, 1)) return;
+  if (shape_ != nullptr && !is_empty(*shape_)) {
+    // Dimension 1 makes the runs, and the outer ones count like an odometer.
+    const ferry_shape& shape = *shape_;
+    const bool flat = shape.dimensions == 1;
+    std::size_t index[8] = {};
+    for (int turned = 0; turned < shape.dimensions;) {
+      std::size_t local = 0, remote = offset_;
+      for (int d = 2; d < shape.dimensions; ++d)
+        local += index[d] * shape.local_stride[d], remote += index[d] * shape.remote_stride[d];
+      if (!cutter.add(local_ + local, flat ? 0 : shape.local_stride[1], remote, flat ? 0 : shape.remote_stride[1],
+                      shape.count[0], flat ? 1 : shape.count[1]))
+        return;
+      for (turned = 2; turned < shape.dimensions && ++index[turned] == shape.count[turned];) index[turned++] = 0;
+    }
+  }
+  cutter.flush();
+}
+
+}  // namespace ferry

@@ -1,0 +1,86 @@
+// The bytes that one call moves, and how they are cut into pieces that fit an op.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "lib/status.h"
+#include "memory/action.h"
+
+namespace ferry {
+
+// A run of remote rows, and where they are in the caller's memory.
+struct Rows {
+  Run remote;
+  std::byte* local;
+  std::size_t local_stride;
+};
+
+// At most kMaxPayload, its runs included.
+struct Piece {
+  std::span<const Rows> rows;
+  std::uint32_t bytes;
+
+  bool is_contiguous() const { return rows.size() == 1 && rows[0].remote.count == 1; }
+  // `model`, with this piece's range or number of runs.
+  Action describe(Action model) const {
+    model.bytes = bytes;
+    model.offset = is_contiguous() ? rows[0].remote.offset : 0;
+    model.runs = is_contiguous() ? 0 : rows.size();
+    return model;
+  }
+  void store_runs(std::byte* payload) const {
+    if (!is_contiguous())
+      for (std::size_t i = 0; i < rows.size(); ++i) std::memcpy(payload + i * sizeof(Run), &rows[i].remote, sizeof(Run));
+  }
+  StripeSet stripes(SegmentId segment) const {
+    StripeSet set = 0;
+    for (const Rows& some : rows) set |= stripes_of(segment, some.remote.offset, some.remote.span());
+    return set;
+  }
+  std::uint64_t reach() const {
+    std::uint64_t end = 0;
+    for (const Rows& some : rows) end = std::max(end, some.remote.offset + some.remote.span());
+    return end;
+  }
+  // Calls visit(local, remote offset, bytes), in the order in which rows are packed.
+  template <class Visit>
+  void for_each_row(Visit visit) const {
+    for (const auto& [remote, local, local_stride] : rows)
+      for (std::uint32_t row = 0; row < remote.count; ++row)
+        visit(local + row * local_stride, remote.offset + row * remote.stride, remote.bytes);
+  }
+};
+
+class Patch {
+ public:
+  Patch(const void* local, std::size_t offset, std::size_t bytes) : local_(writable(local)), offset_(offset), bytes_(bytes) {}
+  Patch(const void* local, std::size_t offset, const ferry_shape& shape)
+      : local_(writable(local)), offset_(offset), shape_(&shape) {}
+  Patch(std::size_t offset, std::span<const ferry_piece> pieces) : offset_(offset), pieces_(pieces), is_vector_(true) {}
+
+  // Checks the whole patch against the size of the target, and against the size and alignment of its elements.
+  Status check(std::uint64_t size, std::size_t element, std::size_t alignment) const;
+
+  // Calls emit(const Piece&) until it returns false. Only for a patch that passed the check.
+  template <class Emit>
+  void cut(Emit emit) const {
+    if (shape_ != nullptr || is_vector_) return cut_rows(std::ref(emit));
+    for (std::size_t at = 0; at < bytes_; at += kMaxPayload) {
+      const Rows row{{offset_ + at, 0, std::uint32_t(std::min(bytes_ - at, kMaxPayload)), 1}, local_ + at, 0};
+      if (!emit(Piece{{&row, 1}, row.remote.bytes})) return;
+    }
+  }
+
+ private:
+  static std::byte* writable(const void* local) { return static_cast<std::byte*>(const_cast<void*>(local)); }
+  void cut_rows(const std::function<bool(const Piece&)>& emit) const;
+
+  std::byte* local_ = nullptr;
+  std::size_t offset_, bytes_ = 0;
+  const ferry_shape* shape_ = nullptr;
+  std::span<const ferry_piece> pieces_;
+  bool is_vector_ = false;
+};
+
+}  // namespace ferry

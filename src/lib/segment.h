@@ -1,0 +1,68 @@
+// What a rank knows about the segments that it takes part in. None of it grows with the job.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "memory/collective_call.h"
+
+namespace ferry {
+
+// The ranks that take part in a collective.
+struct Team {
+  std::vector<RankRun> runs;
+  std::uint64_t id = 0;
+
+  explicit Team(std::vector<RankRun> sorted = {}) : runs(std::move(sorted)) {
+    for (const RankRun& run : runs) id = scramble(id + load<std::uint64_t>(&run));
+  }
+};
+
+struct Sizes {
+  std::vector<SizeStep> own;        // A short table. A long one is in the node's memory.
+  std::span<const SizeStep> steps;  // Either.
+
+  std::uint64_t of(Rank rank) const {
+    const auto after = std::ranges::upper_bound(steps, raw(rank), {}, [](SizeStep step) -> std::uint32_t { return step.rank; });
+    return after == steps.begin() ? 0 : std::prev(after)->bytes;
+  }
+};
+
+struct Segment {
+  std::atomic<SegmentId> id{};  // Set last.
+  bool pinned = false;
+  ferry_sums sums{};
+  int quantum_exponent = 0;
+  std::atomic<std::uint64_t> sealing{};  // 0 while it is unsealed, and never the same twice.
+  Sizes sizes;
+  Team team;
+};
+
+// Read by any thread without a lock, and changed only during collectives. Entries are reused but never freed, so a
+// stale handle finds another id rather than freed memory.
+class SegmentTable {
+ public:
+  // Every rank knows which slots the whole job has used. Groups take theirs from the upper half, by agreement.
+  static constexpr std::uint32_t kFirstGroupSlot = kSegmentSlots / 2;
+
+  ~SegmentTable() {
+    for (auto& slot : slots_) delete slot.load();
+  }
+  Segment* find(SegmentId id) const {
+    Segment* segment = slots_[slot_of(id)].load(std::memory_order_acquire);
+    return segment != nullptr && id != SegmentId{} && segment->id == id ? segment : nullptr;
+  }
+  bool is_used(std::uint32_t slot) const { return slots_[slot] != nullptr && slots_[slot].load()->id != SegmentId{}; }
+  Segment& entry(std::uint32_t slot) {
+    if (slots_[slot] == nullptr) slots_[slot] = new Segment;
+    return *slots_[slot];
+  }
+
+ private:
+  std::array<std::atomic<Segment*>, kSegmentSlots> slots_{};
+};
+
+}  // namespace ferry

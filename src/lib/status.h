@@ -1,0 +1,22 @@
+// Statuses inside the library, and the words that go with them.
+#pragma once
+
+#include <string>
+
+#include "ferry.h"
+
+namespace ferry {
+
+using Status = ferry_status;
+
+// The call was carried out, perhaps with a warning.
+constexpr bool is_done(Status status) {
+  return status == FERRY_OK || (status >= FERRY_ERR_UNPROTECTED && status <= FERRY_ERR_RANKS_FAILED);
+}
+
+// Says why this thread's current call is about to return `status`, where that is first understood.
+[[gnu::cold]] Status explain(Status status, std::string reason);
+// Makes ferry_last_error's text as the call returns.
+[[gnu::cold]] void report(const char* call, Status status);
+
+}  // namespace ferry

@@ -1,0 +1,35 @@
+// How a rank waits for stripes.
+#pragma once
+
+#include <thread>
+
+#include "base/spinner.h"
+#include "lib/attachment.h"
+#include "memory/direct.h"
+
+namespace ferry {
+
+// For about as long as a holder that is running needs. A lane that is waiting goes first.
+inline bool try_lock_briefly(DirectPath& path, StripeSet stripes) {
+  const auto attempt = [&] { return (path.gate().wanted.load(std::memory_order_relaxed) & stripes) == 0 && path.try_lock(stripes); };
+  if (attempt()) return true;
+  for (const Instant end = Clock::now() + 25us; Clock::now() < end; relax_cpu())
+    if (attempt()) return true;
+  return false;
+}
+
+// Until the timeout. After a while even a waiting lane is passed, since it may have been stopped.
+inline Status lock_patiently(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes) {
+  Patience patience(attachment.settings().timeout);
+  for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
+    const Status status = patience.check(attachment);
+    if (status == FERRY_ERR_EXPELLED) return status;
+    if (status != FERRY_OK)
+      return explain(FERRY_ERR_UNREACHABLE, "a stopped process holds a lock on " + attachment.describe(shard));
+    std::this_thread::sleep_for(nap);
+    nap = std::min<Duration>(nap + nap / 4, 2ms);
+  }
+  return FERRY_OK;
+}
+
+}  // namespace ferry

@@ -1,0 +1,78 @@
+// Gets and writes. Each piece goes through shared memory if this node serves its shard, and otherwise to the agent.
+// Thread-safe. Arguments have been checked.
+#pragma once
+
+#include <list>
+
+#include "lib/ledger.h"
+#include "lib/segment.h"
+#include "memory/direct.h"
+
+namespace ferry {
+
+struct Target {
+  const Segment* segment;
+  ShardId shard;
+  std::uint64_t size;
+};
+
+class Transfers {
+ public:
+  Transfers(const Attachment& attachment, Ledger& ledger, Buffers& buffers)
+      : attachment_(attachment), ledger_(ledger), buffers_(buffers) {}
+
+  // Where `request` is null these wait; otherwise it is set to what remains to be waited for, if anything.
+  Status get(const Target& target, const Patch& patch, RequestId* request);
+  Status put(const Target& target, const Patch& patch);
+  Status accumulate(const Target& target, const Patch& patch, ferry_type type, const void* scale);
+  // Never waits for the old value: that is the caller's to do, with `request`.
+  Status atomic(const Target& target, Action action, AtomicOperands operands, std::int64_t* old, RequestId& request);
+  // A define, reserve or drop. It waits for room for as long as that takes.
+  Status errand(ShardId shard, const Action& action, RequestId request);
+
+  Status flush(std::optional<Rank> target);
+
+  // The direct path, if the gate is open and this rank would overtake no write of its own by taking it.
+  std::optional<DirectPath> direct_path(const Target& target, std::uint64_t reach);
+  bool has_backlog() const { return backlog_size_ > 0; }
+
+ private:
+  struct Write {
+    ShardId shard;
+    Action model;
+    std::optional<std::array<std::byte, 16>> scale;
+  };
+  // The rest of a write that timed out after its first piece was accepted, with a copy of its bytes.
+  struct Deferred {
+    Write write;
+    std::vector<Rows> rows;
+    std::vector<std::byte> bytes;
+  };
+
+  Status get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request);
+  bool read_directly(DirectPath& path, const Action& model, const Piece& piece);
+  Status fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request);
+
+  Status write(const Write& write, const Patch& patch);
+  Status write_piece(const Write& write, const Piece& piece);
+  Status keep_order(Lock& lock, ShardId shard);
+  void write_unlogged(DirectPath& path, const Write& write, const Piece& piece);
+  void hand_over(Flight& flight, RequestId request);
+  bool defer(const Write& write, const Piece& piece);
+  Status drain_backlog(std::optional<Rank> target);
+  Status admit(ShardId shard);
+
+  DirectPath path_to(ShardId shard, SegmentId segment, std::uint64_t reach) const {
+    return DirectPath(attachment_.memory(), shard, segment, reach, attachment_.seat());
+  }
+  Patience patience() const { return Patience(attachment_.settings().timeout); }
+
+  const Attachment& attachment_;
+  Ledger& ledger_;
+  Buffers& buffers_;
+  std::mutex backlog_mutex_;  // Taken before the ledger's.
+  std::list<Deferred> backlog_;
+  std::atomic<std::size_t> backlog_size_ = 0;
+};
+
+}  // namespace ferry

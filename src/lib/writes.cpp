@@ -1,0 +1,220 @@
+// The half of Transfers that writes.
+#include "lib/stripe_locks.h"
+#include "lib/transfers.h"
+#include "memory/arithmetic.h"
+
+namespace ferry {
+namespace {
+
+bool is_one(ferry_type type, const void* scale) {
+  const auto equals = [&](auto one) { return std::memcmp(scale, &one, size_of(type)) == 0; };
+  if (type <= FERRY_INT64) return type == FERRY_INT32 ? equals(std::int32_t{1}) : equals(std::int64_t{1});
+  return alignment_of(type) == sizeof(float) ? equals(std::array{1.f, 0.f}) : equals(std::array{1., 0.});
+}
+
+}  // namespace
+
+Status Transfers::put(const Target& target, const Patch& patch) {
+  return write({target.shard, {.segment = target.segment->id, .verb = Verb::put}}, patch);
+}
+
+Status Transfers::accumulate(const Target& target, const Patch& patch, ferry_type type, const void* scale) {
+  const Segment& segment = *target.segment;
+  Write sum{target.shard, {.segment = segment.id, .verb = Verb::accumulate, .type = std::uint8_t(type)}};
+  if (segment.sums == FERRY_SUMS_EXACT) {
+    sum.model.flags |= Action::exact;
+    sum.model.quantum_exponent = segment.quantum_exponent;
+  }
+  if (attachment_.settings().merge && (type <= FERRY_INT64 || segment.sums != FERRY_SUMS_SERIAL))
+    sum.model.flags |= Action::mergeable;
+  if (scale != nullptr && !is_one(type, scale)) std::memcpy(sum.scale.emplace().data(), scale, size_of(type));
+  return write(sum, patch);
+}
+
+// Nothing passes a deferred write to the same target.
+Status Transfers::admit(ShardId shard) {
+  if (attachment_.is_lost(shard)) return explain(FERRY_ERR_LOST, attachment_.describe(shard));
+  return has_backlog() ? drain_backlog(owner_of(shard)) : FERRY_OK;
+}
+
+// Acceptance is all or nothing: once one piece is in, the others follow, if need be from a copy.
+Status Transfers::write(const Write& write, const Patch& patch) {
+  Status status = admit(write.shard);
+  if (status != FERRY_OK) return status;
+  bool accepted = false, deferring = false;
+  patch.cut([&](const Piece& piece) {
+    for (;; deferring = false) {
+      if (!deferring) status = write_piece(write, piece);
+      deferring = accepted && status == FERRY_ERR_UNREACHABLE;
+      accepted |= status == FERRY_OK;
+      if (!deferring || defer(write, piece)) return deferring || status == FERRY_OK;
+      // With no memory for a copy, waiting is all that is left.
+      while ((status = drain_backlog(owner_of(write.shard))) == FERRY_ERR_UNREACHABLE) {
+      }
+      if (status != FERRY_OK) return deferring = false;
+    }
+  });
+  return deferring ? explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(write.shard)) : status;
+}
+
+// A rank's two shards have a stream each, so a write to one waits for those to the other.
+Status Transfers::keep_order(Lock& lock, ShardId shard) {
+  const ShardId sibling = shard_of(owner_of(shard), !is_pinned(shard));
+  const Status status = ledger_.has_writes(sibling, false) ? ledger_.await_writes(lock, sibling) : FERRY_OK;
+  return status != FERRY_ERR_TIMEOUT ? status
+                                     : explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment_.describe(shard));
+}
+
+Status Transfers::write_piece(const Write& write, const Piece& piece) {
+  const Action action = piece.describe(write.model);
+  Lock lock = ledger_.lock();
+  if (const Status status = keep_order(lock, write.shard)) return status;
+  if (DirectPath path = path_to(write.shard, action.segment, piece.reach());
+      path && !path.is_logged() && !ledger_.has_writes(write.shard, true)) {
+    lock.unlock();
+    if (const Status status = lock_patiently(attachment_, path, write.shard, piece.stripes(action.segment)))
+      return status;
+    if (path.begin_write(nullptr)) return write_unlogged(path, write, piece), FERRY_OK;
+    lock.lock();
+  }
+
+  Flight* flight;
+  if (const Status status = ledger_.begin(lock, write.shard, action.payload_bytes(), patience(), flight)) return status;
+  ledger_.op(*flight).action = action;
+  piece.store_runs(ledger_.buffer(*flight));
+  std::byte* data = ledger_.buffer(*flight) + action.data_offset();
+  piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
+    if (write.scale)
+      scale_elements(ferry_type(action.type), write.scale->data(), data, from, bytes);
+    else
+      std::memcpy(data, from, bytes);
+    data += bytes;
+  });
+  hand_over(*flight, {});
+  return FERRY_OK;
+}
+
+// With no mirror to tell, the bytes go straight from the caller's buffer.
+void Transfers::write_unlogged(DirectPath& path, const Write& write, const Piece& piece) {
+  Status status = path.gate().unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
+  piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
+    std::byte* to = path.base() + offset;
+    if (write.model.verb == Verb::put) return void(to == from || std::memmove(to, from, bytes));
+    alignas(64) std::byte scaled[4 * KiB];
+    for (std::size_t at = 0, part = 0; at < bytes; at += part) {
+      part = write.scale ? std::min(bytes - at, sizeof scaled) : bytes;
+      if (write.scale) scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, from + at, part);
+      if (!add_elements(write.model, to + at, write.scale ? scaled : from + at, part)) status = FERRY_ERR_INEXACT;
+    }
+  });
+  path.end_write();
+  if (status == FERRY_OK) return;
+  const Lock lock = ledger_.lock();
+  ledger_.note(write.shard, status);
+}
+
+// Applies a staged write here and logs it, if that can be done at once. Otherwise the agent takes it from the start:
+// it can wait for a lock, and can merge a block that this rank keeps adding to.
+void Transfers::hand_over(Flight& flight, RequestId request) {
+  Op& op = ledger_.op(flight);
+  const Action action = op.action;
+  const ShardId shard = flight.slot.shard;
+  const Bytes payload(ledger_.buffer(flight), action.payload_bytes());
+  DirectPath path = path_to(shard, action.segment, reach_of(action, payload));
+  const bool direct = path && path.is_logged() && !path.gate().log.is_closed() && !ledger_.has_writes(shard, true) &&
+                      !(action.has(Action::mergeable) && ledger_.repeats(shard, action)) &&
+                      try_lock_briefly(path, stripes_of(action, payload));
+  if (direct && is_atomic(action.verb)) op.result.value = old_value(action, path.base());
+  if (direct && path.begin_write(&op)) {
+    const Result result = apply(action, payload, path.base());
+    path.end_write();
+    attachment_.ring(attachment_.channel_of(shard));
+    ledger_.note(shard, Status(result.status));
+    return ledger_.launched(flight, Flight::Use::direct_write, request);
+  }
+  attachment_.submit(op, attachment_.channel_of(shard));
+  ledger_.launched(flight, Flight::Use::relayed_write, request);
+}
+
+Status Transfers::atomic(const Target& target, Action action, AtomicOperands operands, std::int64_t* old,
+                         RequestId& request) {
+  const ShardId shard = target.shard;
+  if (const Status status = admit(shard)) return status;
+  Lock lock = ledger_.lock();
+  if (const Status status = keep_order(lock, shard)) return status;
+  if (DirectPath path = path_to(shard, action.segment, action.offset + action.bytes);
+      path && !path.is_logged() && !ledger_.has_writes(shard, true)) {
+    lock.unlock();
+    if (const Status status = lock_patiently(attachment_, path, shard, stripes_of(action, {}))) return status;
+    if (path.begin_write(nullptr)) {
+      const std::int64_t value = apply(action, bytes_of(operands), path.base()).value;
+      const bool unprotected = path.gate().unprotected;
+      path.end_write();
+      if (old != nullptr) *old = value;
+      if (!unprotected) return FERRY_OK;
+      lock.lock();
+      ledger_.note(shard, FERRY_ERR_UNPROTECTED);
+      return FERRY_ERR_UNPROTECTED;
+    }
+    lock.lock();
+  }
+
+  Flight* flight;
+  if (const Status status = ledger_.begin(lock, shard, sizeof operands, patience(), flight)) return status;
+  ledger_.op(*flight).action = action;
+  std::memcpy(ledger_.buffer(*flight), &operands, sizeof operands);
+  flight->old = old;
+  hand_over(*flight, request = ledger_.open_request());
+  return FERRY_OK;
+}
+
+Status Transfers::errand(ShardId shard, const Action& action, RequestId request) {
+  Lock lock = ledger_.lock();
+  Flight* flight;
+  if (const Status status = ledger_.begin(lock, shard, 0, Patience::endless(), flight)) return status;
+  ledger_.op(*flight).action = action;
+  attachment_.submit(ledger_.op(*flight), attachment_.channel_of(shard));
+  ledger_.launched(*flight, Flight::Use::errand, request);
+  return FERRY_OK;
+}
+
+bool Transfers::defer(const Write& write, const Piece& piece) try {
+  Deferred rest{write, {piece.rows.begin(), piece.rows.end()}, std::vector<std::byte>(piece.bytes)};
+  std::byte* copy = rest.bytes.data();
+  for (Rows& rows : rest.rows) {
+    const Rows original = rows;
+    rows.local = copy;
+    rows.local_stride = rows.remote.bytes;
+    for (std::uint32_t row = 0; row < rows.remote.count; ++row, copy += rows.remote.bytes)
+      std::memcpy(copy, original.local + row * original.local_stride, rows.remote.bytes);
+  }
+  const std::lock_guard lock(backlog_mutex_);
+  backlog_.push_back(std::move(rest));
+  ++backlog_size_;
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+Status Transfers::drain_backlog(std::optional<Rank> target) {
+  const std::lock_guard lock(backlog_mutex_);
+  for (auto rest = backlog_.begin(); rest != backlog_.end();) {
+    if (target && owner_of(rest->write.shard) != *target) {
+      ++rest;
+      continue;
+    }
+    if (const Status status = write_piece(rest->write, {rest->rows, std::uint32_t(rest->bytes.size())})) return status;
+    rest = backlog_.erase(rest);
+    --backlog_size_;
+  }
+  return FERRY_OK;
+}
+
+Status Transfers::flush(std::optional<Rank> target) {
+  if (const Status status = has_backlog() ? drain_backlog(target) : FERRY_OK)
+    return status != FERRY_ERR_UNREACHABLE ? status : explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
+  Lock lock = ledger_.lock();
+  return ledger_.flush(lock, target);
+}
+
+}  // namespace ferry
