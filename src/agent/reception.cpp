@@ -43,7 +43,8 @@ void Reception::greet(Guest& guest) {
   }
   const bool expected = count == sizeof greeting && greeting.version == kProtocolVersion && is_local(greeting.rank);
   if (!expected || taken_[layout_.seat(Rank(greeting.rank))]) {
-    if (count > 0) spdlog::warn("refused a rank that is not of this node, came twice, or uses another version of ferry");
+    if (count > 0)
+      spdlog::warn("refused a rank that is not of this node, came twice, or uses another version of ferry");
     return see_off(guest);
   }
   guest.seat = layout_.seat(Rank(greeting.rank));

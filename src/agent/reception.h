@@ -32,7 +32,9 @@ class Reception {
   void greet(Guest& guest);
   void welcome(const Guest& guest) const;
   void see_off(Guest& guest);
-  bool is_local(std::uint64_t rank) const { return rank < layout_.ranks() && layout_.home(Rank(rank)) == memory_.shape().node; }
+  bool is_local(std::uint64_t rank) const {
+    return rank < layout_.ranks() && layout_.home(Rank(rank)) == memory_.shape().node;
+  }
 
   Poller& poller_;
   Fd listener_;

@@ -1,4 +1,5 @@
-// What every thread of the agent has: descriptors to wait on, links to its peers, and a doorbell. It is the core's Outbox.
+// What every thread of the agent has: descriptors to wait on, links to its peers, and a doorbell. It is the core's
+// Outbox.
 #pragma once
 
 #include <sys/eventfd.h>

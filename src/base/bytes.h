@@ -18,14 +18,10 @@ inline constexpr std::size_t kPageBytes = 4 * KiB;
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t step) { return (value + step - 1) / step * step; }
 
 template <class T>
-  requires std::is_trivially_copyable_v<T>
-Bytes bytes_of(const T& value) {
-  return std::as_bytes(std::span(&value, 1));
-}
+requires std::is_trivially_copyable_v<T> Bytes bytes_of(const T& value) { return std::as_bytes(std::span(&value, 1)); }
 
 template <class T>
-  requires std::is_trivially_copyable_v<T>
-T load(const void* from) {
+requires std::is_trivially_copyable_v<T> T load(const void* from) {
   T value;
   std::memcpy(static_cast<void*>(&value), from, sizeof value);
   return value;

@@ -4,8 +4,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#define FERRY_CHECK(condition) \
-  ((condition) ? void() : ::ferry::broken_invariant(#condition, __FILE_NAME__, __LINE__))
+#define FERRY_CHECK(condition) ((condition) ? void() : ::ferry::broken_invariant(#condition, __FILE_NAME__, __LINE__))
 
 namespace ferry {
 

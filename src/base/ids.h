@@ -11,10 +11,8 @@ enum class NodeId : std::uint32_t {};
 inline constexpr NodeId kNoNode{UINT32_MAX};
 
 template <class Id>
-  requires std::is_enum_v<Id>
-constexpr auto raw(Id id) {
-  return static_cast<std::underlying_type_t<Id>>(id);
-}
+requires std::is_enum_v<Id>
+constexpr auto raw(Id id) { return static_cast<std::underlying_type_t<Id>>(id); }
 
 // A rank has two shards. Its mirrored memory moves between nodes; its unmirrored memory is pinned to its own.
 enum class ShardId : std::uint32_t {};

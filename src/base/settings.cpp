@@ -20,7 +20,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_EXPEL", &Settings::expel, "30s", "20ms..1000h",
      "How long a node may be silent before its ranks are declared failed."},
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
-     "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double crashes."},
+     "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
+     "crashes."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",

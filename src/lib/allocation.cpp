@@ -17,7 +17,8 @@ std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, 
 Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   const NodeMemory& memory = attachment_.memory();
   const ShardId shard = shard_of(attachment_.rank(), segment.pinned);
-  if (bytes > kMaxSegmentBytes) rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes")), bytes = 0;
+  if (bytes > kMaxSegmentBytes)
+    rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes")), bytes = 0;
   const bool small = bytes <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, shard, bytes));
   rounds_.flags = small ? 0 : kNeedsAdmission;
@@ -42,17 +43,21 @@ Status Allocation::admit(const Segment& segment) const {
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank) {
     const RankEntry& entry = memory.entry(Rank{rank});
     const std::uint64_t bytes = round_up(segment.sizes.of(Rank{rank}), kPageBytes);
-    for (NodeId holder : {segment.pinned ? entry.home : entry.primary.load(), segment.pinned ? kNoNode : entry.mirror.load()}) {
+    for (NodeId holder :
+         {segment.pinned ? entry.home : entry.primary.load(), segment.pinned ? kNoNode : entry.mirror.load()}) {
       if (holder == memory.shape().node) on_node += bytes;
       if (holder != kNoNode && memory.entry(holder).same_machine) on_machine += bytes;
     }
   }
   if (const std::uint64_t allowance = memory.header().allowance.get(); on_node > allowance)
-    return explain(FERRY_ERR_NO_MEMORY, "this node needs " + in_mib(on_node) + " for it, mirrors included, and may take only " + in_mib(allowance) + " more");
+    return explain(FERRY_ERR_NO_MEMORY, "this node needs " + in_mib(on_node) +
+                                            " for it, mirrors included, and may take only " + in_mib(allowance) +
+                                            " more");
   // What was freed just now may still be on its way back to the kernel.
   for (std::uint64_t spare = spare_memory(), before = 0; on_machine > spare; spare = spare_memory()) {
     if (spare < std::exchange(before, spare) + 8 * MiB)
-      return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) + " for it, mirrors included, and can spare " + in_mib(spare));
+      return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) +
+                                              " for it, mirrors included, and can spare " + in_mib(spare));
     std::this_thread::sleep_for(200ms);
   }
   return FERRY_OK;

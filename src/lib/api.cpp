@@ -42,15 +42,16 @@ ferry_status ferry_init() {
 
 ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
   return guarded(__func__, [&] {
-    const bool whole = bootstrap && bootstrap->size >= sizeof *bootstrap && bootstrap->allgather && bootstrap->broadcast &&
-                       bootstrap->rank >= 0 && bootstrap->rank < bootstrap->ranks;
+    const bool whole = bootstrap && bootstrap->size >= sizeof *bootstrap && bootstrap->allgather &&
+                       bootstrap->broadcast && bootstrap->rank >= 0 && bootstrap->rank < bootstrap->ranks;
     return whole ? join(bootstrap) : explain(FERRY_ERR_ARGUMENT, "the bootstrap is incomplete");
   });
 }
 
 ferry_status ferry_finalize() {
   const Status status = in_job(__func__, [](Client& client) {
-    Rounds rounds(client.attachment, client.ledger, client.history, client.world, std::hash<std::string_view>{}("finalize"));
+    Rounds rounds(client.attachment, client.ledger, client.history, client.world,
+                  std::hash<std::string_view>{}("finalize"));
     if (const Status status = rounds.begin(client.transfers)) return status;
     if (const Status status = rounds.run()) return status;
     client.attachment.memory().seat(client.attachment.seat()).finalised = true;
@@ -76,10 +77,12 @@ int ferry_rank_failed(int rank) {
 
 ferry_status ferry_node_counters(ferry_counters* counters) {
   return in_job(__func__, [&](Client& client) {
-    if (const Status status = require(counters && counters->size >= sizeof(size_t), "counters->size is not set")) return status;
+    if (const Status status = require(counters && counters->size >= sizeof(size_t), "counters->size is not set"))
+      return status;
     const NodeMemory& memory = client.attachment.memory();
     const NodeHeader& header = memory.header();
-    ferry_counters all{.size = counters->size, .failovers = header.failovers.get(), .shards_at_risk = header.shards_at_risk.get()};
+    ferry_counters all{
+        .size = counters->size, .failovers = header.failovers.get(), .shards_at_risk = header.shards_at_risk.get()};
     clockid_t agent;
     if (timespec used; clock_getcpuclockid(header.agent_pid, &agent) == 0 && clock_gettime(agent, &used) == 0)
       all.agent_cpu_ns = used.tv_sec * 1'000'000'000ull + used.tv_nsec;

@@ -37,7 +37,8 @@ Status read_options(const ferry_alloc_options* given, ferry_alloc_options& optio
   std::memcpy(&copy, given, given->size == 0 ? sizeof copy : std::min(given->size, sizeof copy));
   if (!is_known(copy.sums, FERRY_SUMS_RELAXED)) return explain(FERRY_ERR_ARGUMENT, "options->sums is unknown");
   if (copy.quantum == 0) copy.quantum = kDefaultQuantum;
-  if (int exponent; std::frexp(copy.quantum, &exponent) != 0.5) return explain(FERRY_ERR_ARGUMENT, "the quantum is not a power of two");
+  if (int exponent; std::frexp(copy.quantum, &exponent) != 0.5)
+    return explain(FERRY_ERR_ARGUMENT, "the quantum is not a power of two");
   options = copy;
   return FERRY_OK;
 }
@@ -54,31 +55,35 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
   const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
   for (std::uint32_t i = 0; i < kHalf && id == SegmentId{}; ++i)
-    if ((used[i / 64] >> i % 64 & 1) == 0) id = SegmentId{scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i};
+    if ((used[i / 64] >> i % 64 & 1) == 0)
+      id = SegmentId{scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i};
   return status;
 }
 
-Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given, ferry_segment* handle) {
+Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
+                ferry_segment* handle) {
   ferry_alloc_options options;
   const Status refusal = std::max(read_options(given, options), require(handle, "the pointer to the segment is null"));
   const int exponent = options.sums == FERRY_SUMS_EXACT ? std::ilogb(options.quantum) : 0;
-  return collective(client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
-    rounds.refuse(refusal);
-    SegmentId id{};
-    if (const Status status = choose_id(client, team, rounds, id)) return status;
-    if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
-    Segment& segment = client.segments.entry(slot_of(id));
-    segment.pinned = options.unmirrored != 0;
-    segment.sums = options.sums;
-    segment.quantum_exponent = exponent;
-    segment.sealing = 0;
-    segment.team = team;
-    if (const Status status = Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, segment, bytes))
-      return status;
-    segment.id = id;
-    handle->id = raw(id);
-    return FERRY_OK;
-  });
+  return collective(
+      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
+        rounds.refuse(refusal);
+        SegmentId id{};
+        if (const Status status = choose_id(client, team, rounds, id)) return status;
+        if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
+        Segment& segment = client.segments.entry(slot_of(id));
+        segment.pinned = options.unmirrored != 0;
+        segment.sums = options.sums;
+        segment.quantum_exponent = exponent;
+        segment.sealing = 0;
+        segment.team = team;
+        if (const Status status =
+                Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, segment, bytes))
+          return status;
+        segment.id = id;
+        handle->id = raw(id);
+        return FERRY_OK;
+      });
 }
 
 // Without a valid handle there is no telling who else takes part, so that is refused at once.
@@ -92,7 +97,8 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   });
 }
 
-// A long vector takes several rounds. If ranks fail between them it starts again, so that all of it is of the same ranks.
+// A long vector takes several rounds. If ranks fail between them it starts again, so that all of it is of the same
+// ranks.
 Status reduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine combine) {
   std::vector<std::byte> result(values.begin(), values.end());
   std::size_t at = 0;
@@ -123,15 +129,18 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
     if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
     std::vector<int> members(ranks, ranks + count);
     std::ranges::sort(members);
-    const bool valid = members.front() >= 0 && members.back() < ferry_size() && std::ranges::binary_search(members, ferry_rank()) &&
+    const bool valid = members.front() >= 0 && members.back() < ferry_size() &&
+                       std::ranges::binary_search(members, ferry_rank()) &&
                        std::ranges::adjacent_find(members) == members.end();
-    if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them")) return status;
+    if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them"))
+      return status;
     std::vector<RankRun> runs;
     for (const std::uint32_t rank : members) {
       if (runs.empty() || runs.back().first + runs.back().count != rank) runs.push_back({rank, 0});
       ++runs.back().count;
     }
-    if (const Status status = require(runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps")) return status;
+    if (const Status status = require(runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps"))
+      return status;
     return allocate(client, Team(std::move(runs)), bytes, options, segment);
   });
 }
@@ -141,7 +150,8 @@ ferry_status ferry_free(ferry_segment handle) {
     Segment* segment;
     if (const Status status = client.find(handle, segment)) return status;
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
-      const Status status = Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment->id, *segment);
+      const Status status =
+          Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment->id, *segment);
       if (status == FERRY_OK) segment->id = SegmentId{};
       return status;
     });
@@ -173,7 +183,8 @@ ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_
     return collective(client, client.world, signature, [&](Rounds& rounds) {
       rounds.refuse(refusal);
       if (refusal != FERRY_OK) return rounds.run();
-      return reduce(rounds, {static_cast<std::byte*>(values), count * size_of(type)}, type, Combine(raw(Combine::sum) + reduction));
+      return reduce(rounds, {static_cast<std::byte*>(values), count * size_of(type)}, type,
+                    Combine(raw(Combine::sum) + reduction));
     });
   });
 }

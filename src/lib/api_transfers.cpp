@@ -18,7 +18,9 @@ Status get(Client& client, ferry_address from, const Patch& patch, ferry_request
 }
 
 // A write is copied before its call returns, so its request is complete at once.
-Status accepted(Status status, ferry_request* request) { return request && status == FERRY_ERR_TIMEOUT ? FERRY_OK : status; }
+Status accepted(Status status, ferry_request* request) {
+  return request && status == FERRY_ERR_TIMEOUT ? FERRY_OK : status;
+}
 
 Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* request) {
   if (request) request->id = 0;
@@ -45,7 +47,8 @@ Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& ta
 
 Status wait(Client& client, RequestId id) {
   Lock lock = client.ledger.lock();
-  if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed")) return status;
+  if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed"))
+    return status;
   return client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
 }
 
@@ -53,9 +56,14 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
               std::int64_t* old, ferry_request* request) {
   if (request) request->id = 0;
   Target target;
-  if (const Status status = require(is_known(type, FERRY_INT64), "atomics are on FERRY_INT32 or FERRY_INT64")) return status;
+  if (const Status status = require(is_known(type, FERRY_INT64), "atomics are on FERRY_INT32 or FERRY_INT64"))
+    return status;
   if (const Status status = find_word(client, at, size_of(type), target)) return status;
-  const Action action{.segment = target.segment->id, .offset = at.offset, .bytes = std::uint32_t(size_of(type)), .verb = verb, .type = std::uint8_t(type)};
+  const Action action{.segment = target.segment->id,
+                      .offset = at.offset,
+                      .bytes = std::uint32_t(size_of(type)),
+                      .verb = verb,
+                      .type = std::uint8_t(type)};
   RequestId id{};
   Status status = client.transfers.atomic(target, action, operands, old, id);
   if (request) request->id = raw(id);
@@ -75,7 +83,8 @@ Status with_request(const char* call, ferry_request* request, Body body) {
     if (request == nullptr || request->id == 0) return require(request, "the request is null");
     const RequestId id{request->id};
     Lock lock = client.ledger.lock();
-    if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed")) return status;
+    if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed"))
+      return status;
     const Status status = body(client, lock, id);
     if (!client.ledger.is_open(id)) request->id = 0;
     return status;
@@ -101,15 +110,21 @@ ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request
 
 ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type, const void* scale,
                               ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return accumulate(client, to, {from, to.offset, bytes}, type, scale, request); });
+  return in_job(__func__, [&](Client& client) {
+    return accumulate(client, to, {from, to.offset, bytes}, type, scale, request);
+  });
 }
 
 ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return shape ? put(client, to, {from, to.offset, *shape}, request) : null_shape(); });
+  return in_job(__func__, [&](Client& client) {
+    return shape ? put(client, to, {from, to.offset, *shape}, request) : null_shape();
+  });
 }
 
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return shape ? get(client, from, {to, from.offset, *shape}, request) : null_shape(); });
+  return in_job(__func__, [&](Client& client) {
+    return shape ? get(client, from, {to, from.offset, *shape}, request) : null_shape();
+  });
 }
 
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
@@ -134,14 +149,16 @@ ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, siz
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
                                      const void* scale, ferry_request* request) {
   return in_job(__func__, [&](Client& client) {
-    return pieces || count == 0 ? accumulate(client, to, {to.offset, {pieces, count}}, type, scale, request) : null_shape();
+    return pieces || count == 0 ? accumulate(client, to, {to.offset, {pieces, count}}, type, scale, request)
+                                : null_shape();
   });
 }
 
 // ---- Atomics and mutexes ----
 
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return atomic(client, Verb::fetch_add, at, type, {add}, old, request); });
+  return in_job(__func__,
+                [&](Client& client) { return atomic(client, Verb::fetch_add, at, type, {add}, old, request); });
 }
 
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request) {
@@ -150,7 +167,9 @@ ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_
 
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
                                 ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return atomic(client, Verb::compare_swap, at, type, {value, expected}, old, request); });
+  return in_job(__func__, [&](Client& client) {
+    return atomic(client, Verb::compare_swap, at, type, {value, expected}, old, request);
+  });
 }
 
 ferry_status ferry_lock(ferry_address mutex) {
@@ -189,7 +208,8 @@ ferry_status ferry_test(ferry_request* request, int* done) {
 }
 
 ferry_status ferry_abandon(ferry_request* request) {
-  return with_request(__func__, request, [](Client& client, Lock&, RequestId id) { return client.ledger.abandon(id), FERRY_OK; });
+  return with_request(__func__, request,
+                      [](Client& client, Lock&, RequestId id) { return client.ledger.abandon(id), FERRY_OK; });
 }
 
 ferry_status ferry_resume(ferry_request* request) {
@@ -256,9 +276,12 @@ ferry_status ferry_pointer(ferry_address at, void** pointer) {
     if (const Status status = require(pointer, "the pointer is null")) return status;
     if (const Status status = client.find(at, FERRY_READ, target)) return status;
     if (const Status status = require(is_pinned(target.shard), "the segment is mirrored")) return status;
-    if (const Status status = require(ferry_node_of(at.rank) == ferry_node_of(ferry_rank()), "the rank is on another node")) return status;
+    if (const Status status =
+            require(ferry_node_of(at.rank) == ferry_node_of(ferry_rank()), "the rank is on another node"))
+      return status;
     if (const Status status = Patch(pointer, at.offset, 1).check(target.size, 1, 1)) return status;
-    const DirectPath path(client.attachment.memory(), target.shard, target.segment->id, target.size, client.attachment.seat());
+    const DirectPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
+                          client.attachment.seat());
     if (!path) return FERRY_ERR_EXPELLED;  // Nothing else closes a pinned shard.
     *pointer = path.base() + at.offset;
     return FERRY_OK;

@@ -14,7 +14,8 @@ namespace {
 Fd connect_to_agent(const std::string& name) {
   Fd socket(or_throw(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "cannot make a socket"));
   sockaddr_un address{.sun_family = AF_UNIX};
-  const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  const socklen_t size =
+      offsetof(sockaddr_un, sun_path) + 1 + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   or_throw(TEMP_FAILURE_RETRY(connect(socket.get(), reinterpret_cast<sockaddr*>(&address), size)),
            "cannot reach this node's agent");
   return socket;

@@ -126,8 +126,7 @@ Placement place(const std::vector<Whereabouts>& all, std::size_t me, std::uint32
   }
   placement.node = placement.node_of[me];
   placement.leads = leaders[placement.node] == me;
-  for (std::uint32_t node = 0; node < placement.node; ++node)
-    placement.port_offset += all[leaders[node]] == all[me];
+  for (std::uint32_t node = 0; node < placement.node; ++node) placement.port_offset += all[leaders[node]] == all[me];
   return placement;
 }
 

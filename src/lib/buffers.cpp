@@ -63,7 +63,8 @@ Place Buffers::place_of(const std::byte* start, std::size_t bytes) const {
 void Buffers::withdraw(std::byte* start, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
   FERRY_CHECK(map_private(start, bytes) == start);
-  if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end()) buffer->second.kind = Buffer::withdrawn;
+  if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end())
+    buffer->second.kind = Buffer::withdrawn;
 }
 
 }  // namespace ferry

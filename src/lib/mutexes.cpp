@@ -13,7 +13,8 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
     if (mine.swap.value == me() && mine.old == mine.swap.expected) {
       mine.held = true;
       if (mine.old == 0) return status;
-      return explain(FERRY_ERR_RANKS_FAILED, "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex");
+      return explain(FERRY_ERR_RANKS_FAILED,
+                     "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex");
     }
     if (mine.old < 0 || mine.old > attachment_.ranks()) return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
     const bool orphaned = mine.old > 0 && attachment_.memory().entry(Rank(mine.old - 1)).failed_at != 0;
@@ -49,7 +50,8 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
 Status Mutexes::swap(const Target& target, std::size_t offset, Claim& claim, AtomicOperands operands) {
   if (claim.request == RequestId::none) {
     claim.swap = operands;
-    const Action action{.segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
+    const Action action{
+        .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
     const Status status = transfers_.atomic(target, action, operands, &claim.old, claim.request);
     if (claim.request == RequestId::none) return status;
   }

@@ -31,7 +31,8 @@ struct Piece {
   }
   void store_runs(std::byte* payload) const {
     if (!is_contiguous())
-      for (std::size_t i = 0; i < rows.size(); ++i) std::memcpy(payload + i * sizeof(Run), &rows[i].remote, sizeof(Run));
+      for (std::size_t i = 0; i < rows.size(); ++i)
+        std::memcpy(payload + i * sizeof(Run), &rows[i].remote, sizeof(Run));
   }
   StripeSet stripes(SegmentId segment) const {
     StripeSet set = 0;
@@ -54,7 +55,8 @@ struct Piece {
 
 class Patch {
  public:
-  Patch(const void* local, std::size_t offset, std::size_t bytes) : local_(writable(local)), offset_(offset), bytes_(bytes) {}
+  Patch(const void* local, std::size_t offset, std::size_t bytes)
+      : local_(writable(local)), offset_(offset), bytes_(bytes) {}
   Patch(const void* local, std::size_t offset, const ferry_shape& shape)
       : local_(writable(local)), offset_(offset), shape_(&shape) {}
   Patch(std::size_t offset, std::span<const ferry_piece> pieces) : offset_(offset), pieces_(pieces), is_vector_(true) {}

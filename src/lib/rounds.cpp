@@ -19,7 +19,8 @@ Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes)
   const std::uint32_t rank = raw(attachment_.rank());
   sizes.own = {{mine, rank}, {0, rank + 1}};
   sizes.own.resize(kInlineSteps);
-  const Status status = run({.tally = {.combine = Combine::sizes}, .segment = segment}, std::as_writable_bytes(std::span(sizes.own)));
+  const Status status =
+      run({.tally = {.combine = Combine::sizes}, .segment = segment}, std::as_writable_bytes(std::span(sizes.own)));
   const bool shared = last_.table != Place{};
   sizes.own.resize(shared ? 0 : last_.steps);
   sizes.steps = {shared ? attachment_.memory().at<SizeStep>(last_.table) : sizes.own.data(), last_.steps};
@@ -42,7 +43,8 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   // The payload is made of three parts, and comes back into the same three.
   std::vector<RankRun> runs = team_.runs;
   std::byte* payload = ledger_.buffer(*flight);
-  for (MutableBytes part : {std::as_writable_bytes(std::span(&call, 1)), std::as_writable_bytes(std::span(runs)), values}) {
+  for (MutableBytes part :
+       {std::as_writable_bytes(std::span(&call, 1)), std::as_writable_bytes(std::span(runs)), values}) {
     if (part.empty()) continue;
     payload = std::ranges::copy(part, payload).out;
     flight->rows.push_back({{0, 0, std::uint32_t(part.size()), 1}, part.data(), 0});

@@ -26,7 +26,8 @@ struct Sizes {
   std::span<const SizeStep> steps;  // Either.
 
   std::uint64_t of(Rank rank) const {
-    const auto after = std::ranges::upper_bound(steps, raw(rank), {}, [](SizeStep step) -> std::uint32_t { return step.rank; });
+    const auto after =
+        std::ranges::upper_bound(steps, raw(rank), {}, [](SizeStep step) -> std::uint32_t { return step.rank; });
     return after == steps.begin() ? 0 : std::prev(after)->bytes;
   }
 };

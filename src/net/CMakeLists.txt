@@ -1,2 +1,6 @@
-add_library(ferry_net STATIC acceptor.cpp decoder.cpp links.cpp secret.cpp send_queue.cpp socket.cpp)
-target_link_libraries(ferry_net PUBLIC ferry_core PRIVATE PkgConfig::sodium)
+# Apart, because libferry needs it and must not need libsodium.
+add_library(ferry_socket STATIC socket.cpp)
+target_link_libraries(ferry_socket PUBLIC ferry_base)
+
+add_library(ferry_net STATIC acceptor.cpp decoder.cpp links.cpp secret.cpp send_queue.cpp)
+target_link_libraries(ferry_net PUBLIC ferry_core ferry_socket PRIVATE PkgConfig::sodium)

@@ -43,7 +43,8 @@ class Poller {
       precise_ = count >= 0 || errno == EINTR;  // Linux has it since 5.11.
       return count;
     }
-    return epoll_wait(epoll_.get(), ready, room, std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(limit, 1h)).count());
+    return epoll_wait(epoll_.get(), ready, room,
+                      std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(limit, 1h)).count());
   }
 
   Fd epoll_;
