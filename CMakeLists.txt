@@ -33,6 +33,7 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 add_subdirectory(src)
 add_subdirectory(apps)
+include(cmake/install.cmake)
 
 
 if(FERRY_TESTS)

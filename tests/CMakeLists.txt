@@ -2,6 +2,8 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(store)
+add_subdirectory(launcher)
+add_subdirectory(install)
 add_subdirectory(halcyon)
 if(TARGET ferry)
   add_subdirectory(behaviour)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 namespace ferry {
 namespace {
@@ -50,7 +51,9 @@ void require(std::uint64_t needed, std::string_view what, std::uint64_t limit, s
 }  // namespace
 
 void secure_limits(const Plan& plan) {
-  const std::uint64_t lanes = std::max(plan.settings.lanes, 1u);
+  // The view makes the real choice, from what the agents report.
+  const std::uint64_t likely_lanes = std::clamp(std::thread::hardware_concurrency() / plan.nodes / 2, 1u, 4u);
+  const std::uint64_t lanes = plan.settings.lanes ? plan.settings.lanes : likely_lanes;
 
   // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
   const std::uint64_t in_agent = 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node;
@@ -68,8 +71,8 @@ void secure_limits(const Plan& plan) {
   for (std::string group = control_group(); group.starts_with("/sys/fs/cgroup"); group.resize(group.rfind('/')))
     require_threads(number_in(group + "/pids.max"), number_in(group + "/pids.current", 0), group + "/pids.max");
 
-  // A program's libraries and stacks, and room for a few mappings for each shard and mirror of the node.
-  require(1024 + 8 * plan.ranks_per_node, "memory mappings in one process", number_in("/proc/sys/vm/max_map_count"), 0,
+  // A node's memory is one mapping, whatever the job's size. The rest is for the program's libraries, heap and stacks.
+  require(1024, "memory mappings in one process", number_in("/proc/sys/vm/max_map_count"), 0,
           "sysctl vm.max_map_count");
 }
 
