@@ -29,7 +29,7 @@ enum class EventKind : std::uint32_t {
   abort,         // The job must end everywhere with `status`, because of `rank` or else of `subject`.
 };
 
-// What all agents must agree on. The first join of node 0 decides.
+// What all agents must agree on. The first join of node 0 decides, or the first of all if node 0 fails before it.
 struct JobRules {
   std::uint32_t lanes = 1;  // 0 leaves the choice to the view.
   std::uint32_t mirror_width = 16;

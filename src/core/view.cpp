@@ -1,6 +1,7 @@
 #include "core/view.h"
 
 #include <map>
+#include <utility>
 
 namespace ferry {
 namespace {
@@ -87,7 +88,7 @@ bool View::join(const Event& event) {
   info.cores = event.cores;
   ++info.joins;
   if (first) {
-    if (event.author == NodeId{0} || absent_ == nodes_.size()) rules_ = event.rules;
+    if (!std::exchange(has_rules_, true) || event.author == NodeId{0}) rules_ = event.rules;
     ++busy_;
     arrived();
   }
@@ -169,11 +170,12 @@ void View::arrived() {
   if (rules_.lanes == 0) rules_.lanes = std::clamp(share / 2, 1u, std::min(4u, layout_->ranks() / layout_->nodes()));
   rules_.lanes = std::min(rules_.lanes, kMaxLanes);
 
-  const auto any = [](NodeId) { return true; };
+  // An agent that has been restarted already gets its copies by repair, like any later one.
+  const auto original = [this](NodeId id) { return node(id).original; };
   for (std::uint32_t i = 0; i < layout_->ranks(); ++i) {
     const NodeId home = layout_->home(Rank{i});
-    const NodeId primary = is_live(home) ? home : choose_mirror(Rank{i}, home, any);
-    if (primary != kNoNode) placements_[i] = {1, Phase::serving, primary, choose_mirror(Rank{i}, primary, any)};
+    const NodeId primary = original(home) ? home : choose_mirror(Rank{i}, home, original);
+    if (primary != kNoNode) placements_[i] = {1, Phase::serving, primary, choose_mirror(Rank{i}, primary, original)};
   }
 }
 

@@ -82,6 +82,7 @@ class View {
   std::vector<Placement> placements_;  // Of each rank's mirrored shard.
   std::vector<std::uint32_t> failed_at_;
   JobRules rules_;
+  bool has_rules_ = false;
   std::uint64_t version_ = 0, failovers_ = 0;
   std::uint32_t failures_ = 0;
   std::uint32_t absent_;
