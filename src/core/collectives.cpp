@@ -31,8 +31,11 @@ void Collectives::on_message(NodeId from, const Message& message, Bytes payload)
   auto contribution = Contribution::decode(payload);
   if (!contribution || round <= team.finished) return;
   if (message.kind == Kind::arrive) team.arrivals[from] = {round, message.failures, std::move(*contribution)};
-  if (message.kind == Kind::outcome && message.failures == view_.failures() && round == team.finished + 1 &&
-      !team.entered.empty())
+  // A node that has dropped out of the tree may hold an outcome that the others have since decided afresh.
+  const Tree& tree = team.tree;
+  const bool from_tree = message.failures == view_.failures() && tree.failures == view_.failures() &&
+                         (from == tree.parent || std::ranges::count(tree.children, from) > 0);
+  if (message.kind == Kind::outcome && from_tree && round == team.finished + 1 && !team.entered.empty())
     finish(message.index, team, std::move(*contribution), from);
 }
 
