@@ -52,13 +52,21 @@ void Lane::take_part(ShardId shard, const Placement& placement, bool first_view)
   if (counts && !holding.replica) {
     // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
     FERRY_CHECK(first_view && context_.view->node(self).original);
-    holding.replica = std::make_unique<Replica>(context_.memory, context_.heap, shard);
+    holding.replica = take_in(std::make_unique<Replica>(context_.memory, context_.heap, shard));
   }
   if (leads) holding.primary = std::make_unique<Primary>(context_, shard, placement, *holding.replica, stream(shard));
   if (mirrors)
     holding.mirror = std::make_unique<Mirror>(context_, shard, placement,
                                               placement.phase == Phase::serving ? holding.replica.get() : nullptr);
   if (!counts && !mirrors) holdings_.erase(shard);
+}
+
+// A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.
+std::unique_ptr<Replica> Lane::take_in(std::unique_ptr<Replica> replica) {
+  for (std::uint32_t seat = 0; seat < exits_.size(); ++seat)
+    if (exits_[seat] != Exit::none) replica->evict(seat);
+  replica->accept_damage();  // It found the gate closed, and stored nothing.
+  return replica;
 }
 
 void Lane::retire(std::unique_ptr<Replica> replica) {
@@ -70,6 +78,11 @@ Stream& Lane::stream(ShardId shard) { return streams_.try_emplace(shard, context
 Lane::Holding* Lane::holding(ShardId shard) {
   const auto found = holdings_.find(shard);
   return found == holdings_.end() ? nullptr : &found->second;
+}
+
+const Replica* Lane::copy_of(ShardId shard) const {
+  const auto found = holdings_.find(shard);
+  return found == holdings_.end() ? nullptr : found->second.replica.get();
 }
 
 // ---- Messages ----
@@ -95,7 +108,7 @@ void Lane::on_message(NodeId from, const Message& message, Payload payload) {
     case Kind::log_end:
       if (!mine || !mine->mirror || from != mine->placement.primary) return ask_again(Kind::log_retry);
       if (auto whole = mine->mirror->on_entry(message, payload.bytes()))
-        retire(std::exchange(mine->replica, std::move(whole)));
+        retire(std::exchange(mine->replica, take_in(std::move(whole))));
       return;
     case Kind::logged:
     case Kind::log_retry:

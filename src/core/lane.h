@@ -28,6 +28,8 @@ class Lane {
   bool has_work() const;
   Instant next_poll() const;
 
+  const Replica* copy_of(ShardId shard) const;  // Null unless this node holds a whole one.
+
  private:
   // This node's part in one shard.
   struct Holding {
@@ -38,6 +40,7 @@ class Lane {
   };
 
   void take_part(ShardId shard, const Placement& placement, bool first_view);
+  std::unique_ptr<Replica> take_in(std::unique_ptr<Replica> replica);
   void retire(std::unique_ptr<Replica> replica);
   Stream& stream(ShardId shard);
   Holding* holding(ShardId shard);
