@@ -1,0 +1,14 @@
+# Objects, so that the linker takes pages.cpp before it looks in ferry_memory.
+add_library(sim_rig OBJECT
+  agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
+  process_transfers.cpp store.cpp world.cpp)
+target_include_directories(sim_rig PUBLIC ..)
+target_link_libraries(sim_rig PUBLIC ferry_core fmt::fmt)
+
+add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp)
+target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)
+if(FERRY_SANITIZE)
+  add_test(NAME sim.seeds COMMAND ferry-sim --seeds 1..300 -j 4)
+else()
+  add_test(NAME sim.seeds COMMAND ferry-sim --seeds 1..5000 -j 4)
+endif()

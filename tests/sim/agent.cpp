@@ -1,0 +1,185 @@
+#include "sim/agent.h"
+
+#include "sim/describe.h"
+
+namespace ferry::sim {
+namespace {
+
+constexpr std::size_t kCongestedAt = 6;  // Replies in flight.
+
+NodeShape shape_of(const Layout& layout, NodeId node) {
+  return {.node = node,
+          .ranks = layout.ranks(),
+          .nodes = layout.nodes(),
+          .seats = std::uint32_t(layout.ranks_on(node).size()),
+          .ops_per_seat = kOpsPerSeat,
+          .staging_bytes = kOpsPerSeat * kStagingPerOp,
+          .heap_bytes = 64 * MiB};
+}
+
+}  // namespace
+
+// ---- What both kinds of thread share ----
+
+AgentThread::AgentThread(Agent& agent, std::uint32_t index)
+    : port{*this, agent.node, agent.incarnation}, agent_(agent), around_(agent.around), index_(index) {
+  around_.world.add(*this);
+  around_.network.open(port);
+}
+
+Instant AgentThread::now() { return agent_.machine().watch.read(around_.world.now()); }
+
+void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
+  around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
+  if (!around_.world.violation().empty()) return;
+  if (is_reply(message.kind)) return around_.network.reply(port, to, message, payload);
+
+  Port* listener = nullptr;  // The agent that this thread believes to be there.
+  for (const auto& agent : around_.machines[raw(to)].agents)
+    if (view().is_live(to, agent->incarnation)) listener = &agent->thread(index_).port;
+  around_.network.request(port, to, listener, message, payload);
+  if (message.kind == Kind::write) around_.world.on_moment(Moment::data_sent);
+  if (message.kind == Kind::log_write) around_.world.on_moment(Moment::log_sent);
+  if (message.kind == Kind::arrive || message.kind == Kind::outcome) around_.world.on_moment(Moment::collective_sent);
+}
+
+bool AgentThread::congested(NodeId node) { return around_.network.replies_in_flight(port, node) >= kCongestedAt; }
+void AgentThread::wake(Op& op) { agent_.on_done(op); }
+void AgentThread::confirm(Instant asked) { agent_.conductor.log.confirm(asked); }
+void AgentThread::ring() { wake_at(around_.world.now() + around_.world.random.up_to(around_.config.reaction)); }
+
+void AgentThread::propose(Event event) {
+  event.author = agent_.node;
+  event.incarnation = agent_.incarnation;
+  agent_.conductor.log.append(event);
+}
+
+bool AgentThread::admit(const Port& from, const Packet& packet) {
+  const bool known = view().is_live(from.node, from.incarnation);
+  if (around_.world.is_tracing())
+    around_.world.trace("  {} <- {}: {}{}", describe(agent_.node), describe(from.node), describe(packet.message),
+                        known ? "" : " (from a stranger)");
+  if (!known && !is_reply(packet.message.kind))  // The shell hangs up. The sender may be news to us, and must retry.
+    around_.world.after(1ns, [this, node = from.node] { around_.network.reset(node, agent_.node, true); });
+  return known;
+}
+
+void AgentThread::sleep_until(Time arrival, Instant alarm) {
+  const Time due = std::min(arrival, agent_.machine().watch.when(alarm));
+  if (due != kForever)
+    wake_at(std::max(due, around_.world.now()) + around_.world.random.up_to(around_.config.reaction));
+}
+
+// ---- Lanes ----
+
+LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index) {
+  lane.emplace(agent.memory, agent.heap, *this, index, around_.config.limits);
+}
+
+void LaneThread::offer(std::shared_ptr<const View> view) {
+  offered_ = std::move(view);
+  ring();
+}
+
+void LaneThread::step() {
+  memory_is_short = around_.world.now() < agent_.machine().full_until;
+  if (offered_) {
+    view_ = std::move(offered_);
+    around_.world.trace("  n{} lane {} has view {}", raw(agent_.node), index_, view_->version());
+    lane->on_view(view_);
+  }
+  if (!view_) return;
+  const Time arrival = around_.network.receive(port, *this);
+  const bool busy = lane->poll(now());
+  sleep_until(arrival, busy ? now() : lane->next_poll());
+}
+
+void LaneThread::on_packet(const Port& from, const Packet& packet) {
+  if (!admit(from, packet)) return;
+  Bytes payload = packet.payload;
+  if (packet.message.kind == Kind::data && around_.world.random.one_in(2))
+    if (const MutableBytes landing = lane->landing(from.node, packet.message); !landing.empty()) {
+      std::ranges::copy(payload, landing.begin());
+      payload = landing;
+    }
+  lane->on_message(from.node, packet.message, Payload(payload));
+}
+
+// ---- The conductor ----
+
+ConductorThread::ConductorThread(Agent& agent)
+    : AgentThread(agent, NodeHeader::kConductor), log(around_.store, agent.node, this) {
+  const Config& config = around_.config;
+  conductor_.emplace(agent.memory, agent.heap, *this, View(config.node_of),
+                     Event{.kind = EventKind::join,
+                           .author = agent.node,
+                           .incarnation = agent.incarnation,
+                           .machine = raw(agent.node) / config.nodes_per_machine,
+                           .cores = 1,
+                           .rules = config.rules});
+  ring();
+}
+
+void ConductorThread::report_exit(std::uint32_t seat) {
+  exits_.push_back(seat);
+  ring();
+}
+
+void ConductorThread::step() {
+  if (!log.received.empty()) conductor_->on_events(std::exchange(log.received, {}));
+  if (log.confirmed) conductor_->on_confirmed(*std::exchange(log.confirmed, std::nullopt));
+  for (std::uint32_t seat : std::exchange(exits_, {})) {
+    conductor_->on_rank_exit(seat);
+    for (LaneThread& lane : agent_.lanes) lane.ring();
+  }
+  const Time arrival = around_.network.receive(port, *this);
+  conductor_->poll(now());
+  if (conductor_->is_member() && std::exchange(offered_version_, view().version()) != view().version()) {
+    const auto copy = std::make_shared<const View>(view());
+    for (LaneThread& lane : agent_.lanes) lane.offer(copy);
+  }
+  sleep_until(arrival, conductor_->next_poll());
+  if (conductor_->is_expelled()) around_.on_expelled(agent_);
+}
+
+void ConductorThread::on_packet(const Port& from, const Packet& packet) {
+  if (admit(from, packet)) conductor_->on_message(from.node, packet.message, packet.payload);
+}
+
+// ---- The process ----
+
+Agent::Agent(Surroundings& around, NodeId node)
+    : around(around),
+      node(node),
+      incarnation{around.world.random.next()},
+      mapping(-1, NodeMemory::bytes_needed(shape_of(around.store.view().layout(), node))),
+      memory(NodeMemory::format(mapping.base(), shape_of(around.store.view().layout(), node),
+                                around.store.view().layout())),
+      heap(memory, 16 * MiB),
+      on_done([](Op&) {}),
+      conductor(*this) {
+  for (std::uint32_t lane = 0; lane < around.config.rules.lanes; ++lane) lanes.emplace_back(*this, lane);
+}
+
+AgentThread& Agent::thread(std::uint32_t index) {
+  return index == NodeHeader::kConductor ? static_cast<AgentThread&>(conductor) : lanes[index];
+}
+
+std::vector<AgentThread*> Agent::threads() {
+  std::vector<AgentThread*> all{&conductor};
+  for (LaneThread& lane : lanes) all.push_back(&lane);
+  return all;
+}
+
+// Only an agent that exits closes its gates. What it was appending may still land.
+void Agent::end(End how) {
+  for (AgentThread* thread : threads()) {
+    thread->halt();
+    around.network.close(thread->port, how == End::power_cut);
+  }
+  if (how == End::exit)
+    for (LaneThread& thread : lanes) thread.lane.reset();
+  around.world.after(around.world.random.up_to(2 * around.config.store_latency), [this] { conductor.log.halt(); });
+}
+
+}  // namespace ferry::sim

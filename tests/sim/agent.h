@@ -1,0 +1,111 @@
+// One life of one node's agent: the shipped Conductor and Lanes, in a shell that has no sockets, threads or clock.
+#pragma once
+
+#include "core/conductor.h"
+#include "core/lane.h"
+#include "sim/network.h"
+#include "sim/pages.h"
+#include "sim/store.h"
+
+namespace ferry::sim {
+
+inline constexpr std::uint32_t kOpsPerSeat = 12;
+inline constexpr std::size_t kStagingPerOp = 1 * KiB;
+
+class Agent;
+
+// What outlasts an agent.
+struct Machine {
+  Watch watch;
+  Time full_until{};                           // No memory can be reserved.
+  std::vector<std::unique_ptr<Agent>> agents;  // The dead stay, since their ranks may still look at their memory.
+};
+
+struct Surroundings {
+  const Config config;
+  World world;
+  Network network{world, config};
+  Store store{world, config};
+  std::vector<Machine> machines;
+  std::function<void(Agent&)> on_expelled;
+};
+
+class AgentThread : public Actor, public Outbox, protected Network::Receiver {
+ public:
+  AgentThread(Agent& agent, std::uint32_t index);
+  Port port;
+
+  Instant now() override;
+  void send(NodeId to, const Message& message, Bytes payload) override;
+  bool congested(NodeId node) override;
+  void wake(Op& op) override;
+  void propose(Event event) override;
+  void confirm(Instant asked) override;
+  void ring();
+
+ protected:
+  virtual const View& view() const = 0;
+  bool admit(const Port& from, const Packet& packet);
+  void sleep_until(Time arrival, Instant alarm);
+
+  Agent& agent_;
+  Surroundings& around_;
+  const std::uint32_t index_;
+};
+
+class LaneThread : public AgentThread {
+ public:
+  LaneThread(Agent& agent, std::uint32_t index);
+  void offer(std::shared_ptr<const View> view);  // A lane that is slow skips views.
+  std::optional<Lane> lane;
+
+ private:
+  void step() override;
+  void on_packet(const Port& from, const Packet& packet) override;
+  void on_reset(NodeId node) override { lane->on_reset(node); }
+  const View& view() const override { return *view_; }
+
+  std::shared_ptr<const View> view_, offered_;
+};
+
+class ConductorThread : public AgentThread {
+ public:
+  explicit ConductorThread(Agent& agent);
+  void report_exit(std::uint32_t seat);
+  Store::Client log;
+
+ private:
+  void step() override;
+  void on_packet(const Port& from, const Packet& packet) override;
+  void on_reset(NodeId) override {}
+  const View& view() const override { return conductor_->view(); }
+
+  std::optional<Conductor> conductor_;
+  std::vector<std::uint32_t> exits_;
+  std::uint64_t offered_version_ = 0;
+};
+
+class Agent {
+ public:
+  enum class End { exit, kill, power_cut };
+
+  Agent(Surroundings& around, NodeId node);
+
+  AgentThread& thread(std::uint32_t index);  // A lane, or NodeHeader::kConductor.
+  std::vector<AgentThread*> threads();
+  Machine& machine() const { return around.machines[raw(node)]; }
+  bool is_running() const { return !conductor.is_halted(); }
+  void end(End how);
+
+  Surroundings& around;
+  const NodeId node;
+  const Incarnation incarnation;
+  Mapping mapping;
+  const NodeMemory memory;
+  Heap heap;
+  std::function<void(Op&)> on_done;
+  ConductorThread conductor;
+  std::deque<LaneThread> lanes;
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,155 @@
+// What a Cluster demands of the job as a whole, as it runs and at its end.
+#include "sim/cluster.h"
+#include "sim/describe.h"
+
+namespace ferry::sim {
+
+bool Cluster::has_unnoticed_death() {
+  return std::ranges::any_of(machines, [&](const Machine& machine) {
+    return std::ranges::any_of(machine.agents, [&](const auto& agent) {
+      return !agent->is_running() && view().is_live(agent->node, agent->incarnation);
+    });
+  });
+}
+
+void Cluster::on_expelled_agent(Agent& agent) {
+  world.trace("the agent of n{} knows that it is expelled, and exits", raw(agent.node));
+  world.require(config.may_expel_the_living || has_unnoticed_death(), "n{} was expelled after a short fault",
+                raw(agent.node));
+  end_agent(agent, Agent::End::exit, world.random.any_scale_up_to(2 * kLease));
+}
+
+void Cluster::on_view_change(const Event& event, const View& before) {
+  world.on_moment(Moment::view_changed);
+  if (event.kind == EventKind::rank_failed)
+    world.require(process(event.rank).is_halted(), "rank {} was declared failed while it ran", raw(event.rank));
+  if (!view().started()) return;
+  for (std::uint32_t rank = 0; rank < holders_.size(); ++rank) {
+    const ShardId shard = shard_of(Rank{rank}, false);
+    const Placement placement = view().placement(shard);
+    if (placement == before.placement(shard)) continue;
+    if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
+    if (placement.phase == Phase::serving) {
+      holders_[rank].clear();
+      for (NodeId node : {placement.primary, placement.mirror})
+        if (node != kNoNode) holders_[rank].emplace_back(node, view().node(node).incarnation);
+    }
+    if (placement.phase == Phase::lost)
+      for (const auto& [node, incarnation] : holders_[rank])
+        world.require(!view().is_live(node, incarnation), "s{} is lost, though n{} had a copy", rank, raw(node));
+  }
+}
+
+void Cluster::check_outcome(const Process& process, RankSet team, const Outcome& outcome) {
+  const std::size_t round = process.outcomes.at(team).size();
+  for (Process& member : processes) {
+    if (!(team & set_of(member.rank))) continue;
+    if (outcome.present & set_of(member.rank))
+      world.require(member.rounds_entered[team] >= round, "a collective did not wait for rank {}", raw(member.rank));
+    else
+      world.require(view().failed_at(member.rank) != 0, "a collective left out rank {}", raw(member.rank));
+  }
+}
+
+// Empty when there is nothing left for the job to do.
+std::string Cluster::what_is_unsettled() {
+  const auto running =
+      std::ranges::count_if(machines, [](auto& machine) { return machine.agents.back()->is_running(); });
+  for (Process& process : processes)
+    if (!process.is_halted() && (!process.is_idle() || view().failed_at(process.rank) != 0))
+      return fmt::format("rank {} waits for {}", raw(process.rank), process.what_it_waits_for());
+  if (running == 0) return "";
+  if (has_unnoticed_death()) return "a dead agent is still a member";
+  for (const Machine& machine : machines) {
+    Agent& agent = *machine.agents.back();
+    if (!agent.is_running()) continue;
+    if (!view().is_live(agent.node, agent.incarnation)) return fmt::format("n{} is not a member", raw(agent.node));
+    for (std::uint32_t lane = 0; lane < config.rules.lanes; ++lane)
+      if (agent.memory.header().inboxes[lane].view_version != view().version()) return "a lane has an old view";
+  }
+  for (const Process& process : processes) {
+    if (process.is_halted() && view().failed_at(process.rank) == 0) return "a dead rank has not been reported";
+    const NodeId home = view().layout().home(process.rank);
+    const Placement shard = view().placement(shard_of(process.rank, false));
+    const bool at_rest = shard.phase == Phase::serving && (shard.primary == home || !view().is_live(home)) &&
+                         (shard.mirror != kNoNode || running == 1);
+    if (!at_rest && shard.phase != Phase::lost) return fmt::format("s{} is {}", raw(process.rank), describe(shard));
+  }
+  return "";
+}
+
+void Cluster::finish() {
+  heal();
+  const auto settle = [this] {
+    // Twice in a row, so that what was on its way to a mirror or to the log has arrived.
+    int calm = 0;
+    const bool settled = run_until([&] { return (calm = what_is_unsettled().empty() ? calm + 1 : 0) > 8; },
+                                   8 * config.rules.expel + 60 * kLease);
+    world.require(settled, "no progress: {}", settled ? "" : what_is_unsettled());
+  };
+  settle();
+  give_all({Order::allreduce});
+  for (Process& reader : processes)
+    for (const auto& [id, allocation] : reader.allocations())
+      for (const Process& owner : processes)
+        if (world.random.one_in(2)) reader.give({Order::get, allocation.segment, owner.rank});
+  settle();
+  if (!world.violation().empty()) return;
+
+  RankSet survivors = 0;
+  for (const Process& process : processes) survivors |= process.is_halted() ? 0 : set_of(process.rank);
+  audit_collectives(survivors);
+  audit_copies(survivors);
+  if (survivors != 0) wind_up();
+}
+
+void Cluster::audit_collectives(RankSet survivors) {
+  std::map<RankSet, const std::vector<Outcome>*> first;
+  for (const Process& process : processes)
+    if (survivors & set_of(process.rank))
+      for (const auto& [team, outcomes] : process.outcomes)
+        world.require(*first.try_emplace(team, &outcomes).first->second == outcomes,
+                      "rank {} disagrees about a collective of team {:x}", raw(process.rank), team);
+}
+
+void Cluster::audit_copies(RankSet survivors) {
+  if (survivors == 0) return;
+  const Process& witness = process(Rank(std::countr_zero(survivors)));
+  for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
+    const ShardId shard{index};
+    const Placement placement = view().placement(shard);
+    if (placement.phase == Phase::lost) continue;
+    const auto copy_on = [&](NodeId node) {
+      return agent(node).lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
+    };
+    const Replica* primary = copy_on(placement.primary);
+    const Replica* mirror = placement.mirror == kNoNode ? primary : copy_on(placement.mirror);
+    bool equal = primary && mirror && primary->segments() == mirror->segments();
+    if (equal)
+      for (const auto& [id, bytes] : primary->segments())
+        equal &= std::memcmp(primary->find(id, bytes), mirror->find(id, bytes), bytes) == 0;
+    world.require(equal, "the copies of {} differ", describe(shard));
+    if (!equal) return;
+
+    for (const auto& [id, allocation] : witness.allocations()) {
+      const Segment& segment = allocation.segment;
+      if (segment.pinned != is_pinned(shard) || !(allocation.holders & set_of(owner_of(shard)))) continue;
+      const std::byte* base = primary->find(id, segment.bytes());
+      world.require(base != nullptr, "{} has lost a segment", describe(shard));
+      if (base != nullptr) model.audit({shard, id}, load<Words>(base + segment.start), survivors);
+    }
+  }
+}
+
+void Cluster::wind_up() {
+  for (Process& process : processes) {
+    if (process.is_halted()) continue;
+    Agent& home = agent(view().layout().home(process.rank));
+    home.memory.seat(process.seat).finalised = true;
+    process.halt();
+    home.conductor.report_exit(process.seat);
+  }
+  world.require(run_until([this] { return view().over(); }), "the job does not end");
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,142 @@
+#include "sim/campaign.h"
+
+#include "sim/nemesis.h"
+
+namespace ferry::sim {
+namespace {
+
+Config draw_config(Random& random) {
+  Config config;
+  config.node_of.clear();
+  const std::uint32_t nodes = random.one_of({2, 2, 3, 3, 3, 3, 4, 4, 5, 6});
+  for (std::uint32_t node = 0; node < nodes; ++node)
+    for (std::uint32_t seats = random.between(1, nodes <= 4 ? 3 : 2); seats > 0; --seats)
+      config.node_of.push_back(node);
+  config.nodes_per_machine = random.one_of({1, 1, 2});
+  config.rules.lanes = random.one_of({1, 1, 2});
+  config.rules.mirror_width = random.one_of({1, 2, 16});
+  config.may_expel_the_living = random.one_in(2);
+  if (config.may_expel_the_living) config.rules.expel = random.between(2, 5) * kLease;
+  config.limits = {.stream_window = random.one_of<std::size_t>({1, 700, 2000, MiB}),
+                   .shard_quota = random.one_of<std::size_t>({1, 1000, 3000, MiB}),
+                   .repair_window = random.one_of<std::size_t>({1, 1000, MiB}),
+                   .image_bytes = random.one_of<std::size_t>({128, 256, 64 * KiB})};
+  config.latency = random.one_of<Duration>({20us, 200us, 1ms});
+  config.store_latency = random.one_of<Duration>({100us, 1ms, 3ms});
+  config.reaction = random.one_of<Duration>({2us, 20us, 200us});
+  config.drift = random.one_of({0.0, 0.05, 0.05});
+  return config;
+}
+
+// Phases of transfers, with a collective after each.
+class Programs {
+ public:
+  Programs(Cluster& cluster, Random& random) : cluster_(cluster), random_(random), hot_(any_rank()) {}
+
+  void write(Duration length) {
+    for (std::uint32_t slot = 0, slots = random_.between(1, 3); slot < slots; ++slot)
+      allocate(segments_.emplace_back(SegmentId{slot + 1}));
+    const std::uint32_t phases = random_.between(1, 6);
+    for (std::uint32_t phase = 0; phase < phases; ++phase) {
+      for (Process& process : cluster_.processes) add_transfers(process, length / phases, 12 / phases);
+      add_collective();
+    }
+  }
+
+ private:
+  Rank any_rank() { return Rank{random_.below(cluster_.processes.size())}; }
+  Segment& any_segment() { return segments_[random_.one_in(2) ? 0 : random_.below(segments_.size())]; }
+
+  void allocate(Segment& segment) {
+    const bool straddles = cluster_.config.limits.image_bytes >= 64 * KiB && random_.one_in(8);
+    segment = {SegmentId{raw(segment.id) + kSegmentSlots}, random_.one_in(5), straddles ? 64 * KiB - 64 : 0};
+    cluster_.give_all({Order::alloc, segment});
+  }
+
+  void add_transfers(Process& process, Duration length, std::uint32_t bursts) {
+    using enum Order::What;
+    for (std::uint32_t burst = 0; burst < bursts; ++burst) {
+      Order order{};
+      for (std::uint32_t count = random_.between(1, 6); count > 0; --count) {
+        if (order.segment.id == SegmentId{} || random_.one_in(3))
+          order = {.segment = any_segment(), .target = random_.one_of({hot_, hot_, process.rank, any_rank()})};
+        order.what = random_.one_of({accumulate, accumulate, accumulate, accumulate, accumulate, get, get, get, get,
+                                     fetch_add, fetch_add, put, swap, compare_swap, random_.one_of({access, stray})});
+        order.which = random_.one_in(3) ? random_.below(kCounters) : 0;
+        order.strided = random_.one_in(8);
+        order.mergeable = !random_.one_in(8);
+        order.relayed = random_.one_in(8);
+        order.duration = random_.any_scale_up_to(kLease);
+        process.give(order);
+      }
+      if (random_.one_in(3)) process.give({fence});
+      if (!random_.one_in(4)) process.give({.what = think, .duration = random_.up_to(2 * length / bursts)});
+    }
+  }
+
+  void add_collective() {
+    Segment& segment = any_segment();
+    if (sealed_.erase(segment.id) != 0) return cluster_.give_all({Order::unseal, segment});
+    switch (random_.below(5)) {
+      case 0:
+        return cluster_.give_all({Order::allreduce});
+      case 1:
+        for (int groups = 0; groups < 3; ++groups)
+          cluster_.give_all({.what = Order::allreduce, .team = set_of(any_rank()) | set_of(any_rank()) | set_of(hot_)});
+        return;
+      case 2:
+        cluster_.give_all({Order::free, segment});
+        return allocate(segment);
+      default:
+        sealed_.insert(segment.id);
+        return cluster_.give_all({Order::seal, segment});
+    }
+  }
+
+  Cluster& cluster_;
+  Random& random_;
+  const Rank hot_;
+  std::vector<Segment> segments_;
+  std::set<SegmentId> sealed_;
+};
+
+void add_up(Cluster& cluster, Coverage& total) {
+  ++total.runs;
+  total.steps += cluster.world.steps();
+  total.writes += cluster.model.writes_confirmed;
+  total.reads += cluster.model.reads_checked;
+  total.failovers += cluster.view().failovers();
+  total.failures += cluster.view().failures();
+  for (const Process& process : cluster.processes) {
+    total.direct_writes += process.direct_writes;
+    total.direct_reads += process.direct_reads;
+    total.cache_hits += process.cache_hits;
+    for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
+    total.lost_shards += cluster.view().placement(shard_of(process.rank, false)).phase == Phase::lost;
+  }
+  for (const Machine& machine : cluster.machines)
+    for (const Inbox& inbox : machine.agents.front()->memory.header().inboxes) {
+      total.merges += inbox.merges.get();
+      total.retries += inbox.retries.get();
+    }
+}
+
+}  // namespace
+
+std::string run_seed(std::uint64_t seed, bool tracing, Coverage& coverage) {
+  Random random(~seed);
+  Cluster cluster(draw_config(random), seed, tracing);
+  const Config& config = cluster.config;
+  cluster.world.trace("ranks on nodes {}; {} lanes; lease {} ms, expel {} ms; window {}, quota {}",
+                      fmt::join(config.node_of, " "), config.rules.lanes, kLease / 1ms, config.rules.expel / 1ms,
+                      config.limits.stream_window, config.limits.shard_quota);
+  const Duration length = random.between(3, 14) * kLease;
+  Programs(cluster, random).write(length);
+  Nemesis nemesis(cluster, length);
+  cluster.world.run_for(length);
+  cluster.finish();
+  add_up(cluster, coverage);
+  return cluster.world.violation();
+}
+
+}  // namespace ferry::sim

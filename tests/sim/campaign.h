@@ -1,0 +1,18 @@
+// One random run: a job, its programs and its faults, all drawn from the seed.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ferry::sim {
+
+// How much of the protocol a run reached. A campaign whose totals drop has gone blind somewhere.
+struct Coverage {
+  std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
+  std::uint64_t failovers, failures, lost_shards;
+};
+
+// Returns the first broken promise, or nothing. Adds to `coverage`.
+std::string run_seed(std::uint64_t seed, bool tracing, Coverage& coverage);
+
+}  // namespace ferry::sim

@@ -1,0 +1,128 @@
+// Starting a job, and its faults.
+#include "sim/cluster.h"
+
+namespace ferry::sim {
+
+Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
+    : Surroundings{config, World(seed, tracing)}, holders_(config.node_of.size()) {
+  const Layout& layout = view().layout();
+  on_expelled = [this](Agent& agent) { on_expelled_agent(agent); };
+  store.on_change = [this](const Event& event, const View& before) { on_view_change(event, before); };
+  machines.resize(layout.nodes());
+  caches_.resize(layout.nodes());
+  for (std::uint32_t index = 0; index < layout.nodes(); ++index) {
+    const NodeId node{index};
+    machines[index].watch = {10s + world.random.up_to(1000s),
+                             1 + config.drift * world.random.one_of({-1, -1, 0, 1, 1})};
+    launchers_.emplace_back(store, node, nullptr);
+    restart(node);
+    agent(node).on_done = [this, node, memory = agent(node).memory](Op& op) {
+      process(view().layout().ranks_on(node)[memory.seat_of(op)]).on_done();
+    };
+  }
+  for (std::uint32_t rank = 0; rank < layout.ranks(); ++rank) {
+    const NodeId home = layout.home(Rank{rank});
+    Process& process = processes.emplace_back(agent(home), Rank{rank}, model, caches_[raw(home)]);
+    process.on_outcome = [this, &process](RankSet team, const Outcome& outcome) {
+      check_outcome(process, team, outcome);
+    };
+  }
+}
+
+// A lane may finish ops or send as it closes, so all close while everything else is still there.
+Cluster::~Cluster() {
+  world.on_moment = [](Moment) {};
+  for (Machine& machine : machines)
+    for (const auto& agent : machine.agents)
+      for (LaneThread& thread : agent->lanes) thread.lane.reset();
+}
+
+void Cluster::give_all(const Order& order) {
+  for (Process& process : processes)
+    if (order.team == 0 || (order.team & set_of(process.rank))) process.give(order);
+}
+
+bool Cluster::run_until(const std::function<bool()>& happened, Duration limit) {
+  for (const Time end = world.now() + limit; world.violation().empty() && world.now() < end; world.run_for(kLease / 16))
+    if (happened()) return true;
+  return false;
+}
+
+void Cluster::pause(NodeId node, Duration duration) {
+  world.trace("FAULT: n{} pauses for {} ms", raw(node), duration / 1.0ms);
+  for (AgentThread* thread : agent(node).threads()) thread->pause_until(world.now() + duration);
+  for (Rank rank : view().layout().ranks_on(node)) process(rank).pause_until(world.now() + duration);
+  store.cut_off(node, duration);
+}
+
+void Cluster::cut(NodeId from, NodeId to, Duration duration) {
+  world.trace("FAULT: nothing goes from n{} to n{} for {} ms", raw(from), raw(to), duration / 1.0ms);
+  network.cut(from, to);
+  world.after(duration, [=, this] { network.mend(from, to); });
+}
+
+void Cluster::isolate(NodeId node, Duration duration) {
+  for (NodeId other{0}; raw(other) < nodes(); other = NodeId{raw(other) + 1})
+    if (other != node) cut(node, other, duration), cut(other, node, duration);
+}
+
+void Cluster::kill(Rank rank) {
+  if (process(rank).is_halted()) return;
+  world.trace("FAULT: rank {} is gone", raw(rank));
+  process(rank).halt();
+  machines[raw(view().layout().home(rank))].agents.front()->conductor.report_exit(process(rank).seat);
+}
+
+void Cluster::kill_agent(NodeId node, Duration lingering) {
+  if (!agent(node).is_running()) return;
+  world.trace("FAULT: the agent of n{} is killed", raw(node));
+  end_agent(agent(node), Agent::End::kill, lingering);
+}
+
+void Cluster::crash(NodeId node, bool reported) {
+  if (!agent(node).is_running()) return;
+  world.trace("FAULT: n{} crashes{}", raw(node), reported ? "" : ", and nobody is told");
+  for (Rank rank : view().layout().ranks_on(node)) kill(rank);
+  // A job that has not started has no way to notice silence, and its launchers give up.
+  if (reported || !view().started()) return end_agent(agent(node), Agent::End::kill, {});
+  agent(node).end(Agent::End::power_cut);
+}
+
+void Cluster::end_agent(Agent& agent, Agent::End how, Duration lingering) {
+  agent.end(how);
+  announce(agent, EventKind::agent_exited);
+  if (&agent != agent.machine().agents.front().get()) return;
+  world.after(lingering, [this, &agent] {
+    for (Rank rank : view().layout().ranks_on(agent.node)) kill(rank);
+    announce(agent, EventKind::node_gone);
+  });
+}
+
+void Cluster::announce(const Agent& agent, EventKind kind) {
+  launchers_[raw(agent.node)].append({.kind = kind, .subject = agent.node, .subject_incarnation = agent.incarnation});
+}
+
+void Cluster::restart(NodeId node) {
+  Machine& machine = machines[raw(node)];
+  // A launcher's own events keep their order, so the first agent's end is in the log before a second can join.
+  if (!machine.agents.empty() && (agent(node).is_running() || view().node(node).state == NodeState::absent)) return;
+  world.trace("an agent starts on n{}", raw(node));
+  machine.agents.push_back(std::make_unique<Agent>(*this, node));
+}
+
+void Cluster::heal() {
+  world.trace("HEALED");
+  world.on_moment = [](Moment) {};
+  network.heal();
+  store.heal();
+  for (Process& process : processes) {
+    process.on_point = [](Point) {};
+    process.resume();
+  }
+  for (Machine& machine : machines) {
+    machine.full_until = {};
+    for (AgentThread* thread : machine.agents.back()->threads()) thread->resume();
+  }
+}
+
+}  // namespace ferry::sim

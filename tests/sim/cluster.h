@@ -1,0 +1,58 @@
+// A whole job, and everything that can be done to it. Random runs and named scenarios both drive this.
+#pragma once
+
+#include "sim/process.h"
+
+namespace ferry::sim {
+
+class Cluster : public Surroundings {
+ public:
+  Cluster(const Config& config, std::uint64_t seed, bool tracing = false);
+  ~Cluster();
+
+  const View& view() const { return store.view(); }
+  std::uint32_t nodes() const { return machines.size(); }
+  Agent& agent(NodeId node) { return *machines[raw(node)].agents.back(); }
+  Process& process(Rank rank) { return processes[raw(rank)]; }
+  void give_all(const Order& order);
+  // Looks now and then. Returns false if it did not happen in time.
+  bool run_until(const std::function<bool()>& happened, Duration limit = 200 * kLease);
+
+  // ---- Faults ----
+
+  void pause(NodeId node, Duration duration);  // The agent and the ranks.
+  void cut(NodeId from, NodeId to, Duration duration);
+  void isolate(NodeId node, Duration duration);
+  void kill(Rank rank);
+  // Its ranks go on for `lingering`. The launcher reports both ends.
+  void kill_agent(NodeId node, Duration lingering);
+  // Agent and ranks at once. Unless `reported`, the launcher died with them.
+  void crash(NodeId node, bool reported);
+  void restart(NodeId node);  // Does nothing while an agent runs there.
+
+  // Ends every fault, demands that the job finishes and every shard is home and mirrored, and audits what is left.
+  void finish();
+
+  Model model{world};
+  std::deque<Process> processes;
+
+ private:
+  void end_agent(Agent& agent, Agent::End how, Duration lingering);
+  void announce(const Agent& agent, EventKind kind);
+  void on_expelled_agent(Agent& agent);
+  void on_view_change(const Event& event, const View& before);
+  void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
+  void heal();
+  std::string what_is_unsettled();
+  void audit_collectives(RankSet survivors);
+  void audit_copies(RankSet survivors);
+  void wind_up();
+  bool has_unnoticed_death();
+
+  std::deque<Store::Client> launchers_;
+  std::deque<Cache> caches_;
+  // By rank: the agents that held its shard when it last served.
+  std::vector<std::vector<std::pair<NodeId, Incarnation>>> holders_;
+};
+
+}  // namespace ferry::sim

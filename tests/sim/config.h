@@ -1,0 +1,25 @@
+// The shape of one simulated job.
+#pragma once
+
+#include <vector>
+
+#include "core/lane_context.h"
+
+namespace ferry::sim {
+
+inline constexpr std::uint32_t kMostNodes = 6, kMostRanks = 12;
+inline constexpr Duration kLease = 40ms;
+
+struct Config {
+  std::vector<std::uint32_t> node_of{0, 1, 2};
+  std::uint32_t nodes_per_machine = 1;
+  JobRules rules{.lanes = 1, .mirror_width = 16, .lease = kLease, .expel = 24 * kLease};
+  LaneLimits limits;
+  Duration latency = 200us;      // The most that a message usually takes.
+  Duration store_latency = 1ms;  // The same to and from the event log.
+  Duration reaction = 20us;      // The most that a woken thread takes to run.
+  double drift = 0;              // Clocks run this much fast or slow.
+  bool may_expel_the_living = true;
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,17 @@
+// The protocol's things in words, for traces.
+#pragma once
+
+#include <string>
+
+#include "core/message.h"
+#include "core/view.h"
+
+namespace ferry::sim {
+
+std::string describe(NodeId node);
+std::string describe(ShardId shard);
+std::string describe(const Placement& placement);
+std::string describe(const Message& message);
+std::string describe(const Event& event);
+
+}  // namespace ferry::sim

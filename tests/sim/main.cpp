@@ -1,0 +1,108 @@
+// ferry-sim: runs the protocol core through random faults. See README.md.
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <span>
+
+#include "base/clock.h"
+#include "sim/campaign.h"
+
+namespace {
+
+using namespace ferry;
+using namespace ferry::sim;
+
+constexpr unsigned kMostJobs = 256;
+constexpr unsigned kSecondsPerSeed = 120;  // Ends a loop that never returns to the simulator.
+
+// Workers are processes, so that one that breaks an invariant takes only its own seed with it.
+struct Board {
+  std::atomic<std::uint64_t> next_seed, failures;
+  struct Worker {
+    pid_t pid;
+    std::uint64_t seed;
+    Coverage coverage;
+  } workers[kMostJobs];
+};
+
+struct Campaign {
+  std::uint64_t last, most_failures;
+  Board& board;
+
+  void report(std::uint64_t seed, const std::string& violation) const {
+    fmt::print("seed {}: {}\n", seed, violation);
+    std::fflush(stdout);
+    ++board.failures;
+  }
+
+  void start(Board::Worker& worker) const {
+    if (const pid_t pid = fork(); pid != 0) return void(worker.pid = pid);
+    while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
+      alarm(kSecondsPerSeed);
+      if (const std::string violation = run_seed(worker.seed, false, worker.coverage); !violation.empty())
+        report(worker.seed, violation);
+    }
+    std::exit(0);
+  }
+
+  void run(unsigned jobs) const {
+    const std::span workers(board.workers, jobs);
+    for (Board::Worker& worker : workers) start(worker);
+    int status;
+    for (pid_t pid; (pid = wait(&status)) > 0;) {
+      if (status == 0) continue;
+      Board::Worker& worker = *std::ranges::find(workers, pid, &Board::Worker::pid);
+      report(worker.seed, fmt::format("the simulator ended with wait status {}", status));
+      if (worker.seed < last) start(worker);
+    }
+  }
+};
+
+void print_totals(const Board& board, Duration elapsed) {
+  const auto total = [&](std::uint64_t Coverage::*field) {
+    std::uint64_t sum = 0;
+    for (const Board::Worker& worker : board.workers) sum += worker.coverage.*field;
+    return sum;
+  };
+  fmt::print("{} seeds in {:.1f} s, {} failed; {} steps\n", total(&Coverage::runs), elapsed / 1.0s,
+             board.failures.load(), total(&Coverage::steps));
+  fmt::print("{} writes ({} direct, {} merged), {} reads ({} direct, {} cached), {} collective calls\n",
+             total(&Coverage::writes), total(&Coverage::direct_writes), total(&Coverage::merges),
+             total(&Coverage::reads), total(&Coverage::direct_reads), total(&Coverage::cache_hits),
+             total(&Coverage::collectives));
+  fmt::print("{} retries, {} failovers, {} failures of ranks or nodes, {} shards lost with every copy\n",
+             total(&Coverage::retries), total(&Coverage::failovers), total(&Coverage::failures),
+             total(&Coverage::lost_shards));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs ferry's protocol core through random faults, and checks every promise.");
+  std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
+  std::string seeds = "1..1000";
+  unsigned jobs = 1;
+  const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
+  app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
+  app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
+  app.add_option("--failures", most_failures, "Stop after this many failing seeds")->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+
+  if (*replay) {
+    Coverage coverage{};
+    return run_seed(seed, true, coverage).empty() ? 0 : 1;
+  }
+  if (std::sscanf(seeds.c_str(), "%lu..%lu", &first, &last) != 2 || first > last)
+    return app.exit(CLI::ValidationError("--seeds", "expected FIRST..LAST"));
+
+  void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  Board& board = *new (shared) Board{first};
+  const Instant start = Clock::now();
+  Campaign{last, most_failures, board}.run(jobs);
+  print_totals(board, Clock::now() - start);
+  return board.failures == 0 ? 0 : 1;
+}

@@ -1,0 +1,51 @@
+// Injects faults at random. Each run draws only some kinds, so that rare pairs meet often, and most faults wait for a
+// moment at which something is under way.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace ferry::sim {
+
+class Nemesis {
+ public:
+  Nemesis(Cluster& cluster, Duration length);
+
+ private:
+  enum class Fault {
+    reset,
+    delay,
+    pause_node,
+    pause_thread,
+    pause_rank,
+    cut_link,
+    isolate,
+    partition,
+    store_down,
+    no_room,
+    kill_rank,
+    kill_agent,
+    crash,
+    count
+  };
+
+  void arm();
+  void strike(NodeId node);
+  void inject(Fault fault, NodeId node);
+  void cut_link(NodeId node);
+  void partition();
+  void maybe_restart(NodeId node);
+  void on_point(Process& process);
+  NodeId any_node() { return NodeId{random_.below(cluster_.nodes())}; }
+  Duration any_duration();
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  const Time end_;
+  std::vector<Fault> faults_;
+  std::uint32_t deaths_left_, point_odds_;
+  std::optional<Moment> awaited_;
+  NodeId last_victim_{};
+};
+
+}  // namespace ferry::sim

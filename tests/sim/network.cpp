@@ -1,0 +1,108 @@
+#include "sim/network.h"
+
+namespace ferry::sim {
+
+void Network::request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload) {
+  auto& connection = from.dialled[raw(to)];
+  if (!connection) {
+    const bool heard = listener != nullptr && !listener->closed;
+    connection = std::make_shared<Connection>(&from, heard ? listener : nullptr, to);
+    connection->broken = !heard;
+    if (heard) listener->accepted.push_back(connection);
+  }
+  if (connection->broken) return notify(*connection);
+  push(connection->requests, from.node, *connection->acceptor, message, payload);
+}
+
+void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload) {
+  const auto& connection = from.answering[raw(to)];
+  if (connection && !connection->broken) push(connection->replies, from.node, *connection->dialler, message, payload);
+}
+
+std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
+  const auto& connection = from.answering[raw(to)];
+  return connection && !connection->broken ? connection->replies.size() : 0;
+}
+
+void Network::push(std::deque<Packet>& pipe, NodeId from, Port& to, const Message& message, Bytes payload) {
+  const Time arrival = world_.now() + world_.random.up_to(config_.latency) + extra_[raw(from)][raw(to.node)];
+  pipe.push_back({arrival, message, {payload.begin(), payload.end()}});
+  pipe.back().message.payload_bytes = payload.size();
+  if (pipe.size() == 1 && !is_cut(from, to.node)) to.owner.wake_at(arrival);
+}
+
+Time Network::receive(Port& port, Receiver& receiver) {
+  const Time now = world_.now();
+  Time next = kForever;
+  const auto has_arrived = [&](const std::deque<Packet>& pipe, NodeId from) {
+    if (pipe.empty() || is_cut(from, port.node)) return false;
+    if (pipe.front().arrival > now) next = std::min(next, pipe.front().arrival);
+    return pipe.front().arrival <= now;
+  };
+
+  // What is left of an old connection may arrive among the requests of a new one.
+  for (const auto& connection : port.accepted)
+    for (const Port& from = *connection->dialler; has_arrived(connection->requests, from.node);) {
+      if (!connection->broken) port.answering[raw(from.node)] = connection;
+      receiver.on_packet(from, connection->requests.front());
+      connection->requests.pop_front();
+    }
+  std::erase_if(port.accepted, [](const auto& old) { return old->broken && old->requests.empty(); });
+
+  for (auto& connection : port.dialled) {
+    if (!connection) continue;
+    for (; has_arrived(connection->replies, connection->to); connection->replies.pop_front())
+      receiver.on_packet(*connection->acceptor, connection->replies.front());
+    if (connection->reset_at > now)
+      next = std::min(next, connection->reset_at);
+    else
+      receiver.on_reset(std::exchange(connection, nullptr)->to);
+  }
+  return next;
+}
+
+void Network::sever(Connection& connection, bool noticed) {
+  if (!std::exchange(connection.broken, true))
+    for (auto* pipe : {&connection.requests, &connection.replies}) pipe->resize(world_.random.below(pipe->size() + 1));
+  if (noticed) notify(connection);
+}
+
+void Network::notify(Connection& connection) {
+  connection.reset_at = std::min(connection.reset_at, world_.now() + world_.random.up_to(2 * config_.latency));
+  connection.dialler->owner.wake_at(connection.reset_at);
+}
+
+void Network::close(Port& port, bool silently) {
+  port.closed = true;
+  for (const auto& connection : port.accepted) sever(*connection, !silently);
+  for (const auto& connection : port.dialled)
+    if (connection) sever(*connection, false);
+}
+
+void Network::reset(NodeId dialler, NodeId acceptor, bool noticed) {
+  for (Port* port : ports_)
+    if (port->node == dialler && port->dialled[raw(acceptor)]) sever(*port->dialled[raw(acceptor)], noticed);
+}
+
+void Network::mend(NodeId from, NodeId to) {
+  int& cuts = cuts_[raw(from)][raw(to)];
+  if (cuts > 0 && --cuts == 0) wake_all();
+}
+
+void Network::heal() {
+  std::memset(cuts_, 0, sizeof cuts_);
+  for (auto& row : extra_) std::ranges::fill(row, Duration{});
+  wake_all();
+}
+
+// Only those for whom something is waiting, so that healing hides no lost wake-up.
+void Network::wake_all() {
+  for (Port* port : ports_)
+    for (const auto& connection : port->accepted)
+      if (!connection->requests.empty()) port->owner.wake_at(world_.now());
+  for (Port* port : ports_)
+    for (const auto& connection : port->dialled)
+      if (connection && !connection->replies.empty()) port->owner.wake_at(world_.now());
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,82 @@
+// TCP as the core sees it. Each thread dials the same thread of its peers, sends requests there and hears the replies.
+// A cut stalls a connection, a reset loses any suffix of each direction, and either end may be slow to notice.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "core/message.h"
+#include "sim/config.h"
+#include "sim/world.h"
+
+namespace ferry::sim {
+
+struct Port;
+
+struct Packet {
+  Time arrival;
+  Message message;
+  std::vector<std::byte> payload;
+};
+
+struct Connection {
+  Port *dialler, *acceptor;  // Without an acceptor, nobody was listening.
+  NodeId to;
+  std::deque<Packet> requests, replies;
+  bool broken = false;
+  Time reset_at = kForever;  // When the dialler learns that it is broken.
+};
+
+// One thread's sockets.
+struct Port {
+  Actor& owner;
+  NodeId node;
+  Incarnation incarnation;
+  bool closed = false;
+  std::shared_ptr<Connection> dialled[kMostNodes];
+  std::shared_ptr<Connection> answering[kMostNodes];  // Where replies go: the last on which a request arrived.
+  std::vector<std::shared_ptr<Connection>> accepted;
+};
+
+class Network {
+ public:
+  class Receiver {
+   public:
+    virtual void on_packet(const Port& from, const Packet& packet) = 0;
+    virtual void on_reset(NodeId node) = 0;
+  };
+
+  Network(World& world, const Config& config) : world_(world), config_(config) {}
+
+  void open(Port& port) { ports_.push_back(&port); }
+  // The kernel resets the connections of a process that dies. A machine that dies says nothing.
+  void close(Port& port, bool silently);
+
+  void request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload);
+  void reply(Port& from, NodeId to, const Message& message, Bytes payload);
+  std::size_t replies_in_flight(const Port& from, NodeId to) const;
+  // Hands over what has arrived, and returns when more will have.
+  Time receive(Port& port, Receiver& receiver);
+
+  // Unless `noticed`, the dialler hears of it only when it next sends.
+  void reset(NodeId dialler, NodeId acceptor, bool noticed);
+  void cut(NodeId from, NodeId to) { ++cuts_[raw(from)][raw(to)]; }
+  void mend(NodeId from, NodeId to);
+  void slow_down(NodeId from, NodeId to, Duration extra) { extra_[raw(from)][raw(to)] = extra; }
+  void heal();
+
+ private:
+  void push(std::deque<Packet>& pipe, NodeId from, Port& to, const Message& message, Bytes payload);
+  void sever(Connection& connection, bool noticed);
+  void notify(Connection& connection);
+  bool is_cut(NodeId from, NodeId to) const { return cuts_[raw(from)][raw(to)] > 0; }
+  void wake_all();
+
+  World& world_;
+  const Config& config_;
+  std::vector<Port*> ports_;
+  int cuts_[kMostNodes][kMostNodes] = {};
+  Duration extra_[kMostNodes][kMostNodes] = {};
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,53 @@
+// A simulated rank's program is a list of these.
+#pragma once
+
+#include "sim/model.h"
+
+namespace ferry::sim {
+
+struct Segment {
+  SegmentId id{};
+  bool pinned = false;
+  std::uint64_t start = 0;  // Where its Words are. They may straddle two stripes.
+
+  Part part(Rank rank) const { return {shard_of(rank, pinned), id}; }
+  std::uint64_t bytes() const { return start + sizeof(Words); }
+};
+
+struct Order {
+  enum What {
+    // On the target's part. A rank skips those that the library would refuse, such as a write to a sealed segment.
+    accumulate,
+    fetch_add,
+    swap,
+    compare_swap,
+    put,
+    get,
+    access,  // Stores through a pointer, for `duration`.
+    stray,   // Writes to another segment of the same slot, which must be refused.
+    // Local.
+    think,
+    fence,
+    // Collective.
+    allreduce,
+    alloc,
+    free,
+    seal,
+    unseal,
+  };
+
+  What what;
+  Segment segment;
+  Rank target{};
+  std::uint32_t which = 0;  // Ledger or counter.
+  bool strided = false;
+  bool mergeable = true;
+  bool relayed = false;  // Even where the direct path is open.
+  Duration duration{};
+  RankSet team = 0;  // Of an allreduce; 0 is everybody.
+};
+
+// Where a rank can be stopped or killed on the direct path.
+enum class Point { found_gate, locked, logged, half_applied, applied, reading, half_copied, copied, holding, stored };
+
+}  // namespace ferry::sim

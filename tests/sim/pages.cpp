@@ -1,0 +1,30 @@
+#include "sim/pages.h"
+
+#include <sys/mman.h>
+
+#include "base/check.h"
+
+namespace ferry {
+
+Mapping::Mapping(int, std::size_t bytes, std::size_t) : bytes_(bytes) {
+  void* mapped = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  FERRY_CHECK(mapped != MAP_FAILED);
+  madvise(mapped, bytes, MADV_NOHUGEPAGE);
+  base_ = static_cast<std::byte*>(mapped);
+}
+
+Mapping::~Mapping() { munmap(base_, bytes_); }
+
+bool reserve_pages(std::byte*, std::size_t) { return !sim::memory_is_short; }
+
+// Pages that were never written stay untouched, since a fault costs more than the comparison.
+void discard_pages(std::byte* start, std::size_t bytes) {
+  static constexpr std::byte kZeros[kPageBytes] = {};
+  for (std::byte* page = start; page < start + bytes; page += kPageBytes)
+    if (std::memcmp(page, kZeros, kPageBytes) != 0) std::memset(page, 0, kPageBytes);
+}
+
+std::uint64_t spare_memory() { return UINT64_MAX; }
+std::uint64_t installed_memory() { return UINT64_MAX; }
+
+}  // namespace ferry

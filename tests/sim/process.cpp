@@ -1,0 +1,175 @@
+// A rank's main loop, and the life of its ops.
+#include "sim/process.h"
+
+#include "sim/describe.h"
+
+namespace ferry::sim {
+namespace {
+
+constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",  "compare_swap", "put",
+                                   "get",        "access",    "stray", "think",        "fence",
+                                   "allreduce",  "alloc",     "free",  "seal",         "unseal"};
+constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "half applied", "applied",
+                                   "begun reading",  "half copied", "copied", "a hold",       "stored"};
+
+}  // namespace
+
+Process::Process(Agent& agent, Rank rank, Model& model, Cache& cache)
+    : rank(rank),
+      seat(agent.around.store.view().layout().seat(rank)),
+      agent_(agent),
+      world_(agent.around.world),
+      memory_(agent.memory),
+      model_(model),
+      cache_(cache),
+      everybody_(set_of(Rank{memory_.shape().ranks}) - 1),
+      main_(run()),
+      resume_at_(main_.handle()) {
+  for (std::uint32_t i = 0; i < kOpsPerSeat; ++i) slots_[i].op = memory_.ops(seat) + i;
+  world_.add(*this);
+  wake_at(world_.now());
+}
+
+void Process::give(const Order& order) {
+  program_.push_back(order);
+  on_done();
+}
+
+std::string Process::what_it_waits_for() const {
+  std::string text = program_.empty() ? "nothing" : kOrders[program_.front().what];
+  for (const Slot& slot : slots_)
+    if (slot.busy) text += fmt::format(", verb {} on {}", raw(slot.op->action.verb), describe(slot.op->shard));
+  return text;
+}
+
+Process::Pause Process::sleep(Duration duration) {
+  waiting_ = false;
+  wake_at(world_.now() + duration);
+  return {{}, *this};
+}
+
+// Ends early when an op is done.
+Process::Pause Process::wait(Time until) {
+  waiting_ = true;
+  wake_at(until);
+  return {{}, *this};
+}
+
+Process::Pause Process::reach(Point point) {
+  world_.trace("rank {} has {}", raw(rank), kPoints[raw(point)]);
+  on_point(point);
+  world_.on_moment(Moment::inside_direct_path);
+  return sleep(world_.random.up_to(agent_.around.config.reaction));
+}
+
+Task Process::run() {
+  while (memory_.header().lanes == 0) co_await sleep(kLease / 16);
+  for (;;) {
+    reap();
+    if (program_.empty() || free_slot() == nullptr) {
+      co_await wait();
+    } else {
+      co_await execute(program_.front());
+      program_.pop_front();
+    }
+  }
+}
+
+Task Process::execute(Order order) {
+  const auto found = allocations_.find(order.segment.id);
+  Allocation* const allocation = found == allocations_.end() ? nullptr : &found->second;
+  if (order.what <= Order::stray) {
+    if (allocation == nullptr || !(allocation->holders & set_of(order.target))) co_return;
+    if (allocation->sealing != 0) order.what = Order::get;
+    world_.trace("rank {} issues {} on {} of segment {}", raw(rank), kOrders[order.what],
+                 describe(order.segment.part(order.target).shard), raw(order.segment.id));
+  }
+
+  if (order.what <= Order::put) co_await write(order);
+  if (order.what == Order::get) co_await get(order, allocation->sealing);
+  if (order.what == Order::access) co_await access(order);
+  if (order.what == Order::stray) stray(order);
+  if (order.what == Order::think)
+    for (const Time until = world_.now() + order.duration; world_.now() < until; reap()) co_await wait(until);
+  if (order.what == Order::fence) co_await fence();
+  if (order.what == Order::allreduce) co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK);
+  if (order.what == Order::alloc) co_await allocate(order.segment);
+  if (order.what == Order::free) co_await release(order.segment);
+  if (order.what == Order::seal || order.what == Order::unseal) {
+    co_await agree(everybody_, 0, FERRY_OK);
+    if (allocation != nullptr) allocation->sealing = order.what == Order::seal ? rounds_entered[everybody_] : 0;
+  }
+}
+
+Task Process::fence() {
+  for (reap(); !is_fenced(); reap()) co_await wait();
+}
+
+Process::Slot* Process::free_slot() {
+  const auto found = std::ranges::find(slots_, false, &Slot::busy);
+  return found == slots_.end() ? nullptr : &*found;
+}
+
+// The first half of an op's staging is for its payload, and the second for what it gets.
+Process::Slot& Process::prepare(ShardId shard, const Action& action) {
+  Slot& slot = *free_slot();
+  slot = {.op = slot.op, .busy = true};
+  Op& op = *slot.op;
+  op.state = Op::watched;
+  op.shard = shard;
+  op.action = action;
+  op.payload = Place{raw(memory_.staging(seat)) + (&slot - slots_.data()) * kStagingPerOp};
+  op.landing = Place{raw(op.payload) + kStagingPerOp / 2};
+  op.result = {};
+  op.sealing = 0;
+  std::memset(memory_.at(op.payload), 0, kStagingPerOp);
+  return slot;
+}
+
+MutableBytes Process::payload_of(const Slot& slot) const {
+  return {memory_.at(slot.op->payload), slot.op->action.payload_bytes()};
+}
+
+void Process::relay(Slot& slot) {
+  const std::uint32_t lane = lane_of(slot.op->shard, memory_.header().lanes);
+  slot.relayed_write = slot.op->action.verb != Verb::get;
+  const bool pushed = memory_.header().inboxes[lane].ops.push(*slot.op, memory_.place_of(slot.op));
+  world_.require(pushed, "an inbox is closed");
+  agent_.thread(lane).ring();
+}
+
+void Process::reap() {
+  for (Slot& slot : slots_)
+    if (slot.busy && slot.op->is_done()) complete(slot);
+}
+
+void Process::complete(Slot& slot) {
+  slot.busy = slot.relayed_write = false;
+  const Op& op = *slot.op;
+  const std::int64_t status = op.result.status;
+  const View& truth = agent_.around.store.view();
+  if (world_.is_tracing())
+    world_.trace("rank {} has finished {} on {}: status {}, value {:#x}", raw(rank),
+                 slot.write ? fmt::format("write #{}", slot.write->id) : "an op", describe(op.shard), status,
+                 op.result.value);
+
+  if (status == FERRY_ERR_LOST) {
+    world_.require(truth.placement(op.shard).phase == Phase::lost, "rank {} was told that a shard is lost", raw(rank));
+  } else if (slot.stray) {
+    world_.require(status == FERRY_ERR_BOUNDS, "a write to a freed segment gave status {}", status);
+  } else if (status != FERRY_OK && status != FERRY_ERR_UNPROTECTED) {
+    // The survivors may have freed the segment of a rank that has not yet heard of its own failure.
+    const bool excused = status == FERRY_ERR_BOUNDS ? truth.failed_at(rank) != 0
+                                                    : status == FERRY_ERR_NO_MEMORY && op.action.verb >= Verb::define;
+    world_.require(excused, "rank {} got status {}", raw(rank), status);
+  } else if (slot.write != nullptr) {
+    return model_.confirm(*slot.write, op.result.value, reported_);
+  } else if (slot.read) {
+    const auto words = load<Words>(memory_.at(op.landing));
+    model_.end_read(*slot.read, words);
+    if (slot.cache_as != 0) cache_[{slot.read->part, slot.cache_as}] = words;
+  }
+  if (slot.write != nullptr) slot.write->excused = true;
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,110 @@
+// One rank. It keeps the library's rules toward shared memory, and tells the model all that it issues and gets back.
+#pragma once
+
+#include <set>
+
+#include "memory/direct.h"
+#include "sim/agent.h"
+#include "sim/order.h"
+#include "sim/task.h"
+
+namespace ferry::sim {
+
+// A node's copies of sealed parts, by sealing.
+using Cache = std::map<std::pair<Part, std::uint64_t>, Words>;
+
+struct Outcome {
+  RankSet present, holders;
+  std::uint32_t refusal, warning, failures;
+  bool operator==(const Outcome&) const = default;
+};
+
+class Process : public Actor {
+ public:
+  Process(Agent& agent, Rank rank, Model& model, Cache& cache);
+
+  void give(const Order& order);
+  void on_done() { waiting_ ? wake_at(world_.now() + world_.random.up_to(agent_.around.config.reaction)) : void(); }
+  bool is_idle() const { return program_.empty() && is_fenced(); }
+  std::string what_it_waits_for() const;
+
+  const Rank rank;
+  const std::uint32_t seat;
+  std::function<void(Point)> on_point = [](Point) {};
+  std::map<RankSet, std::vector<Outcome>> outcomes;  // By team, in order.
+  std::map<RankSet, std::size_t> rounds_entered;
+  std::function<void(RankSet team, const Outcome&)> on_outcome;
+  std::uint64_t direct_reads = 0, direct_writes = 0, cache_hits = 0;
+
+  struct Allocation {
+    Segment segment;
+    RankSet holders;
+    std::uint64_t sealing = 0;  // 0 while it is not sealed.
+  };
+  const std::map<SegmentId, Allocation>& allocations() const { return allocations_; }
+
+ private:
+  // An op of this seat, and what it stands for.
+  struct Slot {
+    Op* op = nullptr;
+    bool busy = false, relayed_write = false, stray = false;
+    Write* write = nullptr;
+    std::optional<Read> read;
+    std::uint64_t cache_as = 0;
+  };
+  struct Pause : std::suspend_always {
+    Process& process;
+    void await_suspend(std::coroutine_handle<> at) const { process.resume_at_ = at; }
+  };
+
+  // process.cpp
+  void step() override { resume_at_.resume(); }
+  Pause sleep(Duration duration);
+  Pause wait(Time until = kForever);
+  Pause reach(Point point);
+  Task run();
+  Task execute(Order order);
+  Task fence();
+  Slot* free_slot();
+  Slot& prepare(ShardId shard, const Action& action);
+  MutableBytes payload_of(const Slot& slot) const;
+  void relay(Slot& slot);
+  void reap();
+  void complete(Slot& slot);
+  bool is_fenced() const { return std::ranges::none_of(slots_, &Slot::busy); }
+  Instant now() const { return agent_.machine().watch.read(world_.now()); }
+
+  // process_transfers.cpp
+  Task write(Order order);
+  Task send(Slot& slot, bool relayed);
+  Task write_directly(Slot& slot, bool& done);
+  Task get(Order order, std::uint64_t sealing);
+  Task read_directly(Order order, Read read, bool sealed, bool& done);
+  Task access(Order order);
+  void stray(const Order& order);
+  Slot& prepare(const Order& order, const Write& write);
+  bool may_go_direct(ShardId shard) const;
+
+  // process_collectives.cpp
+  Task agree(RankSet team, RankSet holders, std::uint32_t refusal);
+  Task allocate(Segment segment);
+  Task release(Segment segment);
+  Task manage(Segment segment, Verb verb, ferry_status& status);
+
+  Agent& agent_;
+  World& world_;
+  const NodeMemory memory_;
+  Model& model_;
+  Cache& cache_;
+  const RankSet everybody_;
+
+  std::deque<Order> program_;
+  std::array<Slot, kOpsPerSeat> slots_;
+  std::map<SegmentId, Allocation> allocations_;
+  RankSet reported_ = 0;
+  bool waiting_ = false;
+  Task main_;
+  std::coroutine_handle<> resume_at_;
+};
+
+}  // namespace ferry::sim

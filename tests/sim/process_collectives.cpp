@@ -1,0 +1,83 @@
+// A rank's collectives, and the allocation of segments through them.
+#include "memory/collective_call.h"
+#include "sim/process.h"
+
+namespace ferry::sim {
+
+// Ors together who is present, and who holds a part of the segment being allocated.
+Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal) {
+  co_await fence();
+  std::vector<RankRun> runs;
+  for (std::uint32_t member = 0; member < kMostRanks; ++member)
+    if (team & set_of(Rank{member})) runs.push_back({member, 1});
+  const std::size_t round = ++rounds_entered[team];
+  const CollectiveCall call{
+      .tally = {.signature = round, .combine = Combine::bitwise_or, .type = FERRY_INT64, .refusal = refusal},
+      .team = team,
+      .runs = std::uint32_t(runs.size())};
+  const std::array<RankSet, 2> values{set_of(rank), holders};
+  const std::size_t values_at = sizeof call + runs.size() * sizeof(RankRun);
+
+  Slot& slot = prepare(ShardId{}, {.bytes = std::uint32_t(values_at + sizeof values)});
+  std::byte* const payload = memory_.at(slot.op->payload);
+  std::memcpy(payload, &call, sizeof call);
+  std::memcpy(payload + sizeof call, runs.data(), runs.size() * sizeof(RankRun));
+  std::memcpy(payload + values_at, &values, sizeof values);
+  world_.trace("rank {} enters round {} of team {:x}", raw(rank), round, team);
+  const bool pushed = memory_.header().inboxes[NodeHeader::kConductor].ops.push(*slot.op, memory_.place_of(slot.op));
+  world_.require(pushed, "an inbox is closed");
+  agent_.conductor.ring();
+  co_await fence();
+
+  const auto answer = load<CollectiveCall>(payload);
+  const auto [present, all_holders] = load<std::array<RankSet, 2>>(payload + values_at);
+  const Outcome outcome{present, all_holders, answer.tally.refusal, answer.tally.warning, answer.tally.failures};
+  world_.trace("rank {} leaves round {} of team {:x} with {:x}", raw(rank), round, team, present);
+  for (std::uint32_t other = 0; other < memory_.shape().ranks; ++other)
+    if (const std::uint32_t at = memory_.entry(Rank{other}).failed_at; at != 0 && at <= outcome.failures)
+      reported_ |= set_of(Rank{other}) & team;
+
+  const RankSet before = outcomes[team].empty() ? team : outcomes[team].back().present;
+  world_.require(answer.round == round && answer.tally.signature == round, "rank {} is in the wrong round", raw(rank));
+  world_.require((present & reported_) == 0 || team != everybody_, "a failed rank took part in a collective");
+  world_.require((team & ~present & ~reported_) == 0, "rank {} was not told who is missing", raw(rank));
+  world_.require(int(answer.tally.survivors) == std::popcount(present), "survivors were miscounted");
+  world_.require((outcome.warning == FERRY_ERR_RANKS_FAILED) == (present != before),
+                 "rank {} got warning {} as {:x} became {:x}", raw(rank), outcome.warning, before, present);
+  outcomes[team].push_back(outcome);
+  on_outcome(team, outcome);
+}
+
+Task Process::manage(Segment segment, Verb verb, ferry_status& status) {
+  const bool reserves = verb == Verb::reserve;
+  co_await fence();
+  Slot& slot = prepare(segment.part(rank).shard, {.segment = segment.id,
+                                                  .offset = verb == Verb::define ? segment.bytes() : 0,
+                                                  .bytes = reserves ? std::uint32_t(segment.bytes()) : 0,
+                                                  .verb = verb});
+  relay(slot);
+  co_await fence();
+  status = slot.op->result.status == FERRY_ERR_UNPROTECTED ? FERRY_OK : ferry_status(slot.op->result.status);
+}
+
+Task Process::allocate(Segment segment) {
+  ferry_status status;
+  co_await manage(segment, Verb::define, status);
+  if (status == FERRY_OK) co_await manage(segment, Verb::reserve, status);
+  co_await agree(everybody_, status == FERRY_OK ? set_of(rank) : 0, status == FERRY_ERR_LOST ? FERRY_OK : status);
+  const Outcome outcome = outcomes[everybody_].back();
+  if (outcome.refusal == FERRY_OK)
+    allocations_[segment.id] = {segment, outcome.holders};
+  else
+    co_await manage(segment, Verb::drop, status);
+}
+
+// The parts of failed ranks stay behind, until their slot is defined again or for ever.
+Task Process::release(Segment segment) {
+  co_await agree(everybody_, 0, FERRY_OK);
+  allocations_.erase(segment.id);
+  ferry_status status;
+  co_await manage(segment, Verb::drop, status);
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,180 @@
+// A rank's puts, gets, accumulates, atomics and direct accesses, on both paths.
+#include "memory/arithmetic.h"
+#include "sim/process.h"
+
+namespace ferry::sim {
+namespace {
+
+constexpr std::uint32_t kWord = sizeof(std::uint64_t);
+
+// The same bytes, described as two rows.
+void put_run(const Action& action, MutableBytes payload) {
+  const Run run{action.offset, action.bytes / 2, action.bytes / 2, 2};
+  if (action.runs != 0) std::ranges::copy(bytes_of(run), payload.begin());
+}
+
+}  // namespace
+
+bool Process::may_go_direct(ShardId shard) const {
+  return std::ranges::none_of(slots_, [&](const Slot& slot) { return slot.relayed_write && slot.op->shard == shard; });
+}
+
+// ---- Writes ----
+
+Task Process::write(Order order) {
+  constexpr Write::Kind kKinds[] = {Write::accumulate, Write::fetch_add, Write::swap, Write::swap, Write::put};
+  const Part part = order.segment.part(order.target);
+  const std::uint64_t likely = model_.last_swap(part);
+  Write* const write = model_.issue(kKinds[order.what], rank, part, order.which);
+  if (write == nullptr) co_return;
+  if (order.what == Order::compare_swap) write->expected = likely;
+  co_await send(prepare(order, *write), order.relayed);
+}
+
+Process::Slot& Process::prepare(const Order& order, const Write& write) {
+  constexpr Verb kVerbs[] = {Verb::accumulate, Verb::fetch_add, Verb::swap, Verb::put, Verb::put};
+  const bool adds = write.kind == Write::accumulate;
+  const Action action{.segment = order.segment.id,
+                      .offset = order.segment.start + write.word * kWord,
+                      .bytes = adds ? kLedgerWords * kWord : kWord,
+                      .runs = adds && order.strided,
+                      .verb = write.expected ? Verb::compare_swap : kVerbs[write.kind],
+                      .type = FERRY_INT64,
+                      .flags = std::uint8_t(adds && order.mergeable ? Action::mergeable : 0)};
+  Slot& slot = prepare(write.part.shard, action);
+  slot.write = const_cast<Write*>(&write);
+  world_.trace("rank {} calls it write #{}", raw(rank), write.id);
+
+  std::uint64_t data[kLedgerWords] = {write.id, write.expected.value_or(0)};
+  if (write.kind <= Write::fetch_add) {
+    data[0] = 0;
+    data[write.nibble / 16] = data[write.nibble / 16 + kLedgerWords / 2] = std::uint64_t{1} << write.nibble % 16 * 4;
+  }
+  const MutableBytes payload = payload_of(slot);
+  put_run(action, payload);
+  std::memcpy(&payload[action.data_offset()], data, payload.size() - action.data_offset());
+  return slot;
+}
+
+Task Process::send(Slot& slot, bool relayed) {
+  bool done = false;
+  if (!relayed && may_go_direct(slot.op->shard)) co_await write_directly(slot, done);
+  if (!done) relay(slot);
+}
+
+Task Process::write_directly(Slot& slot, bool& done) {
+  Op& op = *slot.op;
+  const Action action = op.action;
+  const Bytes payload = payload_of(slot);
+  const StripeSet stripes = stripes_of(action, payload);
+  DirectPath path(memory_, op.shard, action.segment, reach_of(action, payload), seat);
+  if (!path) co_return;
+  co_await reach(Point::found_gate);
+  if ((path.gate().wanted & stripes) != 0 || !path.try_lock(stripes)) co_return;
+  co_await reach(Point::locked);
+  if (is_atomic(action.verb)) op.result.value = old_value(action, path.base());
+  if (!path.begin_write(&op)) co_return;
+  done = slot.write->interrupted = true;
+  ++direct_writes;
+  co_await reach(Point::logged);
+
+  Result result;
+  if (action.verb == Verb::accumulate) {
+    const std::size_t half = action.bytes / 2;
+    std::byte* const to = path.base() + action.offset;
+    add_elements(action, to, &payload[action.data_offset()], half);
+    co_await reach(Point::half_applied);
+    add_elements(action, to + half, &payload[action.data_offset() + half], half);
+  } else {
+    result = apply(action, payload, path.base());
+  }
+  co_await reach(Point::applied);
+  path.end_write();
+  slot.write->interrupted = false;
+  if (path.is_logged())
+    agent_.thread(lane_of(op.shard, memory_.header().lanes)).ring();
+  else
+    (void)op.finish(result);
+}
+
+void Process::stray(const Order& order) {
+  const SegmentId freed{raw(order.segment.id) + (std::uint64_t{1} << 40)};
+  Slot& slot = prepare(order.segment.part(order.target).shard,
+                       {.segment = freed, .offset = order.segment.start, .bytes = kWord, .verb = Verb::put});
+  std::ranges::fill(payload_of(slot), std::byte{0xff});
+  slot.stray = true;
+  relay(slot);
+}
+
+// ---- Gets ----
+
+Task Process::get(Order order, std::uint64_t sealing) {
+  const Read read = model_.begin_read(rank, order.segment.part(order.target), reported_);
+  bool done = false;
+  if (!order.relayed && may_go_direct(read.part.shard)) co_await read_directly(order, read, sealing != 0, done);
+  if (done) co_return;
+
+  // What the node has, or is fetching, is good only while no collective can have unsealed it behind our back.
+  const bool shares = sealing != 0 && now() < memory_.header().member_until.load();
+  if (const auto cached = cache_.find({read.part, sealing}); shares && cached != cache_.end() && !order.relayed) {
+    ++cache_hits;
+    Words words = cached->second;
+    co_return model_.end_read(read, words);
+  }
+  Slot& slot = prepare(read.part.shard, {.segment = order.segment.id,
+                                         .offset = order.segment.start,
+                                         .bytes = sizeof(Words),
+                                         .runs = order.strided,
+                                         .verb = Verb::get,
+                                         .flags = std::uint8_t(shares ? Action::sealed : 0)});
+  put_run(slot.op->action, payload_of(slot));
+  slot.read = read;
+  slot.op->sealing = slot.cache_as = shares ? sealing : 0;
+  relay(slot);
+}
+
+Task Process::read_directly(Order order, Read read, bool sealed, bool& done) {
+  const Segment& segment = order.segment;
+  DirectPath path(memory_, read.part.shard, segment.id, segment.bytes(), seat);
+  if (!path) co_return;
+  co_await reach(Point::found_gate);
+  if (!path.begin_read(stripes_of(segment.id, segment.start, sizeof(Words)), sealed)) co_return;
+  co_await reach(Point::reading);
+  Words words;
+  constexpr std::size_t kFirst = kLedgerWords / 2;
+  std::memcpy(&words[0], path.base() + segment.start, kFirst * kWord);
+  co_await reach(Point::half_copied);
+  std::memcpy(&words[kFirst], path.base() + segment.start + kFirst * kWord, sizeof words - kFirst * kWord);
+  if (!path.end_read()) co_return;
+  co_await reach(Point::copied);
+  if (!path.may_trust([this] { return now(); })) co_return;
+  done = true;
+  ++direct_reads;
+  world_.trace("rank {} has read directly", raw(rank));
+  model_.end_read(read, words);
+}
+
+// ---- Direct access ----
+
+// The hold is published before the gate is checked, so either the lane sees the hold or the rank sees the closing.
+Task Process::access(Order order) {
+  co_await fence();
+  const Part part = order.segment.part(order.target);
+  DirectPath path(memory_, part.shard, part.segment, order.segment.bytes(), seat);
+  if (!path) co_return;
+  co_await reach(Point::found_gate);
+  auto& hold = memory_.seat(seat).holds[0];
+  hold = raw(memory_.place_of(&path.gate())) | Seat::kHoldForWriting;
+  if (path.is_open()) {
+    co_await reach(Point::holding);
+    co_await sleep(order.duration);
+    const Write& write = *model_.issue(Write::note, rank, part, 0);
+    std::memcpy(path.base() + order.segment.start + write.word * kWord, &write.id, kWord);
+    co_await reach(Point::stored);
+    co_await send(prepare(order, write), order.relayed);
+    co_await fence();  // Until the put is logged, the hold is all that says that the copies differ.
+  }
+  hold = 0;
+}
+
+}  // namespace ferry::sim
