@@ -121,7 +121,7 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options *options, ferry
  * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time. */
 ferry_status ferry_alloc_group(const int *ranks, int count, size_t bytes, const ferry_alloc_options *options,
                                ferry_segment *segment);
-/* Collective, and a barrier. */
+/* Collective, and a barrier. Here and in sealing, a handle that names no segment is refused without entering. */
 ferry_status ferry_free(ferry_segment segment);
 /* Collective, and a barrier. A sealed segment refuses writes, so each node may cache what it reads. */
 ferry_status ferry_seal(ferry_segment segment);

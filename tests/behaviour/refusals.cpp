@@ -140,7 +140,7 @@ TEST_F(InJob, BadCollectivesAreRefused) {
   ferry_segment segment;
   double values[2] = {};
   for (const ferry_alloc_options& options : {
-           ferry_alloc_options{.size = 0},
+           ferry_alloc_options{.size = 1},
            ferry_alloc_options{.size = sizeof(ferry_alloc_options), .sums = unknown<ferry_sums>(3)},
            ferry_alloc_options{.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_EXACT, .quantum = 0.1},
            ferry_alloc_options{.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_EXACT, .quantum = -1},
@@ -162,8 +162,6 @@ TEST_F(InJob, OneRanksBadArgumentRefusesTheCollectiveEverywhere) {
   double value = 0;
   EXPECT_STATUS(ferry_alloc(8, nullptr, me == 0 ? nullptr : &segment), FERRY_ERR_ARGUMENT);
   EXPECT_STATUS(ferry_allreduce(me == 0 ? nullptr : &value, 1, FERRY_DOUBLE, FERRY_SUM), FERRY_ERR_ARGUMENT);
-  segment = allocate(8);
-  EXPECT_STATUS(ferry_free(me == 0 ? ferry_segment{0} : segment), FERRY_ERR_ARGUMENT);
 }
 
 }  // namespace
