@@ -1,0 +1,18 @@
+add_executable(ferry-check-client client/atomics.cpp client/blocks.cpp client/load.cpp client/main.cpp
+                                  client/record.cpp client/rounds.cpp client/worker.cpp)
+target_link_libraries(ferry-check-client PRIVATE ferry CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+
+# All that the check runs.
+add_custom_target(ferry-check DEPENDS ferry-check-client ferry_cli)
+
+if(FERRY_TESTS)
+  find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+  add_test(NAME check.rules COMMAND Python3::Interpreter -m unittest discover -s check/tests -t .
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  foreach(mode local machines)
+    add_test(NAME check.${mode} COMMAND Python3::Interpreter -m check short --mode ${mode} --build ${PROJECT_BINARY_DIR}
+             WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(check.${mode} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 900 PROCESSORS 2)
+  endforeach()
+  set_tests_properties(check.rules check.local check.machines PROPERTIES LABELS unsanitized)
+endif()

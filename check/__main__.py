@@ -1,0 +1,163 @@
+"""Runs ferry under load and faults, and checks what its clients saw against each promise. See check/README.md."""
+
+import argparse
+import math
+import os
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from contextlib import suppress
+from pathlib import Path
+
+from . import job
+from .checker.history import SECOND, History, Settings
+from .nemesis import faults, network
+
+SOURCE = Path(__file__).resolve().parent.parent
+SKIPPED = 77
+
+SHORT_RUNS = {
+    "local": [["reset_connections", "pause_agent", "pause_rank", "pause_node", "kill_rank", "kill_node", "kill_agent"]],
+    "machines": [
+        ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
+        ["pause_machine", "split_in_halves", "kill_rank", "lose_etcd", "expel_by_cut"],
+    ],
+}
+
+# A planted bug counts as caught only by a rule that it should break.
+WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex"}
+PLANTS = {
+    "no_duplicate_filter": WRONG_DATA,
+    "flush_without_mirror": WRONG_DATA,
+    "no_direct_lease_check": WRONG_DATA,
+    "repair_without_filter": WRONG_DATA,
+}
+
+
+def tally(counts: Counter) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in counts.most_common()) or "none"
+
+
+def summarise(verdicts: list[job.Verdict]) -> Counter:
+    """Returns the violations by rule."""
+    injected, statuses, broken = (
+        sum((getattr(v, k) for v in verdicts), Counter()) for k in ("faults", "statuses", "broken")
+    )
+    print(f"{injected.total()} faults: {tally(injected)}")
+    print(f"{statuses.total():,} calls: {tally(statuses)}")
+    print(f"violations: {tally(broken)}", flush=True)
+    return broken
+
+
+def run_jobs(options, build: Path, plans: list[dict]) -> Counter:
+    if options.mode == "machines" and (reason := network.why_not()):
+        print(f"Skipped: {reason}. With --mode local the check runs without partitions and etcd.")
+        sys.exit(SKIPPED)
+    if options.records:
+        options.records.mkdir(parents=True, exist_ok=True)
+    records = Path(tempfile.mkdtemp(prefix="ferry-check-", dir=options.records)).resolve()
+    plans = [
+        job.Plan(seed, options.mode, build.resolve(), records / f"seed-{seed}", keep=options.keep, **plan)
+        for seed, plan in enumerate(plans, options.seed)
+    ]
+    with ProcessPoolExecutor(options.jobs) as pool:
+        running = {pool.submit(job.run, plan): plan for plan in plans}
+        for future in as_completed(running):
+            plan, verdict = running[future], future.result()
+            outcome = f"VIOLATIONS, in {plan.directory}\n{verdict.examples}" if verdict.broken else "no violation"
+            print(
+                f"seed {plan.seed}: {verdict.faults.total()} faults, {verdict.statuses.total():,} calls, {outcome}",
+                flush=True,
+            )
+    with suppress(OSError):
+        records.rmdir()
+    return summarise([future.result() for future in running])
+
+
+def drawn(options) -> list[dict]:
+    return [{"faults": min(options.faults, options.per_job), "script": options.first}] * max(
+        1, math.ceil(options.faults / options.per_job)
+    )
+
+
+def long_run(options) -> bool:
+    return not run_jobs(options, options.build, drawn(options))
+
+
+def short_run(options) -> bool:
+    return not run_jobs(options, options.build, [{"script": script} for script in SHORT_RUNS[options.mode]])
+
+
+def plants(options) -> bool:
+    caught = {}
+    for name in options.only or PLANTS:
+        build = SOURCE / f"build-plant-{name}"
+        quietly = {"check": True, "stdout": subprocess.DEVNULL}
+        subprocess.run(["cmake", "-S", SOURCE, "-B", build, "-G", "Ninja", f"-DFERRY_PLANT={name}"], **quietly)
+        subprocess.run(["cmake", "--build", build, "--target", "ferry-check"], **quietly)
+        print(f"With {name}:", flush=True)
+        broken = run_jobs(options, build, drawn(options))
+        caught[name] = Counter({rule: count for rule, count in broken.items() if rule in PLANTS[name]})
+    for name, rules in caught.items():
+        print(f"{name}: " + (f"caught by {tally(rules)}" if rules else "NOT CAUGHT"))
+    return all(caught.values())
+
+
+def judge(options) -> bool:
+    settings = Settings(
+        *(SECOND * value for value in (options.lease, options.timeout, options.expel, options.skew_ms / 1e3))
+    )
+    history = History.load(options.records, settings)
+    verdict = job.verdict_on(history)
+    print(f"records of {len(history.recorded)} of {len(history.ranks)} ranks, {len(history.whole)} of them whole")
+    if not history.knows_faults:
+        print("There is no faults.jsonl, so failed ranks, lost memory and timeouts are taken to have had a reason.")
+    if verdict.broken:
+        print(verdict.examples)
+    return not summarise([verdict])
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="scripts/check", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def command(name, function, summary):
+        sub = commands.add_parser(name, help=summary, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        sub.set_defaults(function=function)
+        return sub
+
+    long = command("long", long_run, "jobs with faults drawn from their seeds")
+    short = command("short", short_run, "a fixed choice of faults, in about a minute")
+    planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
+    for sub in (long, short, planted):
+        sub.add_argument("--mode", choices=SHORT_RUNS, default="machines", help="local needs no root")
+        sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
+        sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
+        sub.add_argument("--records", type=Path, help="where to make the directory for the records")
+        sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
+    for sub in (long, short):
+        sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
+    for sub, count in ((long, 240), (planted, 48)):
+        sub.add_argument("--faults", type=int, default=count, help="at least this many in all")
+        sub.add_argument("--per-job", type=int, default=12, help="faults in each job")
+        sub.add_argument(
+            "--first", nargs="+", default=[], choices=faults.BY_NAME, metavar="FAULT", help="begin each job with these"
+        )
+    planted.add_argument("--only", nargs="+", choices=PLANTS)
+
+    judging = command("judge", judge, "checks records that were made elsewhere")
+    judging.add_argument("records", type=Path, help="searched for rank-*.jsonl; may hold faults.jsonl")
+    judging.add_argument("--skew-ms", type=float, default=0, help="the most that two machines' clocks differed")
+    for name, default in vars(Settings()).items():
+        if name != "skew":
+            judging.add_argument(
+                f"--{name}", type=float, default=default / SECOND, help=f"FERRY_{name.upper()} in seconds"
+            )
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    arguments = parse_arguments()
+    sys.exit(0 if arguments.function(arguments) else 1)

@@ -1,0 +1,101 @@
+"""Errors need a reason: ranks fail, memory is lost and mirrors run out only where the faults explain it."""
+
+from .cells import accepted, flushes
+from .collectives import first_reports
+from .history import DONE, NEVER, Call, History, Violation, group
+
+ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", "EXPELLED"}
+COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section"}
+
+
+def check_statuses(history: History):
+    for call in history.calls:
+        if call.expect:
+            if call.status not in (call.expect, None, "EXPELLED"):
+                yield Violation("status", f"the call should have been refused with {call.expect}", (call,))
+        elif call.name == "mismatch" and call.status in DONE | {"ARGUMENT"}:
+            if call.status != "ARGUMENT" and len(history.ranks) - len(call.failed) > 1:
+                yield Violation("status", "the ranks' calls differed, and were not refused", (call,))
+        elif call.status == "UNPROTECTED":
+            if history.knows_faults and _machines_untouched(history, call) > 1:
+                yield Violation("unprotected", "there were nodes left to mirror on", (call,))
+        elif call.status not in ALWAYS_POSSIBLE:
+            if not (call.status == "RANKS_FAILED" and call.op in ("collective", "lock")):
+                yield Violation("status", "nothing that the client did can explain this status", (call,))
+
+
+def _machines_untouched(history, call) -> int:
+    nodes = set(history.node_of)
+    for fault in history.faults:
+        recent = fault.effect in ("silence", "hamper") and fault.healed + history.settings.expel > call.start
+        if fault.start <= call.end and (recent or history.destroys(fault)):
+            nodes -= set(fault.nodes)
+    return len(nodes)
+
+
+def check_failed_ranks(history: History):
+    for rank, report in first_reports(history).items():
+        if not history.doomed(rank, report.end):
+            yield Violation("needless-failure", f"rank {rank} was reported, but no fault was that bad", (report,))
+        if history.ends.get(rank) == "finished":
+            yield Violation("expelled", f"rank {rank} was reported as failed, and finished all the same", (report,))
+    for call in history.calls:
+        if call.status == "EXPELLED" and not history.doomed(call.rank, call.end):
+            yield Violation("needless-failure", "a rank was expelled, but no fault was that bad", (call,))
+
+
+def check_lost(history: History):
+    lost = [call for call in history.calls if call.status == "LOST"]
+    yield from _check_lost_is_final(history, lost)
+    if not lost or not history.knows_faults:
+        return
+    crashes = [fault for fault in history.faults if history.destroys(fault)]
+    unmirrored = {rank: _first_crash(history, crashes, rank) for rank in history.ranks}
+    if not any(call.segment == "unmirrored" for call in history.calls):
+        unmirrored = dict.fromkeys(history.ranks, NEVER)
+    mirrored = _when_both_copies_may_be_gone(history, crashes)
+
+    for call in lost:
+        targets = history.ranks if call.target is None or call.op in COVER_EVERY_TARGET else [call.target]
+        kinds = [unmirrored] if call.segment == "unmirrored" else [mirrored] if call.segment else [unmirrored, mirrored]
+        if min(kind[target] for kind in kinds for target in targets) > call.end + history.settings.skew:
+            yield Violation("needless-loss", "the faults had left a copy of this memory", (call, *crashes))
+
+
+def _first_crash(history, crashes, rank) -> float:
+    return min((fault.start for fault in crashes if history.node_of[rank] in fault.nodes), default=NEVER)
+
+
+def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:
+    """It takes two crashes, with no write between them that was confirmed as mirrored, and no end of the repairs."""
+    proofs = flushes(history)
+    writes = group((w for w in history.of("write") if accepted(w) and w.segment != "unmirrored"), lambda w: w.target)
+    repaired = [note["t"] for note in history.notes["repaired"]]
+
+    def mirrored_between(target, begin, end):
+        flushed = (proofs[w.rank, target].first_for(w) for w in writes[target] if history.before(begin, w))
+        return any(flush and flush.status == "OK" and flush.end + history.settings.skew < end for flush in flushed)
+
+    gone = dict.fromkeys(history.ranks, NEVER)
+    for first, second in zip(crashes, crashes[1:]):
+        if not any(first.struck < time < second.start for time in repaired):
+            for target in history.ranks:
+                if not mirrored_between(target, first.struck, second.start):
+                    gone[target] = min(gone[target], second.start)
+    return gone
+
+
+def _memory_of(call: Call):
+    return call.rank, call.target, call.segment == "unmirrored"
+
+
+def _check_lost_is_final(history, lost):
+    first = {}
+    for call in sorted(lost, key=lambda call: call.end):
+        if call.segment and call.op in ("read", "count"):
+            first.setdefault(_memory_of(call), call)
+    for call in history.of("read", "count") if first else ():
+        loss = first.get(_memory_of(call))
+        # A sealed segment may still be in the node's cache, and is right there.
+        if loss and loss.end < call.start and call.status in DONE and call.segment != "sealed":
+            yield Violation("lost-is-final", "memory that was reported as lost was read again", (loss, call))

@@ -1,0 +1,166 @@
+"""The records of one job, as README.md describes them. Times are nanoseconds."""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Iterable, NamedTuple
+
+SECOND = 1_000_000_000
+NEVER = math.inf
+
+DONE = {"OK", "UNPROTECTED", "INEXACT", "RANKS_FAILED"}
+REFUSED = {"ARGUMENT", "BOUNDS", "STATE", "NO_MEMORY", "UNREACHABLE"}
+TIMED_OUT = {"UNREACHABLE", "TIMEOUT"}
+
+
+class Call:
+    """A call, with its arguments and results as attributes. Those that the record lacks are None."""
+
+    end = NEVER
+
+    def __init__(self, rank: int, line: dict):
+        self.__dict__ = line
+        self.rank, self.start = rank, line.pop("t")
+
+    def __getattr__(self, _):
+        return None
+
+    def __str__(self):
+        shown = {k: v for k, v in vars(self).items() if k not in ("rank", "op", "start", "end", "return", "steps")}
+        return f"rank {self.rank} {self.op} [{self.start / SECOND:.6f}, {self.end / SECOND:.6f}] {json.dumps(shown)}"
+
+
+@dataclass
+class Fault:
+    """It began between `start` and `struck`, and was over by `healed`."""
+
+    kind: str
+    effect: str  # reset, stop_ranks, kill_ranks, hamper, silence, destroy, store or restart.
+    start: float
+    nodes: list[int] = field(default_factory=list)
+    ranks: list[int] = field(default_factory=list)
+    struck: float = NEVER
+    healed: float = NEVER
+
+    def __str__(self):
+        times = f"[{self.start / SECOND:.6f}, {self.healed / SECOND:.6f}]"
+        return f"fault {self.kind} {times} nodes {self.nodes} ranks {self.ranks}"
+
+
+class Violation(NamedTuple):
+    rule: str
+    message: str
+    evidence: tuple = ()
+
+    def __str__(self):
+        return "\n    ".join([f"{self.rule}: {self.message}", *(str(e) for e in self.evidence if e is not None)])
+
+
+@dataclass
+class Settings:
+    lease: float = 2 * SECOND
+    timeout: float = 10 * SECOND
+    expel: float = 30 * SECOND
+    skew: float = 0  # The most that two ranks' clocks may differ.
+
+
+class History:
+    def __init__(self, records: dict[int, Iterable[dict]], faults: Iterable[dict] | None, settings: Settings):
+        self.settings = settings
+        self.calls: list[Call] = []
+        self.notes: dict[str, list[dict]] = defaultdict(list)
+        self.node_of: list[int] = []
+        for rank, lines in records.items():
+            self._add_record(rank, lines)
+        self.calls.sort(key=lambda call: call.start)
+        self._by_op = group(self.calls, lambda call: call.op)
+        self.ends = {note["rank"]: note["how"] for note in self.notes["end"]}
+        self.recorded = set(records)
+
+        # Without a list of the faults, the rules assume that whatever failed had a reason to.
+        self.knows_faults = faults is not None
+        self.faults: list[Fault] = []
+        self._add_faults(faults or ())
+        # A record without an end may have lost its tail along with its machine, unless the nemesis says otherwise.
+        kept = any(note.get("records_kept") for note in self.notes["settings"])
+        self.whole = self.recorded if kept else set(self.ends)
+
+    def _add_record(self, rank, lines):
+        pending = {}
+        for line in lines:
+            if "call" in line:
+                pending[line["call"]] = call = Call(rank, line)
+                self.calls.append(call)
+            elif "return" in line:
+                line["end"] = line.pop("t")
+                vars(pending.pop(line["return"])).update(line)
+            else:
+                self.notes[line["note"]].append(line | {"rank": rank})
+                self.node_of = line.get("nodes", self.node_of)
+
+    def _add_faults(self, lines):
+        by_id = {}
+        for line in lines:
+            if "fault" in line:
+                fault = Fault(line["kind"], line["effect"], line["t"], line.get("nodes", []), line.get("ranks", []))
+                by_id[line["fault"]] = fault
+                self.faults.append(fault)
+            elif "struck" in line:
+                by_id[line["struck"]].struck = line["t"]
+            elif "healed" in line:
+                by_id[line["healed"]].healed = line["t"]
+            else:
+                self.notes[line["note"]].append(line)
+        for note in self.notes["settings"]:
+            vars(self.settings).update({k: note[k] for k in ("lease", "timeout", "expel") if k in note})
+
+    @classmethod
+    def load(cls, directory: Path, settings: Settings) -> "History":
+        records = {int(path.stem.removeprefix("rank-")): _lines(path) for path in directory.rglob("rank-*.jsonl")}
+        faults = directory / "faults.jsonl"
+        return cls(records, _lines(faults) if faults.exists() else None, settings)
+
+    def of(self, *ops: str) -> list[Call]:
+        return [call for op in ops for call in self._by_op.get(op, ())]
+
+    @property
+    def ranks(self) -> range:
+        return range(len(self.node_of))
+
+    @property
+    def all_whole(self) -> bool:
+        return self.whole >= set(self.ranks)
+
+    def before(self, time: float, call: Call) -> bool:
+        """Whether `time`, on any clock, is surely before the call began."""
+        return time + self.settings.skew < call.start
+
+    def destroys(self, fault: Fault) -> bool:
+        """Whether the job may give the fault's nodes up. The margin is for the heartbeat that came before it."""
+        too_long = fault.healed - fault.start > 0.8 * self.settings.expel
+        return fault.effect == "destroy" or (fault.effect in ("silence", "hamper") and too_long)
+
+    def doomed(self, rank: int, by: float) -> bool:
+        """Whether a fault that began by then allows the rank to fail."""
+        return not self.knows_faults or any(
+            (fault.effect == "kill_ranks" and rank in fault.ranks)
+            or (self.destroys(fault) and self.node_of[rank] in fault.nodes)
+            for fault in self.faults
+            if fault.start <= by + self.settings.skew
+        )
+
+
+def group(items, key) -> dict:
+    groups = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
+
+
+def _lines(path: Path):
+    with path.open(errors="replace") as file:
+        for line in file:
+            if line.endswith("\n"):  # A process that is killed may leave half a line.
+                yield json.loads(line)

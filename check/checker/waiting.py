@@ -1,0 +1,78 @@
+"""The promises about time. A process is never blamed for time in which it did not run."""
+
+from .history import DONE, NEVER, SECOND, TIMED_OUT, History, Violation, group
+
+SLACK = 3 * SECOND  # For scheduling on a busy machine, and for what progress a call made before it stalled.
+MAY_WAIT_FOR_RANKS = {"collective", "lock"}
+WAITS_TWICE = {"read", "unlock"}  # To be accepted and then to complete; for the fence and then for the mutex.
+
+
+def _time_awake(stalls, start, end) -> float:
+    return end - start - sum(max(0, min(end, stall["t"]) - max(start, stall["from"])) for stall in stalls)
+
+
+def check_deadlines(history: History):
+    timeout = history.settings.timeout
+    stalls = group(history.notes["stall"], lambda note: note["rank"])
+    for call in history.calls:
+        if call.steps:  # Its steps are recorded too.
+            continue
+        limit = (2 if call.op in WAITS_TWICE else 1) * timeout + SLACK
+        if limit < call.end - call.start < NEVER and call.op not in MAY_WAIT_FOR_RANKS:
+            if _time_awake(stalls[call.rank], call.start, call.end) > limit:
+                yield Violation("deadline", f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
+        if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
+            yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
+
+
+def _explains_timeout(history, call) -> bool:
+    """A reset or a short pause is a delay, which can outlast only a timeout that is itself short."""
+    settings = history.settings
+    patient = settings.timeout >= settings.lease + SLACK
+    since = call.start - settings.timeout - SLACK
+    if any(since < stall["t"] and stall["from"] < call.end for stall in history.notes["stall"]) and not patient:
+        return True
+    for fault in history.faults:
+        length = fault.healed - fault.start
+        mild = fault.effect in ("reset", "store") or (length < settings.lease and not history.destroys(fault))
+        # TCP may take as long again to notice that a cut has healed.
+        over = fault.healed + (settings.expel if history.destroys(fault) else length)
+        if not (mild and patient) and fault.start < call.end and since < over:
+            return True
+    return False
+
+
+def check_takeover(history: History):
+    """While one node is silent, or the view store is down, the others go on reading mirrored memory."""
+    gets = [get for get in history.of("read") if get.segment in ("mirrored", "exact")]
+    gets = group((get for get in gets if get.status in DONE or get.status == "LOST"), lambda get: get.target)
+    for fault in history.faults:
+        alone = not any(f is not fault and f.start < fault.healed and fault.start < f.healed for f in history.faults)
+        wait = {"silence": history.settings.lease, "store": 0}.get(fault.effect)
+        if wait is None or not alone or not fault.struck + wait + SLACK < fault.healed < NEVER:
+            continue
+        others = {rank for rank in history.ranks if history.node_of[rank] not in fault.nodes}
+        if len({history.node_of[rank] for rank in others if not history.doomed(rank, fault.healed)}) < 2:
+            continue
+        for target in history.ranks:
+            if not any(g.rank in others and fault.healed - SLACK < g.end < fault.healed for g in gets[target]):
+                yield Violation("carry-on", f"nobody else could read rank {target}'s mirrored memory", (fault,))
+
+
+def check_progress(history: History):
+    """Once the faults have healed the job goes on, and every rank that may not fail finishes."""
+    pending = group((call for call in history.calls if call.end == NEVER), lambda call: call.rank)
+    for note in history.notes["stuck"]:
+        yield Violation("progress", f"at {note['t'] / SECOND:.3f}, waited in vain for {note['for']}")
+    reported = {rank for call in history.of("collective") for rank in call.failed or ()}
+    for rank in history.ranks:
+        excused = history.doomed(rank, NEVER) if history.knows_faults else rank in reported
+        if history.ends.get(rank) != "finished" and not excused:
+            yield Violation("progress", f"rank {rank} never finished", tuple(pending[rank]))
+    if "finished" not in history.ends.values():
+        yield Violation("progress", "no rank finished")
+    for note in history.notes["exit"]:
+        if note["code"] != 0 and any(history.ends.get(rank) == "finished" for rank in note["ranks"]):
+            yield Violation(
+                "exit-code", f"a launcher exited with {note['code']}, though its survivors finished", (note,)
+            )

@@ -1,0 +1,94 @@
+// Counters, swaps and mutexes.
+#include "load.h"
+
+namespace check {
+namespace {
+
+// Sees an atomic through its timeouts. `issue` takes a request, or null to block.
+template <class Issue>
+void complete(Worker& worker, const char* op, Json arguments, Issue issue) {
+  arguments["steps"] = true;
+  const Call call(op, arguments);
+  Word old = -1;
+  ferry_request request{};
+  const bool blocking = worker.one_in(2);
+  ferry_status status = recorded("issue", Json::object(), [&] { return issue(&old, blocking ? nullptr : &request); });
+  if (blocking && status == FERRY_ERR_TIMEOUT)
+    status = recorded("resume", Json::object(), [&] { return ferry_resume(&request); });
+  if (request.id != 0) status = finish(request);
+  call.returned(status, {{"old", old}});
+}
+
+Json describe(const Segment& segment, int target) { return {{"segment", segment.name}, {"target", target}}; }
+
+}  // namespace
+
+// A counter's low 32 bits count its updates, and the rest sums their random identities.
+void use_counter(Worker& worker, const Segment& segment) {
+  const int target = worker.one_in(2) ? 0 : worker.any_rank();
+  const ferry_address at = Memory::at(segment, target, Slot::counter);
+  Json arguments = describe(segment, target);
+  const Word add = static_cast<Word>(worker.below(1 << 30)) << 32 | 1;
+  arguments["add"] = add;
+  Word expected = 0;
+  const auto fetch_add = [&](Word* old, ferry_request* request) {
+    return ferry_fetch_add(at, FERRY_INT64, add, old, request);
+  };
+  const auto compare_swap = [&](Word* old, ferry_request* request) {
+    const auto value = static_cast<Word>(static_cast<std::uint64_t>(expected) + add);
+    return ferry_compare_swap(at, FERRY_INT64, expected, value, old, request);
+  };
+  if (!worker.one_in(3)) return complete(worker, "count", arguments, fetch_add);
+  const auto get = [&] { return ferry_get(&expected, at, sizeof expected, nullptr); };
+  if (!done(recorded("get", describe(segment, target), get))) return;
+  arguments["expected"] = expected;
+  complete(worker, "count", arguments, compare_swap);
+}
+
+void read_counter(const Segment& segment, int target) {
+  for (ferry_status status = FERRY_ERR_UNREACHABLE; timed_out(status);) {
+    const Call call("count", describe(segment, target));
+    Word value = -1;
+    status = ferry_get(&value, Memory::at(segment, target, Slot::counter), sizeof value, nullptr);
+    call.returned(status, {{"old", value}});
+  }
+}
+
+void use_swap(Worker& worker, const Segment& segment, Word& serial) {
+  const int target = worker.any_rank();
+  const Word value = ++serial << 20 | ferry_rank();
+  Json arguments = describe(segment, target);
+  arguments["value"] = value;
+  complete(worker, "swap", arguments, [&](Word* old, ferry_request* request) {
+    return ferry_swap(Memory::at(segment, target, Slot::swapped), FERRY_INT64, value, old, request);
+  });
+}
+
+// Increments a word with a plain get and put. It is on another rank than its mutex, and only unlocking fences it.
+void use_mutex(Worker& worker, const Segment& segment) {
+  const int target = worker.one_in(2) ? 0 : ferry_size() - 1;
+  const ferry_address mutex = Memory::at(segment, target, Slot::mutex);
+  const ferry_address guarded = Memory::at(segment, opposite(target), Slot::guarded);
+  const ferry_status locked = insist("lock", describe(segment, target), [&] { return ferry_lock(mutex); });
+  if (!done(locked)) return;
+
+  const Call section(
+      "section",
+      {{"mutex", target}, {"locked", locked == FERRY_ERR_RANKS_FAILED ? "taken over" : "free"}, {"steps", true}});
+  Word found = -1;
+  const Json where = describe(segment, guarded.rank);
+  bool wrote = false;
+  if (done(insist("get", where, [&] { return ferry_get(&found, guarded, sizeof found, nullptr); }))) {
+    worker.nap(2000);
+    const Word next = found + 1;
+    ferry_status status;
+    do status = recorded("put", where, [&] { return ferry_put(guarded, &next, sizeof next, nullptr); });
+    while (status == FERRY_ERR_UNREACHABLE);
+    wrote = status != FERRY_ERR_LOST;
+  }
+  const std::int64_t left = now_ns();
+  const ferry_status unlocked = insist("unlock", Json::object(), [&] { return ferry_unlock(mutex); });
+  section.returned(unlocked, {{"found", wrote ? Json(found) : Json()}, {"left", left}});
+}
+
+}  // namespace check

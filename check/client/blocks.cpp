@@ -1,0 +1,95 @@
+#include "blocks.h"
+
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+namespace check {
+namespace {
+
+constexpr double kQuantum = 0x1p-30;
+
+std::uint64_t cell_key(const Block& block, int target, int writer) {
+  return mix(mix(mix(block.segment->handle.id) + block.offset) + (std::uint64_t(target) << 24) + writer);
+}
+
+Word encode(Update update, Word value) {
+  if (update == Update::add_double) return std::bit_cast<Word>(static_cast<double>(value));
+  if (update == Update::add_exact) return std::bit_cast<Word>((static_cast<double>(value) + 0.25) * kQuantum);
+  return value;
+}
+
+Word decode(Update update, Word bits) {
+  if (update != Update::add_double && update != Update::add_exact) return bits;
+  const double value = std::bit_cast<double>(bits) / (update == Update::add_exact ? kQuantum : 1);
+  return value >= 0 && value < 0x1p53 && value == std::floor(value) ? static_cast<Word>(value) : -1;
+}
+
+std::size_t slots(const Block& block) { return block.is_sum() ? 1 : block.two_writers ? 2 : ferry_size(); }
+
+}  // namespace
+
+std::vector<int> Block::writers(int target) const {
+  if (two_writers && ferry_size() > 1) return {target, opposite(target)};
+  std::vector<int> all(ferry_size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+ferry_address Range::address() const {
+  const std::size_t slot = block->is_sum() ? 0 : block->two_writers ? writer != target : writer;
+  return {block->segment->handle, target, block->offset + slot * block->row_words * sizeof(Word)};
+}
+
+std::size_t Range::row_stride() const { return slots(*block) * block->row_words * sizeof(Word); }
+
+Json Range::describe() const { return {{"segment", block->segment->name}, {"block", block->name}, {"target", target}}; }
+
+void Range::fill(std::span<Word> words, Version version) const {
+  const std::uint64_t key = cell_key(*block, target, writer);
+  if (!block->is_sum()) {
+    for (std::size_t i = 0; i < words.size(); ++i) words[i] = word_at(key, version, i);
+    return;
+  }
+  std::ranges::fill(words, encode(block->update, 0));
+  for (std::size_t i = writer, ranks = ferry_size(); i < words.size(); i += ranks)
+    words[i] = encode(block->update, word_at(key, version, i) - word_at(key, version - 1, i));
+}
+
+Json Range::judge(std::span<const Word> words) const {
+  const std::vector<int> writers = block->is_sum() ? block->writers(target) : std::vector{writer};
+  Json cells = Json::array();
+  for (std::size_t first = 0; first < writers.size(); ++first) {
+    const std::uint64_t key = cell_key(*block, target, writers[first]);
+    Seen seen;
+    for (std::size_t i = first; i < words.size(); i += writers.size())
+      seen.add(key, i, decode(block->update, words[i]));
+    cells.push_back({writers[first], std::min(seen.oldest, seen.newest), seen.newest, seen.invalid, seen.total});
+  }
+  return {{"seen", std::move(cells)}};
+}
+
+Memory::Memory() {
+  const std::size_t ranks = ferry_size();
+  for (Segment* segment : {&mirrored, &unmirrored}) {
+    segment->bytes = static_cast<std::size_t>(Slot::count) * sizeof(Word);
+    blocks.insert(blocks.end(), {{"small", segment, Update::put, 3},
+                                 {"64KiB", segment, Update::put, 8192, 1, false, 10},
+                                 {"strided", segment, Update::put, 5, 24},
+                                 {"large", segment, Update::put, 330'001, 1, true, 1},
+                                 {"direct", segment, Update::direct, 700},
+                                 {"small-int64", segment, Update::add_int64, 2 * ranks},
+                                 {"64KiB-int64", segment, Update::add_int64, 8192, 1, false, 10},
+                                 {"double", segment, Update::add_double, 128 * ranks},
+                                 {"large-double", segment, Update::add_double, 160'000, 1, false, 1}});
+  }
+  blocks.push_back({"small", &exact, Update::add_exact, 4 * ranks});
+  blocks.push_back({"64KiB", &exact, Update::add_exact, 8192, 1, false, 10});
+  blocks.push_back({"blocks", &sealed, Update::put, 20'000, 1, true});
+  for (Block& block : blocks) {
+    block.offset = block.segment->bytes;
+    block.segment->bytes += slots(block) * block.words() * sizeof(Word);
+  }
+}
+
+}  // namespace check

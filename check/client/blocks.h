@@ -1,0 +1,76 @@
+// The memory under test: which blocks each rank exposes, and how their cells are written and judged.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "pattern.h"
+#include "record.h"
+
+namespace check {
+
+struct Segment {
+  const char* name;
+  ferry_alloc_options options;
+  std::size_t bytes = 0;
+  ferry_segment handle{};
+};
+
+enum class Update {
+  put,         // Each writer has words of its own.
+  direct,      // The same, through direct access. Nobody else reads them while the writer lives.
+  add_int64,   // All writers add to the whole range, so that their writes can merge. Word i is writer i % ranks's,
+  add_double,  //   and the others add zero to it.
+  add_exact,   // The same, with a quarter of a quantum on top, which must be rounded away.
+};
+
+struct Block {
+  const char* name;
+  Segment* segment;
+  Update update;
+  std::size_t row_words;
+  std::size_t rows = 1;      // The rows of different writers alternate.
+  bool two_writers = false;  // Only the target and its opposite, to save memory.
+  int weight = 20;           // How often it is picked.
+  std::size_t offset = 0;
+
+  bool is_sum() const { return update != Update::put && update != Update::direct; }
+  std::size_t words() const { return rows * row_words; }
+  std::vector<int> writers(int target) const;
+};
+
+// A rank on another node, if the job has several.
+inline int opposite(int rank) { return (rank + std::max(1, ferry_size() / 2)) % ferry_size(); }
+
+// The words of a block that one transfer covers: a writer's cell, or the cells of all writers of a sum.
+struct Range {
+  const Block* block;
+  int target, writer;
+
+  ferry_address address() const;
+  std::size_t row_stride() const;
+  Json describe() const;
+  // What to put or to add so that the writer's cell reaches this version.
+  void fill(std::span<Word> words, Version version) const;
+  // [writer, oldest, newest, invalid, total] for each cell.
+  Json judge(std::span<const Word> words) const;
+};
+
+// Single words at the start of the mirrored and the unmirrored segment.
+enum class Slot : std::size_t { counter, swapped, mutex, guarded, count };
+
+struct Memory {
+  Memory();
+  Memory(const Memory&) = delete;
+  static ferry_address at(const Segment& segment, int rank, Slot slot) {
+    return {segment.handle, rank, static_cast<std::size_t>(slot) * sizeof(Word)};
+  }
+
+  Segment mirrored{"mirrored", {.size = sizeof(ferry_alloc_options)}};
+  Segment unmirrored{"unmirrored", {.size = sizeof(ferry_alloc_options), .unmirrored = 1}};
+  Segment exact{"exact", {.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_EXACT}};
+  Segment sealed{"sealed", {.size = sizeof(ferry_alloc_options)}};
+  std::vector<Block> blocks;
+};
+
+}  // namespace check

@@ -1,0 +1,99 @@
+#include "load.h"
+
+#include <functional>
+
+namespace check {
+namespace {
+
+using Blocks = std::vector<const Block*>;
+
+// Each block appears as often as its weight.
+Blocks weighted(const Memory& memory, const std::function<bool(const Block&)>& wanted) {
+  Blocks blocks;
+  for (const Block& block : memory.blocks)
+    if (block.segment != &memory.sealed && wanted(block)) blocks.insert(blocks.end(), block.weight, &block);
+  return blocks;
+}
+
+template <class T>
+T pick(Worker& worker, const std::vector<T>& from) {
+  return from[worker.below(from.size())];
+}
+
+std::vector<int> ranks_where(bool on_my_node) {
+  std::vector<int> ranks;
+  for (int rank = 0; rank < ferry_size(); ++rank)
+    if ((ferry_node_of(rank) == ferry_node_of(ferry_rank())) == on_my_node) ranks.push_back(rank);
+  return ranks.empty() ? std::vector{ferry_rank()} : ranks;
+}
+
+// Every rank of the job favours the same target for a while, so that accumulates meet and merge.
+int hot_rank() { return static_cast<int>(now_ns() / 500'000'000 % ferry_size()); }
+
+void write_burst(Worker& worker, const Blocks& blocks) {
+  const int me = ferry_rank();
+  const int target = worker.one_in(3) ? hot_rank() : worker.any_rank();
+  const Block* block = nullptr;
+  bool wrote = false;
+  for (std::size_t left = 1 + worker.below(6); left > 0; --left) {
+    if (block == nullptr || block->weight == 1 || worker.one_in(2)) block = pick(worker, blocks);
+    wrote = !block->two_writers || me == target || me == opposite(target);
+    if (wrote && timed_out(worker.write(*block, target))) break;
+  }
+  if (wrote && worker.one_in(4)) worker.read({block, target, me});
+  if (worker.one_in(12))
+    recorded("fence", Json::object(), ferry_fence);
+  else if (worker.one_in(2))
+    recorded("flush", {{"target", target}}, [&] { return ferry_flush(target); });
+}
+
+void read_one(Worker& worker, const Blocks& blocks, int target) {
+  const Block* block = pick(worker, blocks);
+  worker.read({block, target, pick(worker, block->writers(target))});
+}
+
+void access_one(Worker& worker, const Blocks& blocks) {
+  const int target = worker.one_in(3) ? worker.any_rank() : pick(worker, ranks_where(true));
+  worker.access(*pick(worker, blocks), target, worker.one_in(3) ? FERRY_READ : FERRY_WRITE);
+}
+
+}  // namespace
+
+std::vector<std::jthread> start_load(const Memory& memory, const Options& options) {
+  std::vector<std::jthread> threads;
+  const auto repeat = [&](std::size_t slowness, std::function<void(Worker&)> step) {
+    const std::uint64_t seed = mix(mix(options.seed) + ferry_rank()) + threads.size();
+    threads.emplace_back([=, pace = slowness * options.pace_us](std::stop_token stop) {
+      for (Worker worker(seed); !stop.stop_requested(); worker.nap(pace)) step(worker);
+    });
+  };
+  const auto blocks = [&](bool unmirrored, auto wanted) {
+    return weighted(memory,
+                    [&](const Block& b) { return (b.segment == &memory.unmirrored) == unmirrored && wanted(b); });
+  };
+  const auto is_put = [](const Block& b) { return b.update == Update::put; };
+  const auto is_sum = [](const Block& b) { return b.is_sum(); };
+  const auto is_direct = [](const Block& b) { return b.update == Update::direct; };
+  const auto is_shared = [](const Block& b) { return b.update != Update::direct; };
+
+  repeat(4, [b = blocks(false, is_put)](Worker& w) { write_burst(w, b); });
+  repeat(3, [b = blocks(false, is_sum)](Worker& w) { write_burst(w, b); });
+  repeat(3, [b = blocks(false, is_direct)](Worker& w) { access_one(w, b); });
+  // A reader of its own node's memory, which still runs when the node is cut off, and a reader of the rest.
+  for (const bool local : {true, false})
+    repeat(1, [b = blocks(false, is_shared), r = ranks_where(local)](Worker& w) { read_one(w, b, pick(w, r)); });
+  repeat(2, [&memory, serial = Word{0}](Worker& w) mutable {
+    w.one_in(4) ? use_swap(w, memory.mirrored, serial) : use_counter(w, memory.mirrored);
+  });
+  repeat(10, [&memory](Worker& w) { use_mutex(w, memory.mirrored); });
+  if (options.unmirrored) {
+    repeat(6, [&memory, shared = blocks(true, is_shared), direct = blocks(true, is_direct)](Worker& w) {
+      write_burst(w, shared);
+      read_one(w, shared, w.any_rank());
+      w.one_in(2) ? access_one(w, direct) : use_counter(w, memory.unmirrored);
+    });
+  }
+  return threads;
+}
+
+}  // namespace check

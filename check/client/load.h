@@ -1,0 +1,28 @@
+// The load: threads that each do one kind of thing, so that one that waits for a node does not idle the others.
+#pragma once
+
+#include <thread>
+
+#include "worker.h"
+
+namespace check {
+
+struct Options {
+  std::filesystem::path records;
+  std::uint64_t seed = 1;
+  double seconds = 60;
+  std::size_t pace_us = 10'000;
+  bool unmirrored = true;
+  bool monotonic = false;
+};
+
+// The threads stop when they are destroyed.
+std::vector<std::jthread> start_load(const Memory& memory, const Options& options);
+
+// Steps of the load.
+void use_counter(Worker& worker, const Segment& segment);
+void read_counter(const Segment& segment, int target);
+void use_swap(Worker& worker, const Segment& segment, Word& serial);
+void use_mutex(Worker& worker, const Segment& segment);
+
+}  // namespace check

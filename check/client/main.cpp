@@ -1,0 +1,80 @@
+// The check's client: runs a mixed load through ferry's public interface, and records it. It judges no promise itself.
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <fstream>
+
+#include "rounds.h"
+
+namespace check {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Notes the times when this process did not run, for which no call's duration is held against ferry.
+void watch_for_stalls(std::stop_token stop) {
+  for (std::int64_t last = now_ns(); !stop.stop_requested();) {
+    std::this_thread::sleep_for(20ms);
+    const std::int64_t now = now_ns();
+    if (now - last > std::chrono::nanoseconds(150ms).count()) note("stall", {{"from", last}});
+    last = now;
+  }
+}
+
+// Tells whoever injects the faults how far this rank is, and whether repairs are still going on.
+void publish_progress(const std::filesystem::path& file, std::int64_t round) {
+  ferry_counters counters{.size = sizeof counters};
+  ferry_node_counters(&counters);
+  const std::string draft = file.string() + ".new";
+  std::ofstream(draft) << Json{{"round", round},
+                               {"shards_at_risk", counters.shards_at_risk},
+                               {"failovers", counters.failovers},
+                               {"retries", counters.retries},
+                               {"merges", counters.merges},
+                               {"cache_hits", counters.cache_hits}};
+  std::filesystem::rename(draft, file);
+}
+
+void run(const Options& options) {
+  const std::string name = "rank-" + std::to_string(ferry_rank());
+  std::filesystem::create_directories(options.records);
+  open_record(options.records / (name + ".jsonl"), options.monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME);
+  std::vector<int> nodes;
+  for (int rank = 0; rank < ferry_size(); ++rank) nodes.push_back(ferry_node_of(rank));
+  note("start", {{"rank", ferry_rank()}, {"nodes", nodes}, {"seed", options.seed}});
+  const std::jthread watcher(watch_for_stalls);
+
+  Memory memory;
+  Rounds rounds(memory, options);
+  rounds.allocate();
+  std::vector<std::jthread> load = start_load(memory, options);
+  const double deadline = now_ns() + options.seconds * 1e9;
+  for (std::int64_t round = 1; rounds.run_one(now_ns() > deadline || exists(options.records / "stop")); ++round)
+    publish_progress(options.records / (name + ".progress"), round);
+  for (std::jthread& thread : load) thread.request_stop();
+  load.clear();
+  rounds.finish();
+}
+
+}  // namespace
+}  // namespace check
+
+int main(int argc, char** argv) {
+  check::Options options;
+  CLI::App app("Runs a mixed load under `ferry run --survive`, and records it for `scripts/check judge`.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("records", options.records, "Directory for the records; a file named stop in it ends the run")
+      ->required();
+  app.add_option("--seed", options.seed);
+  app.add_option("--seconds", options.seconds, "When to stop");
+  app.add_option("--pace-us", options.pace_us, "Mean pause of the busiest threads between steps");
+  app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
+  app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
+  CLI11_PARSE(app, argc, argv);
+
+  if (ferry_init() != FERRY_OK) {
+    std::fprintf(stderr, "%s\n", ferry_last_error());
+    return 1;
+  }
+  check::run(options);
+  check::note("end", {{"how", "finished"}});
+}

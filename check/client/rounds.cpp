@@ -1,0 +1,149 @@
+#include "rounds.h"
+
+#include <cmath>
+#include <cstring>
+
+namespace check {
+namespace {
+
+constexpr std::size_t kScratchWords = 300;
+constexpr std::size_t kScratchBytes = kScratchWords * sizeof(double);
+
+}  // namespace
+
+Rounds::Rounds(Memory& memory, const Options& options)
+    : memory_(memory), options_(options), worker_(mix(options.seed) - ferry_rank()) {}
+
+ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {
+  const std::vector<int> failed_before = failed_;
+  ferry_status status;
+  do {
+    const Call call("collective", {{"name", name}, {"index", index_}});
+    Json results = Json::object();
+    status = function(results);
+    failed_.clear();
+    for (int rank = 0; rank < ferry_size(); ++rank)
+      if (ferry_rank_failed(rank)) failed_.push_back(rank);
+    if (ferry_size() > 0) results["failed"] = failed_;
+    call.returned(status, results);
+  } while (timed_out(status));
+  ++index_;
+  // What the newly reported ranks have left must stay as it is from this moment on, so look at once.
+  if (ferry_size() > 0 && failed_ != failed_before)
+    read_all([&](int writer) { return ferry_rank_failed(writer) && !std::ranges::count(failed_before, writer); });
+  return status;
+}
+
+void Rounds::read_all(const std::function<bool(int)>& wanted) {
+  for (const Block& block : memory_.blocks) {
+    for (int target = 0; target < ferry_size(); ++target) {
+      std::size_t bytes = 0;
+      if (block.segment->handle.id != 0) ferry_segment_size(block.segment->handle, target, &bytes);
+      if (bytes == 0) continue;
+      for (const int writer : block.writers(target)) {
+        if (!wanted(writer)) continue;
+        while (timed_out(worker_.read({&block, target, writer}))) continue;
+        if (block.is_sum()) break;  // One get covers all writers.
+      }
+    }
+  }
+}
+
+void Rounds::allocate() {
+  for (Segment* segment : {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed}) {
+    if (segment == &memory_.unmirrored && !options_.unmirrored) continue;
+    collective("alloc", [&](Json&) { return ferry_alloc(segment->bytes, &segment->options, &segment->handle); });
+  }
+}
+
+bool Rounds::run_one(bool want_to_stop) {
+  // Element r is rank r's contribution, and the last counts those who want to stop.
+  std::vector<Word> values;
+  collective("allreduce", [&](Json& results) {
+    values.assign(ferry_size() + 1, 0);
+    values[ferry_rank()] = index_ + 1;
+    values.back() = want_to_stop;
+    const ferry_status status = ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM);
+    results["values"] = values;
+    return status;
+  });
+  if (values.back() > 0) return false;
+  reseal();
+  use_scratch_segment();
+  if (index_ % 7 == 0) disagree();
+  worker_.nap(5 * options_.pace_us);
+  return true;
+}
+
+// Calls that must be refused, and must leave the job as it was.
+void Rounds::disagree() {
+  std::vector<Word> values(ferry_rank() + 1);
+  collective("mismatch", [&](Json&) { return ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM); });
+  const ferry_address end{memory_.sealed.handle, ferry_rank(), memory_.sealed.bytes};
+  recorded("get", {{"expect", "BOUNDS"}}, [&] { return ferry_get(values.data(), end, 1, nullptr); });
+}
+
+void Rounds::reseal() {
+  const Block& block = memory_.blocks.back();
+  const ferry_segment segment = block.segment->handle;
+  if (sealed_) collective("unseal", [&](Json&) { return ferry_unseal(segment); });
+  for (int target = 0; target < ferry_size(); ++target)
+    if (std::ranges::count(block.writers(target), ferry_rank())) worker_.write(block, target);
+  collective("seal", [&](Json&) { return ferry_seal(segment); });
+  sealed_ = true;
+  if (worker_.one_in(4)) worker_.write(block, ferry_rank(), true);
+  for (int i = 0; i < 3; ++i) {
+    const int target = worker_.any_rank();
+    const Range range{&block, target, worker_.one_in(2) ? target : opposite(target)};
+    worker_.read(range);
+    worker_.nap(options_.pace_us);
+    worker_.read(range);  // From the node's cache, if there is one.
+  }
+}
+
+void Rounds::use_scratch_segment() {
+  ferry_segment segment{};
+  std::vector<std::size_t> sizes(ferry_size());
+  collective("alloc", [&](Json& results) {
+    const std::size_t bytes = 2 * kScratchBytes + 8 * worker_.below(20'000);
+    const ferry_status status = ferry_alloc(bytes, nullptr, &segment);
+    for (int rank = 0; segment.id != 0 && rank < ferry_size(); ++rank) ferry_segment_size(segment, rank, &sizes[rank]);
+    results = {{"id", segment.id}, {"asked", bytes}, {"sizes", sizes}};
+    return status;
+  });
+  const int me = ferry_rank();
+  check_arithmetic({segment, me, 0});
+  if (sizes[opposite(me)] > 0) check_arithmetic({segment, opposite(me), kScratchBytes});
+  collective("free", [&](Json&) { return ferry_free(segment); });
+  Word word;
+  recorded("get", {{"expect", "ARGUMENT"}}, [&] { return ferry_get(&word, {segment, me, 0}, sizeof word, nullptr); });
+}
+
+// Fresh memory plus scaled values that really round must give the bits that the same sums give here.
+void Rounds::check_arithmetic(ferry_address at) {
+  const Json where = {{"segment", "scratch"}, {"target", at.rank}};
+  const auto any_double = [&] { return std::ldexp(worker_.below(1ull << 53), -20 - worker_.below(30)) - 1e3; };
+  std::vector<double> expected(kScratchWords), values(kScratchWords);
+  for (int term = 0; term < 3; ++term) {
+    const double scale = any_double();
+    std::ranges::generate(values, any_double);
+    const auto add = [&] { return ferry_accumulate(at, values.data(), kScratchBytes, FERRY_DOUBLE, &scale, nullptr); };
+    if (refused(recorded("accumulate", where, add))) continue;
+    for (std::size_t i = 0; i < kScratchWords; ++i) expected[i] += scale * values[i];
+  }
+  const Call call("arithmetic", where);
+  const ferry_status status = ferry_get(values.data(), at, kScratchBytes, nullptr);
+  call.returned(status, {{"same_bits", std::memcmp(values.data(), expected.data(), kScratchBytes) == 0}});
+}
+
+void Rounds::finish() {
+  collective("barrier", [](Json&) { return ferry_barrier(); });
+  read_all([](int) { return true; });
+  for (int target = 0; target < ferry_size(); ++target) {
+    read_counter(memory_.mirrored, target);
+    if (options_.unmirrored) read_counter(memory_.unmirrored, target);
+  }
+  collective("finalize", [](Json&) { return ferry_finalize(); });
+}
+
+}  // namespace check

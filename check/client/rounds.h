@@ -1,0 +1,36 @@
+// The main thread's work: everything collective.
+#pragma once
+
+#include <functional>
+
+#include "load.h"
+
+namespace check {
+
+class Rounds {
+ public:
+  Rounds(Memory& memory, const Options& options);
+
+  void allocate();
+  // Reduces, reseals, and allocates and frees. False once any rank has wanted to stop.
+  bool run_one(bool want_to_stop);
+  // After the load has stopped: reads everything, and leaves the job.
+  void finish();
+
+ private:
+  ferry_status collective(const char* name, const std::function<ferry_status(Json&)>& function);
+  void disagree();
+  void reseal();
+  void use_scratch_segment();
+  void check_arithmetic(ferry_address at);
+  void read_all(const std::function<bool(int writer)>& wanted);
+
+  Memory& memory_;
+  const Options& options_;
+  Worker worker_;
+  std::int64_t index_ = 0;
+  std::vector<int> failed_;
+  bool sealed_ = false;
+};
+
+}  // namespace check

@@ -1,0 +1,139 @@
+#include "worker.h"
+
+#include <thread>
+
+namespace check {
+namespace {
+
+constexpr Word kPoison = 0x7ead'beef'dead'beef;
+constexpr std::size_t kBuffersWatched = 16;
+
+ferry_type type_of(const Block& block) { return block.update == Update::add_int64 ? FERRY_INT64 : FERRY_DOUBLE; }
+
+ferry_status end_access(void* pointer) {
+  ferry_status status;
+  do status = recorded("access_end", Json::object(), [&] { return ferry_access_end(pointer); });
+  while (status == FERRY_ERR_UNREACHABLE);
+  return status;
+}
+
+}  // namespace
+
+Worker::~Worker() {
+  while (!given_up_.empty()) retire_given_up();
+}
+
+void Worker::nap(std::size_t mean_us) {
+  std::this_thread::sleep_for(std::chrono::microseconds(below(2 * mean_us + 1)));
+}
+
+void Worker::retire_given_up() {
+  if (std::ranges::any_of(given_up_.front(), [](Word word) { return word != kPoison; })) note("late_reply");
+  given_up_.pop_front();
+}
+
+ferry_status Worker::transfer(const Range& range, bool writing, std::span<Word> words, ferry_request* request) {
+  const Block& block = *range.block;
+  const ferry_address at = range.address();
+  Word* const local = words.data();
+  if (block.rows == 1 && !one_in(6)) {
+    if (!writing) return ferry_get(local, at, words.size_bytes(), request);
+    if (!block.is_sum()) return ferry_put(at, local, words.size_bytes(), request);
+    return ferry_accumulate(at, local, words.size_bytes(), type_of(block), nullptr, request);
+  }
+
+  const bool halve = block.rows == 1 && block.row_words % 2 == 0;
+  const std::size_t rows = halve ? 2 : block.rows, row_bytes = words.size_bytes() / rows;
+  const std::size_t stride = halve ? row_bytes : range.row_stride();
+  if (!one_in(3)) {
+    const ferry_shape shape{2, {row_bytes, rows}, {0, row_bytes}, {0, stride}};
+    if (!writing) return ferry_get_strided(local, at, &shape, request);
+    if (!block.is_sum()) return ferry_put_strided(at, local, &shape, request);
+    return ferry_accumulate_strided(at, local, &shape, type_of(block), nullptr, request);
+  }
+
+  std::vector<ferry_piece> pieces;
+  for (std::size_t row = 0; row < rows; ++row)
+    pieces.push_back({local + row * row_bytes / sizeof(Word), row * stride, row_bytes});
+  std::ranges::shuffle(pieces, random_);
+  if (!writing) return ferry_get_vector(at, pieces.data(), rows, request);
+  if (!block.is_sum()) return ferry_put_vector(at, pieces.data(), rows, request);
+  return ferry_accumulate_vector(at, pieces.data(), rows, type_of(block), nullptr, request);
+}
+
+ferry_status Worker::write(const Block& block, int target, bool sealed) {
+  Version& version = versions_[{&block, target}];
+  if (version == kLastVersion) return FERRY_OK;
+  const Range range{&block, target, ferry_rank()};
+  std::vector<Word> words(block.words());
+  range.fill(words, ++version);
+
+  Json arguments = range.describe();
+  arguments["version"] = version;
+  if (sealed) arguments["expect"] = "STATE";
+  ferry_request request{};
+  const bool blocking = !one_in(4);
+  const ferry_status status =
+      recorded("write", arguments, [&] { return transfer(range, true, words, blocking ? nullptr : &request); });
+  if (request.id != 0 && one_in(4))
+    recorded("abandon", Json::object(), [&] { return ferry_abandon(&request); });
+  else if (request.id != 0)
+    finish(request);
+  std::ranges::fill(words, kPoison);
+  asm volatile("" : : "r"(words.data()) : "memory");  // Keeps the stores, which nothing here reads.
+
+  // A refused put's version must never be seen. A refused accumulate is issued again, and must not count twice.
+  if (refused(status) && block.is_sum()) --version;
+  return status;
+}
+
+ferry_status Worker::read(const Range& range) {
+  std::vector<Word> words(range.block->words(), kPoison);
+  ferry_request request{};
+  const bool blocking = !one_in(4);
+  const Call call("read", range.describe());
+  ferry_status status = transfer(range, false, words, blocking ? nullptr : &request);
+  if (request.id != 0) status = ferry_wait(&request);
+  if (done(status)) return call.returned(status, range.judge(words));
+  call.returned(status);
+
+  if (request.id != 0) recorded("abandon", Json::object(), [&] { return ferry_abandon(&request); });
+  if (timed_out(status)) {
+    std::ranges::fill(words, kPoison);
+    given_up_.push_back(std::move(words));
+    if (given_up_.size() > kBuffersWatched) retire_given_up();
+  }
+  return status;
+}
+
+void Worker::access(const Block& block, int target, ferry_access mode) {
+  const Range range{&block, target, ferry_rank()};
+  Version& version = versions_[{&block, target}];
+  if (version == kLastVersion) mode = FERRY_READ;
+  void* pointer = nullptr;
+  const Call begin("read", range.describe());
+  const ferry_status status = ferry_access_begin(range.address(), block.words() * sizeof(Word), mode, &pointer);
+  if (!done(status)) {
+    begin.returned(status);
+    return;
+  }
+  const std::span words(static_cast<Word*>(pointer), block.words());
+  // The naps let faults strike while the access is open.
+  nap(500);
+  begin.returned(status, range.judge(words));
+  if (mode == FERRY_READ) {
+    end_access(pointer);
+    return;
+  }
+
+  Json arguments = range.describe();
+  arguments["version"] = ++version;
+  arguments["steps"] = true;
+  const Call store("write", arguments);
+  range.fill(words.first(words.size() / 2), version);
+  nap(2000);
+  range.fill(words, version);
+  store.returned(end_access(pointer));
+}
+
+}  // namespace check

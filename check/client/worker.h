@@ -1,0 +1,39 @@
+// One thread's way to write and read cells. Each transfer takes a random form (contiguous, strided or vector; blocking
+// or not), and buffers are overwritten as soon as ferry.h says that they are free.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <random>
+
+#include "blocks.h"
+
+namespace check {
+
+class Worker {
+ public:
+  explicit Worker(std::uint64_t seed) : random_(seed) {}
+  Worker(const Worker&) = delete;
+  ~Worker();
+
+  // Moves this rank's cell to its next version. Only one Worker ever writes a given cell.
+  ferry_status write(const Block& block, int target, bool sealed = false);
+  ferry_status read(const Range& range);
+  // Loads this rank's cell directly, and perhaps stores its next version.
+  void access(const Block& block, int target, ferry_access mode);
+
+  std::size_t below(std::size_t limit) { return random_() % limit; }
+  bool one_in(std::size_t n) { return below(n) == 0; }
+  int any_rank() { return static_cast<int>(below(ferry_size())); }
+  void nap(std::size_t mean_us);
+
+ private:
+  ferry_status transfer(const Range& range, bool writing, std::span<Word> words, ferry_request* request);
+  void retire_given_up();
+
+  std::mt19937_64 random_;
+  std::map<std::pair<const Block*, int>, Version> versions_;
+  std::deque<std::vector<Word>> given_up_;  // Buffers of gets that timed out. Nothing may land in them any more.
+};
+
+}  // namespace check

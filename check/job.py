@@ -1,0 +1,93 @@
+"""One job: a shape and faults drawn from a seed, the run, and the verdict."""
+
+import random
+import shutil
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .checker import History, judge
+from .checker.history import Settings, group
+from .nemesis import faults
+from .nemesis.cluster import Cluster, Shape
+from .nemesis.nemesis import Nemesis, Stuck
+
+EXAMPLES_PER_RULE = 3
+
+
+@dataclass
+class Plan:
+    seed: int
+    mode: str
+    build: Path
+    directory: Path
+    faults: int = 0  # How many to draw.
+    script: list[str] = field(default_factory=list)  # Those to inject first, by name.
+    keep: bool = False
+
+
+@dataclass
+class Verdict:
+    faults: Counter
+    statuses: Counter
+    broken: Counter  # Violations by rule.
+    examples: str
+
+
+def draw_shape(seed: int, mode: str) -> Shape:
+    dice = random.Random(f"shape {seed}")
+    machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
+    lease = dice.choice([0.5, 1.0])
+    return Shape(
+        machines=machines if mode == "machines" else 0,
+        nodes_per_launcher=nodes if mode == "machines" else machines * nodes,
+        ranks_per_node=ranks,
+        lease=lease,
+        timeout=dice.choice([1.5 * lease, 2, 6]),  # The shorter ones make calls time out in most faults.
+        expel=12,
+        mirror_width=dice.choice([1, 16]),
+        restart_agents=dice.random() < 0.7,
+        unmirrored=dice.random() < 0.5,
+        pace_us=dice.choice([5_000, 10_000]),
+    )
+
+
+def inject(nemesis: Nemesis, plan: Plan) -> None:
+    weights = faults.ANYWHERE | (faults.ON_MACHINES if plan.mode == "machines" else {})
+    script = [faults.BY_NAME[name] for name in plan.script]
+    nemesis.await_recovery()
+    while script or nemesis.count < plan.faults:
+        fault = script.pop(0) if script else nemesis.random.choices(list(weights), list(weights.values()))[0]
+        time.sleep(nemesis.random.uniform(0, 0.3))
+        fault(nemesis)
+        nemesis.await_recovery()
+    nemesis.finish()
+
+
+def verdict_on(history: History) -> Verdict:
+    by_rule = group(judge(history), lambda violation: violation.rule)
+    return Verdict(
+        faults=Counter(fault.kind for fault in history.faults),
+        statuses=Counter(call.status or "never returned" for call in history.calls),
+        broken=Counter({rule: len(found) for rule, found in by_rule.items()}),
+        examples="\n".join(str(violation) for found in by_rule.values() for violation in found[:EXAMPLES_PER_RULE]),
+    )
+
+
+def run(plan: Plan) -> Verdict:
+    plan.directory.mkdir(parents=True)
+    with Cluster(draw_shape(plan.seed, plan.mode), plan.seed, plan.build, plan.directory) as cluster:
+        nemesis = Nemesis(cluster)
+        try:
+            if not cluster.start():
+                nemesis.give_up("the job to start")
+            inject(nemesis, plan)
+        except Stuck:
+            pass  # It is in the list of faults, where the checker finds it.
+    verdict = verdict_on(History.load(plan.directory, Settings()))
+    if verdict.broken:
+        (plan.directory / "violations.txt").write_text(verdict.examples + "\n")
+    elif not plan.keep:
+        shutil.rmtree(plan.directory)
+    return verdict

@@ -1,0 +1,126 @@
+"""One job of the client, on one launcher or on several emulated machines."""
+
+import json
+import os
+import secrets
+import signal
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from .network import INTERFACE, Etcd, Network
+from .processes import Process, spawn, wait_until
+
+
+@dataclass
+class Shape:
+    machines: int  # 0 is a single launcher on loopback, which holds the view itself.
+    nodes_per_launcher: int
+    ranks_per_node: int
+    lease: float
+    timeout: float
+    expel: float
+    mirror_width: int
+    restart_agents: bool
+    unmirrored: bool
+    pace_us: int
+
+    @property
+    def launchers(self) -> int:
+        return max(1, self.machines)
+
+    @property
+    def nodes(self) -> int:
+        return self.launchers * self.nodes_per_launcher
+
+
+class Cluster(ExitStack):
+    def __init__(self, shape: Shape, seed: int, build: Path, directory: Path):
+        super().__init__()
+        self.shape, self.seed, self.build, self.directory = shape, seed, build, directory
+        self.network = self.etcd = None
+        self.launchers, self.ranks = {}, {}
+        self._agents = {}
+
+    def start(self) -> bool:
+        if self.shape.machines:
+            self.network = Network(self.shape.machines, self.directory / "network.log")
+            self.callback(self.network.close)
+            self.etcd = Etcd(self.network.hub, self.directory)
+            self.callback(self.etcd.close)
+            if not wait_until(self.etcd.healthy, 60):
+                raise RuntimeError(f"etcd did not start: see {self.directory}")
+            secret = self.directory / "secret"
+            secret.touch(0o600)
+            secret.write_text(secrets.token_hex(32))
+        self.callback(self._kill_all)
+        for machine in range(self.shape.launchers):
+            self.launch(machine)
+        if not wait_until(lambda: all(self._entry(node) for node in range(self.shape.nodes)), 60):
+            return False
+        pids = [pid for node in range(self.shape.nodes) for pid in self._entry(node)["ranks"]]
+        self.ranks = {rank: Process(pid) for rank, pid in enumerate(pids)}
+        return True
+
+    def launch(self, machine: int, rejoin: bool = False) -> None:
+        shape = self.shape
+        self._pid_file(machine).unlink(missing_ok=True)
+        command = [self.build / "bin/ferry", "run", "--survive", "--pid-file", self._pid_file(machine)]
+        command += ["--nodes", shape.nodes_per_launcher, "--ranks-per-node", shape.ranks_per_node]
+        command += ["--restart-agents"] * shape.restart_agents + ["--rejoin"] * rejoin
+        if self.network:
+            command = self.network.machines[machine].enter + command
+            command += ["--job", f"check-{self.seed}", "--machine", machine, "--machines", shape.machines]
+            command += ["--secret-file", self.directory / "secret", "--interface", INTERFACE]
+            command += ["--etcd", ",".join(self.etcd.urls)]
+        command += ["--", self.build / "bin/ferry-check-client", self.directory, "--monotonic", "--seed", self.seed]
+        command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
+        settings = {
+            f"FERRY_{name.upper()}": f"{round(1000 * getattr(shape, name))}ms" for name in ("lease", "timeout", "expel")
+        }
+        settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
+        self.launchers[machine] = spawn(
+            command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
+        )
+
+    def _pid_file(self, machine: int) -> Path:
+        return self.directory / f"pids-{machine}.json"
+
+    def _entry(self, node: int) -> dict | None:
+        with suppress(FileNotFoundError):
+            entries = json.loads(self._pid_file(self.machine_of(node)).read_text())["nodes"]
+            return next((entry for entry in entries if entry["node"] == node and entry["port"]), None)
+
+    def agent(self, node: int) -> Process | None:
+        """The node's present agent, if it runs."""
+        if (entry := self._entry(node)) and entry["agent"] > 0:
+            if entry["agent"] not in self._agents:
+                self._agents[entry["agent"]] = Process(entry["agent"])
+            if self._agents[entry["agent"]].alive():
+                return self._agents[entry["agent"]]
+        return None
+
+    def machine_of(self, node: int) -> int:
+        return node // self.shape.nodes_per_launcher
+
+    def nodes_on(self, machine: int) -> list[int]:
+        return [node for node in range(self.shape.nodes) if self.machine_of(node) == machine]
+
+    def ranks_on(self, nodes: list[int]) -> list[int]:
+        return [rank for rank in self.ranks if rank // self.shape.ranks_per_node in nodes]
+
+    def processes_on(self, nodes: list[int]) -> list[Process]:
+        """Agents first."""
+        return [*filter(None, map(self.agent, nodes)), *(self.ranks[rank] for rank in self.ranks_on(nodes))]
+
+    def progress(self, rank: int) -> dict:
+        with suppress(FileNotFoundError):
+            return json.loads((self.directory / f"rank-{rank}.progress").read_text())
+        return {"round": 0, "shards_at_risk": 0}
+
+    def _kill_all(self):
+        for launcher in self.launchers.values():
+            launcher.kill()
+            launcher.wait()
+        for process in self.processes_on(list(range(self.shape.nodes))):
+            process.signal(signal.SIGKILL)

@@ -1,0 +1,92 @@
+"""What every fault shares: the list of faults, who is still alive, and waiting for the job to recover."""
+
+import json
+import random
+import time
+from contextlib import contextmanager
+
+from .cluster import Cluster
+from .processes import wait_until
+
+PATIENCE = 45  # Seconds for a job to recover, beyond FERRY_EXPEL.
+
+
+class Stuck(Exception):
+    pass
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster):
+        self.cluster, self.shape = cluster, cluster.shape
+        self.random = random.Random(cluster.seed)
+        self.count = 0
+        self.failed: set[int] = set()  # Ranks.
+        times = {name: getattr(self.shape, name) * 1e9 for name in ("lease", "timeout", "expel")}
+        self.log(note="settings", records_kept=True, seed=cluster.seed, shape=vars(self.shape), **times)
+
+    def log(self, **fields) -> None:
+        with (self.cluster.directory / "faults.jsonl").open("a") as file:
+            print(json.dumps(fields | {"t": time.monotonic_ns()}), file=file)
+
+    @contextmanager
+    def fault(self, kind: str, effect: str, **victims):
+        """Yields a function, to be called once the fault is in force. It has healed when the block ends."""
+        self.count += 1
+        number = self.count
+        self.log(fault=number, kind=kind, effect=effect, **victims)
+        yield lambda: self.log(struck=number)
+        self.log(healed=number)
+
+    @property
+    def survivors(self) -> list[int]:
+        return [rank for rank in self.cluster.ranks if rank not in self.failed]
+
+    @property
+    def nodes_up(self) -> list[int]:
+        return [node for node in range(self.shape.nodes) if self.cluster.agent(node)]
+
+    def can_spare(self, nodes: list[int]) -> bool:
+        """Two nodes with ranks must remain, on two machines if there are any: one that is alone expels itself."""
+        rest = {rank // self.shape.ranks_per_node for rank in self.survivors} - set(nodes)
+        return len(set(map(self.cluster.machine_of, rest)) if self.shape.machines else rest) >= 2
+
+    def expect(self, what: str, condition) -> None:
+        """Gives up early if a rank that should live has gone, since the records then tell why."""
+
+        def over():
+            return condition() or not all(self.cluster.ranks[rank].alive() for rank in self.survivors)
+
+        if not (wait_until(over, self.shape.expel + PATIENCE) and condition()):
+            self.give_up(what)
+
+    def give_up(self, what: str):
+        progress = {rank: self.cluster.progress(rank) for rank in self.survivors}
+        gone = [rank for rank in self.survivors if not self.cluster.ranks[rank].alive()]
+        self.log(note="stuck", **{"for": what + (f", and ranks {gone} have exited" if gone else "")}, progress=progress)
+        raise Stuck
+
+    def await_rounds(self, what: str, also=lambda progress: True) -> None:
+        """Two more rounds, so that one was run from its start. A round writes to every shard and fences."""
+        goals = {rank: self.cluster.progress(rank)["round"] + 2 for rank in self.survivors}
+
+        def reached(rank):
+            progress = self.cluster.progress(rank)
+            return progress["round"] >= goals[rank] and also(progress)
+
+        self.expect(what, lambda: all(map(reached, goals)))
+
+    def await_recovery(self) -> None:
+        self.await_rounds("the job to go on and finish its repairs", lambda progress: progress["shards_at_risk"] == 0)
+        self.log(note="repaired")
+
+    def finish(self) -> None:
+        (self.cluster.directory / "stop").touch()
+        launchers = self.cluster.launchers
+        if not wait_until(
+            lambda: None not in [each.poll() for each in launchers.values()], self.shape.expel + PATIENCE
+        ):
+            self.give_up(f"launchers {[i for i, each in launchers.items() if each.poll() is None]} to exit")
+        for machine, launcher in launchers.items():
+            self.log(note="exit", code=launcher.returncode, ranks=self.cluster.ranks_on(self.cluster.nodes_on(machine)))
+        if self.cluster.etcd and not wait_until(lambda: not self.cluster.etcd.keys(), PATIENCE):
+            self.give_up("the job to remove its keys from etcd")

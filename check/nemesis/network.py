@@ -1,0 +1,123 @@
+"""Machines as network namespaces on one bridge, and three etcd members. Nothing here touches the host's network."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .processes import spawn, wait_until
+
+INTERFACE = "eth0"
+STORE_ADDRESS = "10.77.0.250"
+
+
+def why_not() -> str | None:
+    """What keeps this machine from emulating several."""
+    if os.geteuid() != 0:
+        return "network namespaces need root"
+    if missing := [tool for tool in ("ip", "nft", "etcd", "etcdctl", "nsenter") if not shutil.which(tool)]:
+        return f"{', '.join(missing)} must be installed"
+    if subprocess.run(["unshare", "--net", "nft", "add", "table", "probe"], capture_output=True).returncode != 0:
+        return "this system does not allow network namespaces with nftables"
+    return None
+
+
+class Namespace:
+    """It has no name, and so vanishes with its last process."""
+
+    def __init__(self, log: Path):
+        self._holder = spawn(["unshare", "--net", "sleep", "infinity"], log)
+        self.pid = self._holder.pid
+        if not wait_until(lambda: os.readlink(f"/proc/{self.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 20):
+            raise RuntimeError("cannot make a network namespace")
+        self.enter = ["nsenter", "--target", str(self.pid), "--net"]
+
+    def run(self, *command: str, script: str = "", check: bool = True) -> subprocess.CompletedProcess:
+        return subprocess.run([*self.enter, *command], input=script, text=True, check=check, capture_output=True)
+
+    def close(self):
+        self._holder.kill()
+        self._holder.wait()
+
+
+class Network:
+    def __init__(self, machines: int, log: Path):
+        self.hub = Namespace(log)
+        self.machines = [Namespace(log) for _ in range(machines)]
+        script = ["link set lo up", "link add name hub type bridge", f"address add {STORE_ADDRESS}/24 dev hub"]
+        # A bridge would otherwise take the address of one of its ports.
+        script += ["link set hub address 02:00:00:00:00:fa", "link set hub up"]
+        for i, machine in enumerate(self.machines):
+            script += [f"link add name port{i} type veth peer name {INTERFACE} netns {machine.pid}"]
+            script += [f"link set port{i} master hub up"]
+        self.hub.run("ip", "-batch", "-", script="\n".join(script))
+        for i, machine in enumerate(self.machines):
+            script = ["link set lo up", f"address add {self.address(i)}/24 dev {INTERFACE}", f"link set {INTERFACE} up"]
+            machine.run("ip", "-batch", "-", script="\n".join(script))
+
+    @staticmethod
+    def address(machine: int) -> str:
+        return f"10.77.0.{machine + 1}"
+
+    def cut(self, name: str, links: set[tuple]) -> None:
+        """Silently drops what each link's first end sends to its second. An end is a machine, or "store"."""
+        for end in {to for _, to in links}:
+            sources = ", ".join(STORE_ADDRESS if a == "store" else self.address(a) for a, to in links if to == end)
+            chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
+            self._at(end).run("nft", "-f", "-", script=f"table ip {name} {{ chain input {{ {chain} }}; }}\n")
+
+    def heal(self, name: str, links: set[tuple]) -> None:
+        for end in {to for _, to in links}:
+            self._at(end).run("nft", "delete", "table", "ip", name)
+
+    def _at(self, end) -> Namespace:
+        return self.hub if end == "store" else self.machines[end]
+
+    def close(self):
+        for namespace in (self.hub, *self.machines):
+            namespace.close()
+
+
+class Etcd:
+    MEMBERS = range(3)
+
+    def __init__(self, hub: Namespace, logs: Path):
+        self._hub, self._logs = hub, logs
+        # In memory, since other jobs' records keep the disk busy. Only processes are killed here, never the machine.
+        self._data = tempfile.TemporaryDirectory(prefix="ferry-check-", dir="/dev/shm")
+        self.urls = [f"http://{STORE_ADDRESS}:{2379 + 10 * i}" for i in self.MEMBERS]
+        self._peers = [f"http://127.0.0.1:{2380 + 10 * i}" for i in self.MEMBERS]
+        self.members = {}
+        for i in self.MEMBERS:
+            self.start(i)
+
+    def start(self, i: int) -> None:
+        flags = {
+            "name": f"member{i}",
+            "data-dir": f"{self._data.name}/{i}",
+            "listen-client-urls": self.urls[i],
+            "advertise-client-urls": self.urls[i],
+            "listen-peer-urls": self._peers[i],
+            "initial-advertise-peer-urls": self._peers[i],
+            "initial-cluster": ",".join(f"member{j}={url}" for j, url in enumerate(self._peers)),
+        }
+        command = [*self._hub.enter, "etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
+        self.members[i] = spawn(
+            command, self._logs / f"etcd-{i}.log", env={"PATH": os.environ["PATH"], "GOMAXPROCS": "2"}
+        )
+
+    def healthy(self) -> bool:
+        return self._etcdctl("endpoint", "health").returncode == 0
+
+    def keys(self) -> list[str]:
+        return self._etcdctl("get", "--prefix", "--keys-only", "").stdout.split()
+
+    def _etcdctl(self, *command: str):
+        return self._hub.run("etcdctl", "--endpoints", ",".join(self.urls), *command, check=False)
+
+    def close(self):
+        for member in self.members.values():
+            member.kill()
+            member.wait()
+        self._data.cleanup()

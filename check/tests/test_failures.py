@@ -1,0 +1,84 @@
+from .story import Story
+
+
+class Failures(Story):
+    def test_a_pause_shorter_than_expel_fails_no_rank(self):
+        self.fault("hamper", 1, 11, nodes=[0])
+        self.dead.add(0)
+        self.collective(12, failed=[0], status="RANKS_FAILED")
+        self.breaks("needless-failure", "progress")
+
+    def test_a_reported_rank_does_not_finish(self):
+        self.fault("hamper", 1, 41, nodes=[0])
+        self.collective(35, failed=[0], status="RANKS_FAILED")
+        self.breaks("expelled")
+
+    def test_one_crash_loses_only_its_unmirrored_memory(self):
+        self.crash(3, 1)
+        self.read(1, 2, 0, segment="unmirrored", status="LOST")
+        self.breaks()
+        self.read(1, 3, 0, status="LOST")
+        self.breaks("needless-loss")
+
+    def test_a_second_crash_may_lose_only_what_was_not_mirrored_again(self):
+        self.crash(3, 1)
+        self.crash(2, 5)
+        self.read(1, 6, 0, status="LOST")
+        self.breaks()
+        self.write(0, 2, version=1)
+        self.call(0, "flush", 3, 4, target=3)
+        self.breaks("needless-loss")
+
+    def test_a_second_crash_after_the_repair_loses_nothing(self):
+        self.crash(3, 1)
+        self.faults.append({"note": "repaired", "t": 3e9})
+        self.crash(2, 5)
+        self.read(1, 6, 0, status="LOST")
+        self.breaks("needless-loss")
+
+    def test_lost_memory_stays_lost(self):
+        self.crash(3, 1)
+        self.read(1, 2, 0, segment="unmirrored", status="LOST")
+        self.read(1, 3, 0, segment="unmirrored")
+        self.breaks("lost-is-final")
+
+    def test_unprotected_means_that_no_second_node_is_left(self):
+        self.call(0, "fence", 5, 6, "UNPROTECTED")
+        self.breaks("unprotected")
+        for node in (1, 2, 3):
+            self.crash(node, 1)
+        self.breaks()
+
+    def test_a_sealed_segment_refuses_writes(self):
+        self.call(0, "put", 1, 2, expect="STATE")
+        self.breaks("status")
+
+
+class Waiting(Story):
+    def test_a_wait_ends_in_time_unless_the_caller_was_stopped(self):
+        self.call(0, "fence", 1, 20)
+        self.breaks("deadline")
+        self.records[0].append({"note": "stall", "from": 5e9, "t": 15e9})
+        self.breaks()
+
+    def test_a_reset_is_only_a_delay(self):
+        self.fault("reset", 1, 2, nodes=[1])
+        self.call(0, "fence", 1, 11, "TIMEOUT")
+        self.breaks("needless-timeout")
+
+    def test_mirrors_take_over_from_a_silent_node(self):
+        self.fault("silence", 1, 11, nodes=[3])
+        for target in (0, 1, 2):
+            self.call(0, "read", 9, 10, segment="mirrored", target=target)
+        self.breaks("carry-on")
+        self.read(0, 10, 0)
+        self.breaks()
+
+    def test_survivors_finish(self):
+        self.call(0, "fence", 1, None)
+        self.dead.add(0)
+        self.breaks("progress")
+
+    def test_a_launcher_whose_survivors_finished_exits_with_zero(self):
+        self.faults.append({"note": "exit", "code": 1, "ranks": [0]})
+        self.breaks("exit-code")
