@@ -8,6 +8,7 @@
 #include "armci/completion.h"
 #include "armci/memory.h"
 #include "armci/waiting.h"
+#include "armci/watch.h"
 #include "ferry_mpi.h"
 
 namespace ferry::armci {
@@ -15,15 +16,17 @@ namespace ferry::armci {
 Job job;
 
 void fail(std::string_view message, int code) {
-  int running = 0, finished = 0, rank = 0;
+  int running = 0, finished = 0, main_thread = 0, rank = 0;
   MPI_Initialized(&running);
   MPI_Finalized(&finished);
-  if (running && !finished) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (running && !finished) MPI_Is_thread_main(&main_thread);
+  if (main_thread) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (ferry_rank() >= 0) rank = ferry_rank();
   std::fprintf(stderr, "ferry: rank %d ends the job: %.*s\n", rank, static_cast<int>(message.size()), message.data());
   std::fflush(nullptr);
   if (code % 256 == 0) code = 1;
-  if (running && !finished) MPI_Abort(MPI_COMM_WORLD, code);
-  std::_Exit(code);
+  if (main_thread) MPI_Abort(MPI_COMM_WORLD, code);
+  std::_Exit(code);  // Other threads may not call MPI, and leave the rest to the launcher.
 }
 
 namespace {
@@ -53,15 +56,6 @@ ARMCI_Group split_world(int color) {
   return adopt_group(comm);
 }
 
-ferry_address make_probe() {
-  const ferry_alloc_options options{.size = sizeof options, .unmirrored = 1};
-  ferry_address probe{};
-  patiently([&] { return ferry_alloc(1, &options, &probe.segment); });
-  while (probe.rank < job.world.size && ferry_node_of(probe.rank) != ferry_node_of(job.world.rank) + 1) ++probe.rank;
-  probe.rank %= job.world.size;
-  return probe;
-}
-
 int start(MPI_Comm comm) {
   if (job.depth++ > 0) return 0;
   int running;
@@ -76,7 +70,7 @@ int start(MPI_Comm comm) {
   MPI_Comm_set_errhandler(job.world.comm, MPI_ERRORS_ARE_FATAL);
   job.world = job.default_group = adopt_group(job.world.comm);
   start_ferry(job.world.comm);
-  job.next_node = make_probe();
+  start_watching();
   job.domain_size = find_domain_size(job.world.size);
   job.domain = split_world(job.world.rank / job.domain_size);
   job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
@@ -85,6 +79,7 @@ int start(MPI_Comm comm) {
 
 void stop() {
   barrier(job.world);
+  stop_watching();
   forget_memory();
   patiently(ferry_finalize);
   for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) ARMCI_Group_free(group);

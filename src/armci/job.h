@@ -19,7 +19,6 @@ struct Job {
   ARMCI_Group world, default_group;
   int domain_size;              // Domain d has the ranks from d * domain_size on.
   ARMCI_Group domain, masters;  // The caller's domain, and the first rank of each.
-  ferry_address next_node;      // A byte on the next node in a ring of all nodes, which waiting ranks read as a probe.
 };
 extern Job job;
 

@@ -33,13 +33,13 @@ void exactly_once(int target, Call call) {
 }
 
 // Between two polls for something that another rank will do in its own time. It leaves the processor to the agents and
-// to ranks with work, and checks now and then that the nodes still answer.
+// to ranks with work.
 class Backoff {
  public:
   void pause();
 
  private:
-  Instant start_ = Clock::now(), next_probe_ = start_ + job.settings.timeout;
+  Instant start_ = Clock::now();
 };
 
 // Completes the non-blocking MPI call that `start` makes with the request that it is given.

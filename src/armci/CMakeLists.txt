@@ -1,0 +1,25 @@
+# One libarmci for each MPI that is installed, since their communicators differ in size and meaning.
+pkg_check_modules(openmpi QUIET IMPORTED_TARGET GLOBAL ompi-c)
+pkg_check_modules(mpich QUIET IMPORTED_TARGET GLOBAL mpich)
+
+foreach(mpi openmpi mpich)
+  if(NOT ${mpi}_FOUND)
+    message(STATUS "No ${mpi}, so no libferry-armci-${mpi}")
+    continue()
+  endif()
+  set(target ferry-armci-${mpi})
+  add_library(${target} SHARED atomics.cpp completion.cpp groups.cpp job.cpp memory.cpp messages.cpp transfers.cpp
+                               waiting.cpp watch.cpp)
+  target_include_directories(${target} PUBLIC include)
+  target_compile_definitions(${target} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(${target} PUBLIC PkgConfig::${mpi} PRIVATE ferry ferry_base)
+  target_link_options(${target} PRIVATE LINKER:--no-undefined)
+  set_target_properties(${target} PROPERTIES SOVERSION 0 INSTALL_RPATH $ORIGIN)
+
+  set(mpi_module ${${mpi}_MODULE_NAME})
+  file(RELATIVE_PATH prefix_from_pkgconfig /${CMAKE_INSTALL_LIBDIR}/pkgconfig /)
+  configure_file(ferry-armci.pc.in ${target}.pc @ONLY)
+  install(TARGETS ${target})
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${target}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+  install(DIRECTORY include/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/ferry-armci)
+endforeach()

@@ -1,0 +1,245 @@
+// libarmci's interface, on 4 ranks however they are split into nodes.
+#include <armcix.h>
+#include <gmock/gmock.h>
+#include <signal.h>
+
+#include <atomic>
+#include <complex>
+#include <numeric>
+#include <thread>
+#include <vector>
+
+#include "agents.h"
+
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr int kRanks = 4;
+int me, next, previous;
+
+class Job : public testing::Environment {
+  void SetUp() override {
+    ARMCI_Init();
+    ASSERT_EQ(armci_msg_nproc(), kRanks);
+    me = armci_msg_me(), next = (me + 1) % kRanks, previous = (me + kRanks - 1) % kRanks;
+  }
+  void TearDown() override { ARMCI_Finalize(); }
+};
+const auto* job = testing::AddGlobalTestEnvironment(new Job);
+
+// Zeroed memory on every rank.
+template <class Value>
+class Shared {
+ public:
+  explicit Shared(int count) {
+    ARMCI_Malloc(bases_, count * sizeof(Value));
+    std::fill_n((*this)[me], count, Value{});
+    ARMCI_Barrier();
+  }
+  ~Shared() { ARMCI_Free(bases_[me]); }
+  Value* operator[](int rank) const { return static_cast<Value*>(bases_[rank]); }
+
+ private:
+  void* bases_[kRanks];
+};
+
+TEST(Armci, InitNests) {
+  ARMCI_Init();
+  ARMCI_Finalize();
+  EXPECT_TRUE(ARMCI_Initialized());
+}
+
+TEST(Armci, PartsMayBeEmpty) {
+  const Shared<long> nothing(0), counter(me == 1);
+  EXPECT_EQ(nothing[next], nullptr);
+  for (int rank = 0; rank < kRanks; ++rank) EXPECT_EQ(counter[rank] != nullptr, rank == 1);
+  long ticket;
+  ARMCI_Rmw(ARMCI_FETCH_AND_ADD_LONG, &ticket, counter[1], 1, 1);
+  ticket = 1 << ticket;
+  armci_msg_lgop(&ticket, 1, "or");
+  EXPECT_EQ(ticket, 0b1111);
+}
+
+TEST(Armci, DomainsAreRegularAndTheirPointersCanBeFollowed) {
+  const Shared<int> word(1);
+  *word[me] = 10 + me;
+  ARMCI_Barrier();
+  const int size = armci_domain_nprocs(ARMCI_DOMAIN_SMP, -1), domain = armci_domain_my_id(ARMCI_DOMAIN_SMP);
+  EXPECT_EQ(size * armci_domain_count(ARMCI_DOMAIN_SMP), kRanks);
+  int expected = 0, sum = *word[me];
+  for (int i = 0; i < size; ++i) expected += *word[armci_domain_glob_proc_id(ARMCI_DOMAIN_SMP, domain, i)];
+  armci_msg_gop_scope(SCOPE_NODE, &sum, 1, "+", ARMCI_INT);
+  EXPECT_EQ(sum, expected);
+}
+
+TEST(Armci, AGetSeesEarlierWritesWithoutAFence) {
+  const Shared<int> words(kRanks);
+  for (int round = 1, one = 1; round < 200; ++round)
+    for (int rank = 0; rank < kRanks; ++rank) {
+      ARMCI_PutValueInt(round, words[rank] + me, rank);
+      ARMCI_NbAcc(ARMCI_ACC_INT, &one, &one, words[rank] + me, sizeof one, rank, nullptr);
+      ASSERT_EQ(ARMCI_GetValueInt(words[rank] + me, rank), round + 1);
+      ARMCI_WaitProc(rank);
+    }
+}
+
+TEST(Armci, StridedCallsScaleAndIgnoreTheStrideOfASingleRow) {
+  using Complex = std::complex<double>;
+  const Shared<Complex> matrix(8);
+  Complex values[4] = {1, 2, 3, 4}, scale(0, 1), back[4];
+  int count[] = {2 * sizeof(Complex), 1, 2}, packed[] = {1, 2 * sizeof(Complex)}, spread[] = {1, 4 * sizeof(Complex)};
+  ARMCI_PutS(values, packed, matrix[next], spread, count, 2, next);
+  ARMCI_AccS(ARMCI_ACC_DCP, &scale, values, packed, matrix[next], spread, count, 2, next);
+  ARMCI_GetS(matrix[next], spread, back, packed, count, 2, next);
+  const auto expected = ElementsAre(Complex(1, 1), Complex(2, 2), Complex(3, 3), Complex(4, 4));
+  EXPECT_THAT(back, expected);
+  ARMCI_Barrier();
+  armci_write_strided(matrix[me], 2, spread, count, reinterpret_cast<char*>(values));
+  EXPECT_THAT(values, expected);
+  EXPECT_EQ(matrix[me][2], 0.0);
+}
+
+TEST(Armci, AVectorMaySpanAllocations) {
+  const Shared<float> a(2), b(2);
+  float values[] = {1, 2, 3}, two = 2;
+  void *local[] = {values, values + 1, values + 2}, *remote[] = {a[next] + 1, b[next], a[next] + 1};
+  armci_giov_t out{local, remote, sizeof(float), 3}, in{remote, local, sizeof(float), 3};
+  ARMCI_AccV(ARMCI_ACC_FLT, &two, &out, 1, next);
+  ARMCI_GetV(&in, 1, next);
+  EXPECT_THAT(values, ElementsAre(8, 4, 8));
+}
+
+TEST(Armci, OneHandleCoversManyCalls) {
+  constexpr int kCount = 10'000;  // More than may be in flight.
+  const Shared<int> words(kCount);
+  std::fill_n(words[me], kCount, me);
+  ARMCI_Barrier();
+  const int target = (me + 2) % kRanks;
+  for (const bool poll : {false, true}) {
+    std::vector<int> copy(kCount, -1);
+    armci_hdl_t handle;
+    ARMCI_INIT_HANDLE(&handle);
+    for (int i = 0; i < kCount; ++i) ARMCI_NbGet(words[target] + i, &copy[i], sizeof(int), target, &handle);
+    while (poll ? ARMCI_Test(&handle) : ARMCI_Wait(&handle)) std::this_thread::yield();
+    EXPECT_THAT(copy, Each(target));
+  }
+}
+
+TEST(Armci, AFlagArrivesAfterItsDataWithNoFurtherCall) {
+  constexpr int kCount = 100'000;
+  const Shared<int> data(kCount), flag(1);
+  std::vector<int> values(kCount, me + 1);
+  ARMCI_Put_flag(values.data(), data[next], kCount * sizeof(int), flag[next], 7, next);
+  while (std::atomic_ref(*flag[me]) != 7) std::this_thread::yield();
+  EXPECT_EQ(std::count(data[me], data[me] + kCount, previous + 1), kCount);
+}
+
+TEST(Armci, UnlockingCompletesEarlierPuts) {
+  const Shared<long> counter(1);
+  ARMCI_Create_mutexes(me == 0 ? 2 : 0);
+  for (int i = 0; i < 50; ++i) {
+    ARMCI_Lock(1, 0);
+    ARMCI_PutValueLong(ARMCI_GetValueLong(counter[3], 3) + 1, counter[3], 3);
+    ARMCI_Unlock(1, 0);
+  }
+  ARMCI_Destroy_mutexes();
+  EXPECT_EQ(ARMCI_GetValueLong(counter[3], 3), 50 * kRanks);
+}
+
+TEST(Armci, DisjointGroupsAllocateAtOnceAndNameTargetsByWorldRank) {
+  int members[] = {me % 2 + 2, me % 2};
+  const int partner = (me + 2) % kRanks;
+  ARMCI_Group group;
+  ARMCI_Group_create(2, members, &group);
+  EXPECT_EQ(ARMCI_Absolute_id(&group, group.rank), me);
+  void* bases[2];
+  ARMCI_Malloc_group(bases, sizeof(int), &group);
+  ARMCI_PutValueInt(me, bases[1 - group.rank], partner);
+  armci_msg_group_barrier(&group);
+  EXPECT_EQ(*static_cast<int*>(bases[group.rank]), partner);
+  int root = me;
+  armci_msg_group_bcast_scope(SCOPE_ALL, &root, sizeof root, members[0], &group);
+  EXPECT_EQ(root, members[0]);
+  ARMCI_Free_group(bases[group.rank], &group);
+  ARMCI_Group_free(&group);
+}
+
+TEST(Armci, ReducesAndSelects) {
+  double value = me == 2 ? -9 : me;
+  armci_msg_dgop(&value, 1, "absmax  ");
+  EXPECT_EQ(value, 9);
+  long record[] = {(1L << 60) + me, me};
+  armci_msg_sel(record, sizeof record, "max", ARMCI_LONG, me != 3);
+  EXPECT_EQ(record[1], 2);
+}
+
+TEST(Armci, MpiMakesProgressInCollectives) {
+  std::vector<char> large(1 << 24, me);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (me == 0) MPI_Isend(large.data(), large.size(), MPI_CHAR, 3, 0, MPI_COMM_WORLD, &request);
+  if (me == 3) MPI_Recv(large.data(), large.size(), MPI_CHAR, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  const Shared<int> allocation(1);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+// Each round adds to a place of its own, so a lost accumulate and a doubled one cannot cancel.
+void accumulate_and_count(int rounds, const std::function<void(int round)>& before) {
+  constexpr int kBlock = 1024;
+  const Shared<double> sums(rounds * kBlock);
+  const Shared<long> counter(1);
+  std::vector<double> block(kBlock, 1 << 4 * me);
+  double one = 1;
+  long ticket;
+  for (int round = 0; round < rounds; ++round) {
+    before(round);
+    for (int rank = 0; rank < kRanks; ++rank)
+      ARMCI_Acc(ARMCI_ACC_DBL, &one, block.data(), sums[rank] + round * kBlock, kBlock * sizeof(double), rank);
+    ARMCI_Rmw(ARMCI_FETCH_AND_ADD_LONG, &ticket, counter[3], 1, 3);
+  }
+  ARMCI_Barrier();
+  EXPECT_EQ(std::count(sums[me], sums[me] + rounds * kBlock, 0x1111), rounds * kBlock);
+  EXPECT_EQ(ARMCI_GetValueLong(counter[3], 3), rounds * kRanks);
+}
+
+// CMakeLists.txt runs each of these by itself, on two nodes, and checks what it prints.
+
+TEST(Fault, Resets) {
+  ASSERT_STREQ(getenv("FERRY_PORT"), "7000") << "run this through ctest, which gives it a network of its own";
+  accumulate_and_count(500, [](int round) {
+    if (me != 1 || round % 10 != 0) return;
+    EXPECT_EQ(std::system("ss -KHtn '( dport = 7000 or dport = 7001 )'"), 0);
+  });
+}
+
+TEST(Fault, Pause) {
+  std::jthread resume;
+  accumulate_and_count(500, [&](int round) {
+    if (me != 2 || round != 100) return;
+    const pid_t agent = own_agent();
+    ASSERT_NE(agent, 0);
+    kill(agent, SIGSTOP);
+    resume = std::jthread([agent] {
+      sleep(3);
+      kill(agent, SIGCONT);
+    });
+  });
+}
+
+TEST(Fault, SilentNodeDuringABarrier) {
+  ARMCI_Barrier();
+  if (me == 2) {
+    ASSERT_NE(own_agent(), 0);
+    kill(own_agent(), SIGSTOP);
+  }
+  if (me >= 2) sleep(1000);
+  ARMCI_Barrier();
+}
+
+TEST(Fault, WildPointer) {
+  int local;
+  ARMCI_Get(&local, &local, sizeof local, next);
+}
+
+}  // namespace

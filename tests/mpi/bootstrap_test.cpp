@@ -1,0 +1,58 @@
+// ferry_init_mpi, on 4 ranks with FERRY_RANKS_PER_NODE=2.
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "agents.h"
+#include "ferry_mpi.h"
+
+namespace {
+
+using testing::HasSubstr;
+
+int mpi_rank() {
+  int rank;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  return rank;
+}
+
+// If the agent stays, the test runs into its time limit.
+void wait_for_agent_to_go() {
+  while (own_agent()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+}
+
+TEST(Bootstrap, AFailureOnOneNodeReachesEveryRankAndLeavesNoAgent) {
+  if (mpi_rank() == 2) setenv("FERRY_AGENT", "/no/such/agent", 1);
+  EXPECT_NE(ferry_init_mpi(MPI_COMM_WORLD), FERRY_OK);
+  EXPECT_THAT(ferry_last_error(), HasSubstr("rank 2: FERRY_AGENT=/no/such/agent"));
+  unsetenv("FERRY_AGENT");
+  wait_for_agent_to_go();
+}
+
+TEST(Bootstrap, StartsOneAgentOnEachNodeThatInheritsNothingAndEndsWithTheJob) {
+  int pipe_ends[2];
+  ASSERT_EQ(pipe(pipe_ends), 0);
+  ASSERT_EQ(ferry_init_mpi(MPI_COMM_WORLD), FERRY_OK) << ferry_last_error();
+  EXPECT_EQ(ferry_rank(), mpi_rank());
+  for (int rank = 0; rank < 4; ++rank) EXPECT_EQ(ferry_node_of(rank), rank / 2);
+  EXPECT_EQ(own_agent() != 0, mpi_rank() % 2 == 0);
+  EXPECT_EQ(waitpid(-1, nullptr, WNOHANG), -1) << "the rank has a child";
+
+  close(pipe_ends[1]);
+  pollfd reader{pipe_ends[0], POLLIN};
+  EXPECT_EQ(poll(&reader, 1, 0), 1) << "the agent holds the program's descriptors";
+
+  ferry_segment counter;
+  ASSERT_EQ(ferry_alloc(8, nullptr, &counter), FERRY_OK) << ferry_last_error();
+  EXPECT_EQ(ferry_fetch_add({counter, 0, 0}, FERRY_INT64, 1, nullptr, nullptr), FERRY_OK);
+  EXPECT_EQ(ferry_barrier(), FERRY_OK);
+  std::int64_t count = 0;
+  EXPECT_EQ(ferry_get(&count, {counter, 0, 0}, 8, nullptr), FERRY_OK);
+  EXPECT_EQ(count, 4);
+  EXPECT_EQ(ferry_finalize(), FERRY_OK);
+  wait_for_agent_to_go();
+}
+
+}  // namespace
