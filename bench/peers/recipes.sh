@@ -1,51 +1,93 @@
-# How to build Global Arrays' tests, its two native runtimes and NWChem in $work. Source it after debian.sh.
+# Builds other people's programs from Debian's source packages, in the folder $work. Source it after scripts/common.sh.
 
-jobs=${JOBS:-$(nproc)}
+root=$PWD
+work=$(mkdir -p "$work" && realpath "$work")
 system_libraries=/usr/lib/$(uname -m)-linux-gnu
-build_packages=(build-essential gfortran dpkg-dev autoconf automake libtool pkg-config openmpi-bin libopenmpi-dev)
-ga_packages=(libglobalarrays-dev libarmci-mpi-dev libscalapack-openmpi-dev libblas-dev liblapack-dev)
+
+die() { say "$@" && exit 1; }
+
+# step NAME COMMAND...: runs the command in a subshell unless it has succeeded before, with its output in a log.
+step() {
+  local name=$1
+  shift
+  mkdir -p "$work/log"
+  (
+    flock 9
+    [[ ! -e $work/log/$name.done ]] || exit 0
+    say "$name (log: $work/log/$name.log)"
+    set +e
+    (set -e && "$@") >"$work/log/$name.log" 2>&1 9>&-
+    (($? == 0)) || { tail -n 20 "$work/log/$name.log" >&2 && die "$name failed"; }
+    touch "$work/log/$name.done"
+  ) 9>"$work/log/$name.lock"
+}
+
+# unpack_source PACKAGE: puts it in $work/PACKAGE. It comes from the Debian mirror that apt already uses, through a
+# private list of sources, so the system's own list stays as it is.
+unpack_source() {
+  local apt=$work/apt-$1 options
+  rm -rf "$apt" "${work:?}/$1"
+  mkdir -p "$apt"/{lists/partial,cache,none}
+  apt-get indextargets --no-release-info --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Created-By: Packages' \
+    "Release: $(. /etc/os-release && echo "$VERSION_CODENAME")" 'Component: main' | sort -u >"$apt/sources.list"
+  options=(-o Dir::Etc::SourceList="$apt/sources.list" -o Dir::Etc::SourceParts="$apt/none"
+    -o Dir::State::Lists="$apt/lists" -o Dir::Cache="$apt/cache")
+  apt-get "${options[@]}" update
+  (cd "$apt" && apt-get "${options[@]}" source --download-only "$1")
+  dpkg-source --extract "$apt"/*.dsc "$work/$1"
+  rm -rf "$apt"
+}
 
 unpack_ga() {
-    unpack_source ga
-    cd "$work/ga" && autoreconf -fi
+  unpack_source ga
+  cd "$work/ga" && autoreconf -fi
 }
 
 # configure_ga DIRECTORY OPTIONS...
 configure_ga() {
-    rm -rf "${work:?}/$1" && mkdir "$work/$1" && cd "$work/$1"
-    shift
-    ../ga/configure MPICC=mpicc.openmpi MPICXX=mpicxx.openmpi MPIF77=mpif77.openmpi "$@"
+  rm -rf "${work:?}/$1" && mkdir "$work/$1" && cd "$work/$1"
+  shift
+  ../ga/configure MPICC=mpicc.openmpi MPICXX=mpicxx.openmpi MPIF77=mpif77.openmpi "$@"
 }
 
 # The tests are configured as Debian configures the library that they are linked with.
 configure_ga_tests() {
-    configure_ga ga-tests --with-tcgmsg --with-scalapack=-lscalapack-openmpi --with-blas4=-lblas \
-        --with-lapack=-llapack --with-mpi --with-armci=-larmci-openmpi MPI_FLAVOR=openmpi LDFLAGS=-pthread
-    make config.fh global/src/ga-wapi.h global/src/ga-wapidefs.h
+  configure_ga ga-tests --with-tcgmsg --with-scalapack=-lscalapack-openmpi --with-blas4=-lblas \
+    --with-lapack=-llapack --with-mpi --with-armci=-larmci-openmpi MPI_FLAVOR=openmpi LDFLAGS=-pthread
+  make config.fh global/src/ga-wapi.h global/src/ga-wapidefs.h
 }
 
 nwchem_make() {
-    NWCHEM_TOP=$work/nwchem NWCHEM_TARGET=LINUX64 FC=gfortran USE_MPI=y USE_MPIF=y USE_MPIF4=y USE_NOFSCHECK=y \
-        USE_64TO32=y BLAS_SIZE=4 BLASOPT="-lblas -llapack" LAPACK_LIB=-llapack USE_SCALAPACK=y SCALAPACK_SIZE=4 \
-        SCALAPACK=-lscalapack-openmpi EXTERNAL_GA_PATH=$system_libraries/ga/openmpi \
-        NWCHEM_MODULES="nwdft driver solvation mp2_grad ccsd tce" make -C "$work/nwchem/src" "$@"
+  NWCHEM_TOP=$work/nwchem NWCHEM_TARGET=LINUX64 FC=gfortran USE_MPI=y USE_MPIF=y USE_MPIF4=y USE_NOFSCHECK=y \
+    USE_64TO32=y BLAS_SIZE=4 BLASOPT="-lblas -llapack" LAPACK_LIB=-llapack USE_SCALAPACK=y SCALAPACK_SIZE=4 \
+    SCALAPACK=-lscalapack-openmpi EXTERNAL_GA_PATH=$system_libraries/ga/openmpi \
+    NWCHEM_MODULES="nwdft driver solvation mp2_grad ccsd tce" make -C "$work/nwchem/src" "$@"
 }
 
 # Leaves $work/nwchem-armci-mpi.
 build_nwchem() {
-    sed -i 's/MAKEFLAGS = -j 1 /MAKEFLAGS = /' "$work/nwchem/src/config/makefile.h"
-    nwchem_make nwchem_config
-    nwchem_make 64_to_32
-    nwchem_make -j"$jobs"
-    cp "$work/nwchem/bin/LINUX64/nwchem" "$work/nwchem-armci-mpi"
+  sed -i 's/MAKEFLAGS = -j 1 /MAKEFLAGS = /' "$work/nwchem/src/config/makefile.h"
+  nwchem_make nwchem_config
+  nwchem_make 64_to_32
+  nwchem_make -j"$jobs"
+  cp "$work/nwchem/bin/LINUX64/nwchem" "$work/nwchem-armci-mpi"
 }
 
 # build_native mpi-pr|classic: one of Global Arrays' own runtimes, installed in $work/NAME.
 build_native() {
-    local folder=comex network=--with-mpi-pr
-    [[ $1 == mpi-pr ]] || folder=armci network=--with-sockets
-    rm -rf "$work/build-$1" && mkdir "$work/build-$1" && cd "$work/build-$1"
-    ../ga/$folder/configure MPICC=mpicc.openmpi MPICXX=mpicxx.openmpi CFLAGS="-O3 -march=native -fcommon" \
-        --prefix="$work/$1" --with-mpi $network --without-blas --disable-f77 --disable-shared
-    make -j"$jobs" install
+  local folder=comex network=--with-mpi-pr
+  [[ $1 == mpi-pr ]] || folder=armci network=--with-sockets
+  rm -rf "$work/build-$1" && mkdir "$work/build-$1" && cd "$work/build-$1"
+  ../ga/$folder/configure MPICC=mpicc.openmpi MPICXX=mpicxx.openmpi CFLAGS="-O3 -march=native -fcommon" \
+    --prefix="$work/$1" --with-mpi $network --without-blas --disable-f77 --disable-shared
+  make -j"$jobs" install
+}
+
+# Builds ferry in build/, and sets $ferry_libraries to what links its libarmci.
+build_ferry() {
+  install_packages build mpi peers
+  configure build -DCMAKE_BUILD_TYPE=Release
+  cmake --build build --parallel "$jobs" --target halcyon ferry-armci-openmpi ferry_agent >"$work/ferry.log" ||
+    { tail -n 20 "$work/ferry.log" >&2 && die "ferry did not build"; }
+  ferry_libraries="-L$root/build/lib -Wl,-rpath,$root/build/lib -lferry-armci-openmpi"
 }
