@@ -11,5 +11,6 @@ namespace ferry::cli {
 using Action = std::function<int()>;
 Action define_run(CLI::App& command);
 Action define_info(CLI::App& command);
+Action define_bench(CLI::App& command);
 
 }  // namespace ferry::cli

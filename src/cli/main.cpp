@@ -18,6 +18,7 @@ const struct {
 } kCommands[] = {
     {"run", "Start a job, or this machine's part of one", define_run},
     {"info", "List every setting, with its value and its meaning", define_info},
+    {"bench", "Measure ferry on this machine", define_bench},
 };
 
 }  // namespace

@@ -1,0 +1,76 @@
+// Everyone accumulates into one mirrored 64 KiB block of exact sums, with a fence after every 16.
+#include <thread>
+
+#include "bench/arena.h"
+
+namespace bench {
+namespace {
+
+constexpr std::size_t kBlockBytes = 64 << 10;
+
+std::int64_t hammer(Arena& arena, int target, Duration duration) {
+  std::int64_t done = 0;
+  for (const auto end = Clock::now() + duration; Clock::now() < end;) {
+    arena.accumulate({target, 0});
+    if (++done % 16 == 0) patient::fence();
+  }
+  patient::fence();
+  return done;
+}
+
+}  // namespace
+
+void hot(Run& run) {
+  Arena arena(run, {1, 1, kBlockBytes, FERRY_SUMS_EXACT});
+  hammer(arena, 0, run.duration / 10);
+  barrier();
+
+  const std::uint64_t merges_before = patient::node_counters().merges;
+  std::int64_t mine = 0, total = 0;
+  const Duration elapsed = time_of([&] { total = reduced(mine = hammer(arena, 0, run.duration), FERRY_SUM); });
+  const std::int64_t merges = patient::leads_node() ? patient::node_counters().merges - merges_before : 0;
+  run.add("accumulates_per_s", total / apps::in_seconds(elapsed), "all ranks into one 64 KiB block");
+  run.add("slowest_to_mean_ratio", 1.0 * reduced(mine, FERRY_MIN) * ferry_size() / total,
+          "the slowest rank's rate against the mean");
+  run.add("merged_ratio", 1.0 * reduced(merges, FERRY_SUM) / total, "share that merged before it travelled");
+  arena.audit();
+}
+
+// The last rank leaves the crowd and reads from the other ranks of node 0, while the hot block is on that node and
+// while it is on node 1. The two alternate, so that a change in the machine's load meets both.
+void hot_neighbours(Run& run) {
+  constexpr int kRounds = 3;
+  const int per_node = ranks_per_node(3, 2);
+  Arena crowd(run, {per_node + 1, 1, kBlockBytes, FERRY_SUMS_EXACT});
+  Arena neighbours(run, {per_node, 1, 4 << 10, FERRY_SUMS_SERIAL});
+
+  const auto round = [&](int hot_rank, Histogram& waits) {
+    barrier();
+    if (ferry_rank() < ferry_size() - 1) {
+      hammer(crowd, hot_rank, run.duration / kRounds);
+      return;
+    }
+    const auto end = Clock::now() + run.duration / kRounds;
+    int i = 0;
+    do {
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+      waits.record(time_of([&] { neighbours.get({1 + i++ % (per_node - 1), 0}); }));
+    } while (Clock::now() < end);
+  };
+  Histogram warming_up, beside, away;
+  round(per_node, warming_up);
+  for (int i = 0; i < kRounds; ++i) {
+    round(0, beside);
+    round(per_node, away);
+  }
+
+  allreduce(beside.counts(), FERRY_SUM);
+  allreduce(away.counts(), FERRY_SUM);
+  run.add("get_beside_p99_us", beside.percentile_us(99), "4 KiB gets from the other ranks of the hot block's node");
+  run.add("get_away_p99_us", away.percentile_us(99), "the same gets, with the hot block on another node");
+  run.add("get_beside_to_away_ratio", beside.percentile_us(99) / away.percentile_us(99),
+          "the first against the second");
+  crowd.audit();
+}
+
+}  // namespace bench

@@ -1,0 +1,163 @@
+// `ferry bench`: starts ferry-bench on the cluster that each benchmark is meant for, and shows what it measured.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <cmath>
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <system_error>
+
+#include "base/fd.h"
+#include "cli/commands.h"
+
+namespace ferry::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Job {
+  std::string benchmark;  // What the user asks for.
+  std::string name, mode;
+  int nodes, ranks_per_node;
+  std::string setting;
+};
+
+const Job kJobs[] = {
+    {"latency", "latency", "latency", 2, 2},
+    {"bandwidth", "bandwidth", "bandwidth", 2, 2},
+    {"agent", "agent_4k", "agent-small", 9, 16},
+    {"agent", "agent_64k", "agent-large", 9, 16, "FERRY_LANES=4"},
+    {"idle", "idle", "idle", 9, 16},
+    {"hot", "hot_unmerged", "hot", 16, 16, "FERRY_MERGE=off"},
+    {"hot", "hot", "hot", 16, 16},
+    {"hot", "hot_neighbours", "hot-neighbours", 16, 16},
+    {"footprint", "footprint", "footprint", 16, 16},
+};
+const std::vector<std::string> kBenchmarks = {"latency", "bandwidth", "agent", "idle", "hot", "footprint"};
+
+struct Options {
+  std::vector<std::string> benchmarks = kBenchmarks;
+  int nodes = 0, ranks_per_node = 0;
+  double seconds = 3;
+  bool json = false;
+};
+
+struct Finished {
+  bool succeeded;
+  std::string output;
+};
+
+Finished capture(std::vector<std::string> command) {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) throw std::system_error(errno, std::generic_category(), "pipe");
+  Fd reader(ends[0]), writer(ends[1]);
+  std::vector<char*> arguments;
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, writer.get(), STDOUT_FILENO);
+  pid_t child;
+  const int error = posix_spawnp(&child, arguments[0], &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), command[0]);
+  writer = {};
+
+  std::string output;
+  char chunk[4096];
+  for (ssize_t bytes; (bytes = read(reader.get(), chunk, sizeof chunk)) > 0;) output.append(chunk, bytes);
+  int status = -1;
+  waitpid(child, &status, 0);
+  return {status == 0, output};
+}
+
+Json run_job(const Job& job, const Options& options) {
+  const auto self = std::filesystem::read_symlink("/proc/self/exe");
+  const int nodes = options.nodes ? options.nodes : job.nodes;
+  const int ranks = options.ranks_per_node ? options.ranks_per_node : job.ranks_per_node;
+  const std::chrono::nanoseconds now = std::chrono::steady_clock::now().time_since_epoch();
+  std::vector<std::string> command = {self,
+                                      "run",
+                                      fmt::format("--nodes={}", nodes),
+                                      fmt::format("--ranks-per-node={}", ranks),
+                                      "--",
+                                      self.parent_path() / "ferry-bench",
+                                      job.mode,
+                                      fmt::format("--seconds={}", options.seconds),
+                                      fmt::format("--launched-ns={}", now.count())};
+  if (!job.setting.empty()) command.insert(command.begin(), {"env", job.setting});
+
+  const auto [succeeded, output] = capture(std::move(command));
+  const Json printed = Json::parse(output, nullptr, /*allow_exceptions=*/false);
+  if (!printed.is_object() || (!succeeded && printed.at("verified")))
+    throw std::runtime_error(fmt::format("the {} benchmark failed", job.name));
+  Json result = {{"nodes", nodes}, {"ranks_per_node", ranks}, {"setting", job.setting}};
+  result.update(printed);
+  return result;
+}
+
+void add_gain_of_merging(Json& results) {
+  const auto rate = [&](const char* job) -> double { return results[job]["figures"]["accumulates_per_s"]["value"]; };
+  const double gain = rate("hot") / rate("hot_unmerged");
+  results["hot"]["figures"]["merged_to_unmerged_ratio"] = {{"value", gain},
+                                                           {"meaning", "the rate against FERRY_MERGE=off"}};
+}
+
+// A figure's name ends in its unit.
+std::string_view unit_of(std::string_view name) {
+  constexpr std::pair<std::string_view, std::string_view> kUnits[] = {
+      {"_us", "us"}, {"_ms", "ms"}, {"_kib", "KiB"}, {"_mb_per_s", "MB/s"}, {"_per_s", "/s"}, {"_cores", "cores"}};
+  for (const auto& [suffix, unit] : kUnits)
+    if (name.ends_with(suffix)) return unit;
+  return "";
+}
+
+void print_table(const Job& job, const Json& result) {
+  fmt::print("{}: {} nodes of {} ranks{}{}; {}\n", job.name, result["nodes"].get<int>(),
+             result["ranks_per_node"].get<int>(), job.setting.empty() ? "" : ", ", job.setting,
+             result["verified"] ? "every answer was right" : "WRONG ANSWERS");
+  for (const auto& [name, figure] : result["figures"].items()) {
+    const double value = figure["value"].is_number() ? figure["value"].get<double>() : NAN;
+    const int decimals = value >= 100 ? 0 : value >= 10 ? 1 : value >= 1 ? 2 : 3;
+    fmt::print("  {:>9.{}f} {:<5}  {}\n", value, decimals, unit_of(name), figure["meaning"].get<std::string>());
+  }
+  fmt::print("\n");
+  std::fflush(stdout);
+}
+
+int run_benchmarks(const Options& options) {
+  Json results = Json::object();
+  bool verified = true;
+  for (const Job& job : kJobs) {
+    if (std::ranges::count(options.benchmarks, job.benchmark) == 0) continue;
+    results[job.name] = run_job(job, options);
+    if (job.name == "hot") add_gain_of_merging(results);
+    if (!options.json) print_table(job, results[job.name]);
+    verified = verified && results[job.name]["verified"];
+  }
+  if (options.json) fmt::print("{}\n", results.dump(2));
+  return verified ? 0 : 1;
+}
+
+}  // namespace
+
+Action define_bench(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  command.add_option("benchmarks", options->benchmarks, "Which to run (default: all)")
+      ->check(CLI::IsMember(kBenchmarks));
+  command.add_option("--seconds", options->seconds, "How long to measure each load; one kind of transfer gets a tenth")
+      ->check(CLI::Range(0.001, 3600.0))
+      ->capture_default_str();
+  command.add_option("--nodes", options->nodes, "Instead of each benchmark's own number")->check(CLI::PositiveNumber);
+  command.add_option("--ranks-per-node", options->ranks_per_node, "Likewise")->check(CLI::PositiveNumber);
+  command.add_flag("--json", options->json, "Print one JSON object instead of tables");
+  return [options] { return run_benchmarks(*options); };
+}
+
+}  // namespace ferry::cli
