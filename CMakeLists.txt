@@ -33,8 +33,16 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 add_subdirectory(src)
 add_subdirectory(apps)
-include(cmake/install.cmake)
 
+# The Fortran module is built if there is a compiler for it.
+include(CheckLanguage)
+check_language(Fortran)
+if(CMAKE_Fortran_COMPILER)
+  enable_language(Fortran)
+endif()
+add_subdirectory(bindings)
+add_subdirectory(examples)
+include(cmake/install.cmake)
 
 if(FERRY_TESTS)
   enable_testing()

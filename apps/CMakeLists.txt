@@ -1,6 +1,4 @@
 # Programs that run as ranks. They see the public interface and nothing else of ferry.
 add_subdirectory(common)
 add_subdirectory(halcyon)
-if(TARGET ferry)
-  add_subdirectory(bench)
-endif()
+add_subdirectory(bench)

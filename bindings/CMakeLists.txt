@@ -1,0 +1,4 @@
+add_subdirectory(python)
+if(CMAKE_Fortran_COMPILER)
+  add_subdirectory(fortran)
+endif()

@@ -1,0 +1,263 @@
+! ferry.h, declaration by declaration.
+! Pieces are `target` here and in the wrappers: otherwise gfortran assumes that a call leaves what they point to alone.
+module ferry_c_interface
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  enum, bind(c)
+    enumerator :: FERRY_OK = 0, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, &
+      FERRY_ERR_UNREACHABLE, FERRY_ERR_TIMEOUT, FERRY_ERR_UNPROTECTED, FERRY_ERR_INEXACT, FERRY_ERR_RANKS_FAILED, &
+      FERRY_ERR_LOST, FERRY_ERR_EXPELLED
+    enumerator :: FERRY_INT32 = 0, FERRY_INT64, FERRY_FLOAT, FERRY_DOUBLE, FERRY_COMPLEX_FLOAT, FERRY_COMPLEX_DOUBLE
+    enumerator :: FERRY_SUM = 0, FERRY_MIN, FERRY_MAX
+    enumerator :: FERRY_READ = 0, FERRY_WRITE
+    enumerator :: FERRY_SUMS_SERIAL = 0, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED
+  end enum
+
+  type, bind(c) :: ferry_segment
+    integer(c_int64_t) :: id = 0
+  end type
+  type, bind(c) :: ferry_request
+    integer(c_int64_t) :: id = 0
+  end type
+  type, bind(c) :: ferry_address
+    type(ferry_segment) :: segment
+    integer(c_int) :: rank
+    integer(c_size_t) :: offset = 0
+  end type
+  type, bind(c) :: ferry_shape
+    integer(c_int) :: dimensions = 1
+    integer(c_size_t) :: count(8) = 0, local_stride(8) = 0, remote_stride(8) = 0
+  end type
+  type, bind(c) :: ferry_piece
+    type(c_ptr) :: local
+    integer(c_size_t) :: offset, bytes
+  end type
+  type, bind(c) :: ferry_bootstrap
+    integer(c_size_t) :: size
+    integer(c_int) :: rank, ranks
+    type(c_ptr) :: context
+    type(c_funptr) :: allgather, broadcast
+  end type
+  type, bind(c) :: ferry_counters
+    integer(c_size_t) :: size
+    integer(c_int64_t) :: agent_cpu_ns, requests_served, bytes_sent, cache_hits, cache_misses, merges, retries, &
+      failovers, shards_at_risk
+  end type
+  type, bind(c) :: alloc_options
+    integer(c_size_t) :: size = 0
+    integer(c_int) :: unmirrored = 0, sums = FERRY_SUMS_SERIAL
+    real(c_double) :: quantum = 0
+  end type
+
+  interface
+    type(c_ptr) function c_status_name(status) bind(c, name='ferry_status_name')
+      import
+      integer(c_int), value :: status
+    end function
+    type(c_ptr) function c_last_error() bind(c, name='ferry_last_error')
+      import
+    end function
+    integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+      import
+      type(c_ptr), value :: text
+    end function
+    integer(c_int) function ferry_rank() bind(c, name='ferry_rank')
+      import
+    end function
+    integer(c_int) function ferry_size() bind(c, name='ferry_size')
+      import
+    end function
+    integer(c_int) function ferry_node_of(rank) bind(c, name='ferry_node_of')
+      import
+      integer(c_int), value :: rank
+    end function
+    integer(c_int) function c_init() bind(c, name='ferry_init')
+      import
+    end function
+    integer(c_int) function c_init_with(bootstrap) bind(c, name='ferry_init_with')
+      import
+      type(ferry_bootstrap), intent(in) :: bootstrap
+    end function
+    integer(c_int) function c_finalize() bind(c, name='ferry_finalize')
+      import
+    end function
+    integer(c_int) function c_alloc(bytes, options, segment) bind(c, name='ferry_alloc')
+      import
+      integer(c_size_t), value :: bytes
+      type(alloc_options), intent(in) :: options
+      type(ferry_segment) :: segment
+    end function
+    integer(c_int) function c_alloc_group(ranks, count, bytes, options, segment) bind(c, name='ferry_alloc_group')
+      import
+      integer(c_int), intent(in) :: ranks(*)
+      integer(c_int), value :: count
+      integer(c_size_t), value :: bytes
+      type(alloc_options), intent(in) :: options
+      type(ferry_segment) :: segment
+    end function
+    integer(c_int) function c_free(segment) bind(c, name='ferry_free')
+      import
+      type(ferry_segment), value :: segment
+    end function
+    integer(c_int) function c_seal(segment) bind(c, name='ferry_seal')
+      import
+      type(ferry_segment), value :: segment
+    end function
+    integer(c_int) function c_unseal(segment) bind(c, name='ferry_unseal')
+      import
+      type(ferry_segment), value :: segment
+    end function
+    integer(c_int) function c_segment_size(segment, rank, bytes) bind(c, name='ferry_segment_size')
+      import
+      type(ferry_segment), value :: segment
+      integer(c_int), value :: rank
+      integer(c_size_t) :: bytes
+    end function
+    integer(c_int) function c_buffer_alloc(bytes, buffer) bind(c, name='ferry_buffer_alloc')
+      import
+      integer(c_size_t), value :: bytes
+      type(c_ptr) :: buffer
+    end function
+    integer(c_int) function c_buffer_free(buffer) bind(c, name='ferry_buffer_free')
+      import
+      type(c_ptr), value :: buffer
+    end function
+    integer(c_int) function c_put_strided(to, from, shape, request) bind(c, name='ferry_put_strided')
+      import
+      type(ferry_address), value :: to
+      type(c_ptr), value :: from
+      type(ferry_shape), intent(in) :: shape
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_get_strided(to, from, shape, request) bind(c, name='ferry_get_strided')
+      import
+      type(c_ptr), value :: to
+      type(ferry_address), value :: from
+      type(ferry_shape), intent(in) :: shape
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_accumulate_strided(to, from, shape, type, scale, request) &
+        bind(c, name='ferry_accumulate_strided')
+      import
+      type(ferry_address), value :: to
+      type(c_ptr), value :: from, scale
+      type(ferry_shape), intent(in) :: shape
+      integer(c_int), value :: type
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_put_vector(to, pieces, count, request) bind(c, name='ferry_put_vector')
+      import
+      type(ferry_address), value :: to
+      type(ferry_piece), intent(in), target :: pieces(*)
+      integer(c_size_t), value :: count
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_get_vector(from, pieces, count, request) bind(c, name='ferry_get_vector')
+      import
+      type(ferry_address), value :: from
+      type(ferry_piece), intent(in), target :: pieces(*)
+      integer(c_size_t), value :: count
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_accumulate_vector(to, pieces, count, type, scale, request) &
+        bind(c, name='ferry_accumulate_vector')
+      import
+      type(ferry_address), value :: to
+      type(ferry_piece), intent(in), target :: pieces(*)
+      integer(c_size_t), value :: count
+      integer(c_int), value :: type
+      type(c_ptr), value :: scale
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_fetch_add(at, type, add, old, request) bind(c, name='ferry_fetch_add')
+      import
+      type(ferry_address), value :: at
+      integer(c_int), value :: type
+      integer(c_int64_t), value :: add
+      integer(c_int64_t), optional, target :: old
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_swap(at, type, value, old, request) bind(c, name='ferry_swap')
+      import
+      type(ferry_address), value :: at
+      integer(c_int), value :: type
+      integer(c_int64_t), value :: value
+      integer(c_int64_t), optional, target :: old
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_compare_swap(at, type, expected, value, old, request) bind(c, name='ferry_compare_swap')
+      import
+      type(ferry_address), value :: at
+      integer(c_int), value :: type
+      integer(c_int64_t), value :: expected, value
+      integer(c_int64_t), optional, target :: old
+      type(ferry_request), optional :: request
+    end function
+    integer(c_int) function c_wait(request) bind(c, name='ferry_wait')
+      import
+      type(ferry_request) :: request
+    end function
+    integer(c_int) function c_test(request, done) bind(c, name='ferry_test')
+      import
+      type(ferry_request) :: request
+      integer(c_int) :: done
+    end function
+    integer(c_int) function c_abandon(request) bind(c, name='ferry_abandon')
+      import
+      type(ferry_request) :: request
+    end function
+    integer(c_int) function c_resume(request) bind(c, name='ferry_resume')
+      import
+      type(ferry_request) :: request
+    end function
+    integer(c_int) function c_flush(rank) bind(c, name='ferry_flush')
+      import
+      integer(c_int), value :: rank
+    end function
+    integer(c_int) function c_fence() bind(c, name='ferry_fence')
+      import
+    end function
+    integer(c_int) function c_barrier() bind(c, name='ferry_barrier')
+      import
+    end function
+    integer(c_int) function c_allreduce(values, count, type, reduction) bind(c, name='ferry_allreduce')
+      import
+      type(c_ptr), value :: values
+      integer(c_size_t), value :: count
+      integer(c_int), value :: type, reduction
+    end function
+    integer(c_int) function c_rank_failed(rank) bind(c, name='ferry_rank_failed')
+      import
+      integer(c_int), value :: rank
+    end function
+    integer(c_int) function c_access_begin(at, bytes, access, pointer) bind(c, name='ferry_access_begin')
+      import
+      type(ferry_address), value :: at
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: access
+      type(c_ptr) :: pointer
+    end function
+    integer(c_int) function c_access_end(pointer) bind(c, name='ferry_access_end')
+      import
+      type(c_ptr), value :: pointer
+    end function
+    integer(c_int) function c_pointer(at, pointer) bind(c, name='ferry_pointer')
+      import
+      type(ferry_address), value :: at
+      type(c_ptr) :: pointer
+    end function
+    integer(c_int) function c_lock(mutex) bind(c, name='ferry_lock')
+      import
+      type(ferry_address), value :: mutex
+    end function
+    integer(c_int) function c_unlock(mutex) bind(c, name='ferry_unlock')
+      import
+      type(ferry_address), value :: mutex
+    end function
+    integer(c_int) function c_node_counters(counters) bind(c, name='ferry_node_counters')
+      import
+      type(ferry_counters) :: counters
+    end function
+  end interface
+end module

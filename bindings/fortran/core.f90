@@ -1,0 +1,270 @@
+! The calls that do not depend on an element's type.
+module ferry_core
+  use, intrinsic :: iso_fortran_env, only: error_unit
+  use ferry_c_interface
+  implicit none
+
+  ! ferry_at(segment, rank [, offset]), with the offset in bytes and of either integer kind.
+  interface ferry_at
+    module procedure at_32, at_64
+  end interface
+
+contains
+
+  ! Hands a status to the caller, or else stops on anything but the loss of the mirror.
+  subroutine report(status, stat)
+    integer(c_int), intent(in) :: status
+    integer, intent(out), optional :: stat
+    logical, save :: warned = .false.
+    if (present(stat)) then
+      stat = status
+    else if (status == FERRY_ERR_UNPROTECTED) then
+      if (.not. warned) write (error_unit, '(2a)') 'ferry: warning: ', ferry_last_error()
+      warned = .true.
+    else if (status /= FERRY_OK) then
+      write (error_unit, '(4a)') 'ferry: ', ferry_status_name(status), ': ', ferry_last_error()
+      error stop
+    end if
+  end subroutine
+
+  function from_c(text) result(string)
+    type(c_ptr), intent(in) :: text
+    character(:), allocatable :: string
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(text, letters, [c_strlen(text)])
+    allocate (character(size(letters)) :: string)
+    if (len(string) > 0) string = transfer(letters, string)
+  end function
+
+  function ferry_status_name(status) result(name)
+    integer, intent(in) :: status
+    character(:), allocatable :: name
+    name = from_c(c_status_name(status))
+  end function
+
+  function ferry_last_error() result(message)
+    character(:), allocatable :: message
+    message = from_c(c_last_error())
+  end function
+
+  logical function ferry_rank_failed(rank)
+    integer, intent(in) :: rank
+    ferry_rank_failed = c_rank_failed(rank) /= 0
+  end function
+
+  pure type(ferry_address) function at_32(segment, rank, offset) result(at)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(in) :: rank
+    integer(c_int32_t), intent(in), optional :: offset
+    at = ferry_address(segment, rank)
+    if (present(offset)) at%offset = offset
+  end function
+
+  pure type(ferry_address) function at_64(segment, rank, offset) result(at)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(in) :: rank
+    integer(c_int64_t), intent(in) :: offset
+    at = ferry_address(segment, rank, offset)
+  end function
+
+  ! Lays a local array of the shape `extents` over part of a remote array of the shape `within`, if there is one.
+  pure type(ferry_shape) function patch(element_bytes, extents, within)
+    integer, intent(in) :: element_bytes
+    integer(c_size_t), intent(in) :: extents(:)
+    integer, intent(in), optional :: within(:)
+    integer :: d
+    patch%count(1) = element_bytes*product(extents)
+    if (.not. present(within)) return
+    if (size(within) /= size(extents) .or. size(extents) > 8) then
+      patch%dimensions = 0  ! The library refuses this.
+    else if (size(extents) > 1) then
+      patch%dimensions = size(extents)
+      patch%count(:size(extents)) = [element_bytes*extents(1), extents(2:)]
+      do d = 2, size(extents)
+        patch%local_stride(d) = element_bytes*product(extents(:d - 1))
+        patch%remote_stride(d) = element_bytes*product(int(within(:d - 1), c_size_t))
+      end do
+    end if
+    if (patch%dimensions > 0) then
+      if (any(extents > within)) patch%dimensions = 0
+    end if
+  end function
+
+  pure integer(c_int) function word_type(type)
+    integer, intent(in), optional :: type
+    word_type = FERRY_INT64
+    if (present(type)) word_type = type
+  end function
+
+  subroutine ferry_init(stat)
+    integer, intent(out), optional :: stat
+    call report(c_init(), stat)
+  end subroutine
+
+  subroutine ferry_init_with(bootstrap, stat)
+    type(ferry_bootstrap), intent(in) :: bootstrap
+    integer, intent(out), optional :: stat
+    call report(c_init_with(bootstrap), stat)
+  end subroutine
+
+  subroutine ferry_finalize(stat)
+    integer, intent(out), optional :: stat
+    call report(c_finalize(), stat)
+  end subroutine
+
+  ! Among all ranks, or those in `group`.
+  subroutine ferry_alloc(bytes, segment, mirrored, sums, quantum, group, stat)
+    integer(c_size_t), intent(in) :: bytes
+    type(ferry_segment), intent(out) :: segment
+    logical, intent(in), optional :: mirrored
+    integer, intent(in), optional :: sums, group(:)
+    real(c_double), intent(in), optional :: quantum
+    integer, intent(out), optional :: stat
+    type(alloc_options) :: options
+    options%size = c_sizeof(options)
+    if (present(mirrored)) options%unmirrored = merge(0, 1, mirrored)
+    if (present(sums)) options%sums = sums
+    if (present(quantum)) options%quantum = quantum
+    if (present(group)) then
+      call report(c_alloc_group(group, size(group), bytes, options, segment), stat)
+    else
+      call report(c_alloc(bytes, options, segment), stat)
+    end if
+  end subroutine
+
+  subroutine ferry_free(segment, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_free(segment), stat)
+  end subroutine
+
+  subroutine ferry_seal(segment, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_seal(segment), stat)
+  end subroutine
+
+  subroutine ferry_unseal(segment, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_unseal(segment), stat)
+  end subroutine
+
+  subroutine ferry_segment_size(segment, rank, bytes, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(in) :: rank
+    integer(c_size_t), intent(out) :: bytes
+    integer, intent(out), optional :: stat
+    call report(c_segment_size(segment, rank, bytes), stat)
+  end subroutine
+
+  subroutine ferry_put_vector(to, pieces, request, stat)
+    type(ferry_address), intent(in) :: to
+    type(ferry_piece), intent(in), target :: pieces(:)
+    type(ferry_request), intent(out), optional :: request
+    integer, intent(out), optional :: stat
+    call report(c_put_vector(to, pieces, size(pieces, kind=c_size_t), request), stat)
+  end subroutine
+
+  subroutine ferry_get_vector(from, pieces, request, stat)
+    type(ferry_address), intent(in) :: from
+    type(ferry_piece), intent(in), target :: pieces(:)
+    type(ferry_request), intent(out), optional :: request
+    integer, intent(out), optional :: stat
+    call report(c_get_vector(from, pieces, size(pieces, kind=c_size_t), request), stat)
+  end subroutine
+
+  ! Atomics work on a FERRY_INT64 unless `type` says FERRY_INT32.
+  subroutine ferry_fetch_add(at, add, old, type, request, stat)
+    type(ferry_address), intent(in) :: at
+    integer(c_int64_t), intent(in) :: add
+    integer(c_int64_t), intent(out), optional, target, asynchronous :: old
+    integer, intent(in), optional :: type
+    type(ferry_request), intent(out), optional :: request
+    integer, intent(out), optional :: stat
+    call report(c_fetch_add(at, word_type(type), add, old, request), stat)
+  end subroutine
+
+  subroutine ferry_swap(at, value, old, type, request, stat)
+    type(ferry_address), intent(in) :: at
+    integer(c_int64_t), intent(in) :: value
+    integer(c_int64_t), intent(out), optional, target, asynchronous :: old
+    integer, intent(in), optional :: type
+    type(ferry_request), intent(out), optional :: request
+    integer, intent(out), optional :: stat
+    call report(c_swap(at, word_type(type), value, old, request), stat)
+  end subroutine
+
+  subroutine ferry_compare_swap(at, expected, value, old, type, request, stat)
+    type(ferry_address), intent(in) :: at
+    integer(c_int64_t), intent(in) :: expected, value
+    integer(c_int64_t), intent(out), optional, target, asynchronous :: old
+    integer, intent(in), optional :: type
+    type(ferry_request), intent(out), optional :: request
+    integer, intent(out), optional :: stat
+    call report(c_compare_swap(at, word_type(type), expected, value, old, request), stat)
+  end subroutine
+
+  subroutine ferry_wait(request, stat)
+    type(ferry_request), intent(inout) :: request
+    integer, intent(out), optional :: stat
+    call report(c_wait(request), stat)
+  end subroutine
+
+  subroutine ferry_abandon(request, stat)
+    type(ferry_request), intent(inout) :: request
+    integer, intent(out), optional :: stat
+    call report(c_abandon(request), stat)
+  end subroutine
+
+  subroutine ferry_resume(request, stat)
+    type(ferry_request), intent(inout) :: request
+    integer, intent(out), optional :: stat
+    call report(c_resume(request), stat)
+  end subroutine
+
+  subroutine ferry_test(request, done, stat)
+    type(ferry_request), intent(inout) :: request
+    logical, intent(out) :: done
+    integer, intent(out), optional :: stat
+    integer(c_int) :: flag
+    flag = 0
+    call report(c_test(request, flag), stat)
+    done = flag /= 0
+  end subroutine
+
+  subroutine ferry_flush(rank, stat)
+    integer, intent(in) :: rank
+    integer, intent(out), optional :: stat
+    call report(c_flush(rank), stat)
+  end subroutine
+
+  subroutine ferry_fence(stat)
+    integer, intent(out), optional :: stat
+    call report(c_fence(), stat)
+  end subroutine
+
+  subroutine ferry_barrier(stat)
+    integer, intent(out), optional :: stat
+    call report(c_barrier(), stat)
+  end subroutine
+
+  subroutine ferry_lock(mutex, stat)
+    type(ferry_address), intent(in) :: mutex
+    integer, intent(out), optional :: stat
+    call report(c_lock(mutex), stat)
+  end subroutine
+
+  subroutine ferry_unlock(mutex, stat)
+    type(ferry_address), intent(in) :: mutex
+    integer, intent(out), optional :: stat
+    call report(c_unlock(mutex), stat)
+  end subroutine
+
+  subroutine ferry_node_counters(counters, stat)
+    type(ferry_counters), intent(out) :: counters
+    integer, intent(out), optional :: stat
+    counters%size = c_sizeof(counters)
+    call report(c_node_counters(counters), stat)
+  end subroutine
+end module

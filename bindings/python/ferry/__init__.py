@@ -1,0 +1,19 @@
+"""One-sided remote memory that survives the loss of a node, on NumPy arrays.
+
+    with ferry.session():
+        totals = ferry.alloc((4, 4))       # every rank exposes a 4x4 array of zeros
+        totals[0][1:3, :].accumulate(1.0)  # add into two rows of rank 0's
+        ferry.barrier()
+        print(totals[0].get())
+
+Start the program with `ferry run --nodes N --ranks-per-node R -- python3 program.py`. Every call releases the GIL.
+ferry.h says what each call guarantees.
+"""
+
+from .errors import (ArgumentError, BoundsError, Error, Expelled, Inexact, Lost, NoMemory, RanksFailed, StateError,
+                     Timeout, Unprotected, Unreachable)
+from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
+                  session, size)
+from .remote import RemoteArray
+from .request import Request
+from .segment import Segment, alloc, buffer

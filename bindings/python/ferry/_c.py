@@ -1,0 +1,113 @@
+"""ferry.h in ctypes, which releases the GIL for the length of each call."""
+
+import ctypes
+import pathlib
+from ctypes import POINTER, Structure, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint64, c_void_p
+
+import numpy as np
+
+from ._library import PATH
+
+lib = ctypes.CDLL(str(pathlib.Path(__file__).parent / PATH))
+
+DIMENSIONS = 8
+TYPES = [np.dtype(name) for name in ("int32", "int64", "float32", "float64", "complex64", "complex128")]
+
+
+def type_of(dtype):
+    if dtype not in TYPES:
+        raise TypeError(f"ferry computes on {', '.join(map(str, TYPES))}, and not on {dtype}")
+    return TYPES.index(dtype)
+
+
+def choice(name, names):
+    if name not in names:
+        raise ValueError(f"expected one of {', '.join(names)}, and not {name!r}")
+    return names.index(name)
+
+
+def array_at(address, shape, dtype, strides=None, nbytes=None):
+    """An array over memory that the library owns."""
+    if nbytes is None:
+        nbytes = int(np.prod(shape)) * dtype.itemsize
+    return np.ndarray(shape, dtype, (ctypes.c_char * nbytes).from_address(address or 0), strides=strides)
+
+
+class Handle(Structure):
+    """A ferry_segment or a ferry_request."""
+    _fields_ = [("id", c_uint64)]
+
+
+class Address(Structure):
+    _fields_ = [("segment", Handle), ("rank", c_int), ("offset", c_size_t)]
+
+
+class Shape(Structure):
+    _fields_ = [("dimensions", c_int)] + [(name, c_size_t * DIMENSIONS)
+                                          for name in ("count", "local_stride", "remote_stride")]
+
+
+class AllocOptions(Structure):
+    _fields_ = [("size", c_size_t), ("unmirrored", c_int), ("sums", c_int), ("quantum", c_double)]
+
+
+COUNTERS = ("agent_cpu_ns", "requests_served", "bytes_sent", "cache_hits", "cache_misses", "merges", "retries",
+            "failovers", "shards_at_risk")
+
+
+class Counters(Structure):
+    _fields_ = [("size", c_size_t)] + [(name, c_uint64) for name in COUNTERS]
+
+
+Allgather = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p, c_size_t)
+Broadcast = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_int)
+
+
+class Bootstrap(Structure):
+    _fields_ = [("size", c_size_t), ("rank", c_int), ("ranks", c_int), ("context", c_void_p),
+                ("allgather", Allgather), ("broadcast", Broadcast)]
+
+
+_handle, _shape, _pointer = POINTER(Handle), POINTER(Shape), POINTER(c_void_p)
+_PARAMETERS = {
+    "init": [],
+    "init_with": [POINTER(Bootstrap)],
+    "finalize": [],
+    "rank": [],
+    "size": [],
+    "node_of": [c_int],
+    "alloc": [c_size_t, POINTER(AllocOptions), _handle],
+    "alloc_group": [POINTER(c_int), c_int, c_size_t, POINTER(AllocOptions), _handle],
+    "free": [Handle],
+    "seal": [Handle],
+    "unseal": [Handle],
+    "segment_size": [Handle, c_int, POINTER(c_size_t)],
+    "buffer_alloc": [c_size_t, _pointer],
+    "buffer_free": [c_void_p],
+    "put_strided": [Address, c_void_p, _shape, _handle],
+    "get_strided": [c_void_p, Address, _shape, _handle],
+    "accumulate_strided": [Address, c_void_p, _shape, c_int, c_void_p, _handle],
+    "put_vector": [Address, c_void_p, c_size_t, _handle],
+    "get_vector": [Address, c_void_p, c_size_t, _handle],
+    "accumulate_vector": [Address, c_void_p, c_size_t, c_int, c_void_p, _handle],
+    "fetch_add": [Address, c_int, c_int64, c_void_p, _handle],
+    "swap": [Address, c_int, c_int64, c_void_p, _handle],
+    "compare_swap": [Address, c_int, c_int64, c_int64, c_void_p, _handle],
+    "wait": [_handle],
+    "test": [_handle, POINTER(c_int)],
+    "abandon": [_handle],
+    "flush": [c_int],
+    "fence": [],
+    "barrier": [],
+    "allreduce": [c_void_p, c_size_t, c_int, c_int],
+    "rank_failed": [c_int],
+    "access_begin": [Address, c_size_t, c_int, _pointer],
+    "access_end": [c_void_p],
+    "pointer": [Address, _pointer],
+    "lock": [Address],
+    "unlock": [Address],
+    "node_counters": [POINTER(Counters)],
+}
+for _name, _parameters in _PARAMETERS.items():
+    getattr(lib, "ferry_" + _name).argtypes = _parameters
+lib.ferry_last_error.restype = c_char_p

@@ -1,0 +1,81 @@
+"""One class for each ferry_status. Each says what became of the operation."""
+
+import warnings
+
+from ._c import lib
+
+
+class Error(Exception):
+    """Where the call was carried out all the same, `result` is what it would have returned."""
+    result = None
+
+
+class ArgumentError(Error, ValueError):
+    """Refused: an unknown rank, a freed segment, a mistyped setting or the like."""
+
+
+class BoundsError(Error, IndexError):
+    """Refused: outside the target's part of the segment."""
+
+
+class StateError(Error):
+    """Refused: not initialised, or a write to a sealed segment."""
+
+
+class NoMemory(Error, MemoryError):
+    """Refused, on every rank."""
+
+
+class Unreachable(Error):
+    """Not accepted in time, and never will be: it is safe to issue again."""
+
+
+class Timeout(Error):
+    """Accepted but not confirmed in time. Do not issue it again: wait for `request` if it is set, or else flush."""
+    request = None
+
+
+class Unprotected(RuntimeWarning):
+    """Done, but no second node is left to mirror on. This is a warning, and is not raised."""
+
+
+class Inexact(Error):
+    """Done, but an exact sum left its range."""
+
+
+class RanksFailed(Error):
+    """Done among the survivors. failed_ranks() lists the others."""
+
+
+class Lost(Error):
+    """Every copy of the target's memory is gone."""
+
+
+class Expelled(Error):
+    """The job went on without this node."""
+
+
+_BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
+              RanksFailed, Lost, Expelled]
+UNREACHABLE = _BY_STATUS.index(Unreachable)
+
+
+def check(status, result=None):
+    """Returns `result`, or raises what `status` stands for."""
+    kind = _BY_STATUS[status]
+    if kind is None:
+        return result
+    error = kind(lib.ferry_last_error().decode(errors="replace"))
+    if kind is Unprotected:
+        warnings.warn(error, stacklevel=3)
+        return result
+    if kind in (Inexact, RanksFailed):
+        error.result = result
+    raise error
+
+
+def persist(call, *arguments):
+    """For calls that may be repeated whichever way they timed out. It ends, because a silent node is expelled."""
+    while _BY_STATUS[status := call(*arguments)] in (Unreachable, Timeout):
+        pass
+    return status

@@ -1,0 +1,101 @@
+"""Joining and leaving a job, completion, and collectives."""
+
+import contextlib
+import ctypes
+import traceback
+
+import numpy as np
+
+from . import _c
+from ._c import lib
+from .errors import RanksFailed, check, persist
+
+
+def init(comm=None):
+    """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
+    if comm is None:
+        return check(lib.ferry_init())
+
+    def deliver(destination, exchange):
+        try:
+            data = exchange()
+        except BaseException:  # It cannot travel through C.
+            traceback.print_exc()
+            return 1
+        ctypes.memmove(destination, data, len(data))
+        return 0
+
+    @_c.Allgather
+    def allgather(_, mine, everyone, nbytes):
+        return deliver(everyone, lambda: b"".join(comm.allgather(ctypes.string_at(mine, nbytes))))
+
+    @_c.Broadcast
+    def broadcast(_, data, nbytes, root):
+        return deliver(data, lambda: comm.bcast(ctypes.string_at(data, nbytes), root))
+
+    return check(lib.ferry_init_with(
+        _c.Bootstrap(ctypes.sizeof(_c.Bootstrap), comm.rank, comm.size, None, allgather, broadcast)))
+
+
+def finalize():
+    """Collective. Frees every segment. A rank that exits without it has failed."""
+    check(lib.ferry_finalize())
+
+
+@contextlib.contextmanager
+def session(comm=None):
+    """init() and finalize(). After an exception the rank does not finalize: it fails, and holds nobody up."""
+    init(comm)
+    yield
+    with contextlib.suppress(RanksFailed):
+        check(persist(lib.ferry_finalize))
+
+
+def rank():
+    """-1 outside a job."""
+    return lib.ferry_rank()
+
+
+def size():
+    """The number of ranks, failed ones included."""
+    return lib.ferry_size()
+
+
+def node_of(rank):
+    """The node on which a rank was started, or -1."""
+    return lib.ferry_node_of(rank)
+
+
+def failed_ranks():
+    """The ranks that had failed at the last collective."""
+    return [rank for rank in range(size()) if lib.ferry_rank_failed(rank)]
+
+
+def flush(rank):
+    """Returns when this rank's writes to `rank` are visible to everyone, and mirrored."""
+    check(lib.ferry_flush(rank))
+
+
+def fence():
+    """Flushes every target."""
+    check(lib.ferry_fence())
+
+
+def barrier():
+    """Collective. Like every collective, it begins with a fence."""
+    check(lib.ferry_barrier())
+
+
+def allreduce(values, reduction="sum"):
+    """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
+    result = np.array(values, order="C")
+    status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
+                                 _c.choice(reduction, ("sum", "min", "max")))
+    return check(status, result[()])
+
+
+def node_counters():
+    """Totals for this rank's node since the job began, by name."""
+    counters = _c.Counters(ctypes.sizeof(_c.Counters))
+    check(lib.ferry_node_counters(counters))
+    return {name: getattr(counters, name) for name in _c.COUNTERS}

@@ -1,0 +1,210 @@
+"""Reading and writing another rank's memory."""
+
+import contextlib
+import ctypes
+import math
+import operator
+
+import numpy as np
+
+from . import _c
+from ._c import lib
+from .errors import UNREACHABLE, RanksFailed, check, persist
+from .request import run
+
+
+class RemoteArray:
+    """A view of one rank's part of a segment. Indexing with integers and slices gives a view, and moves no data.
+
+    Writes return when `values` is free again, and are complete after a flush, a fence or a collective. With
+    wait=False any transfer or atomic returns a Request at once; leave its arrays alone until that is done.
+    """
+
+    def __init__(self, address, dtype, shape, strides):
+        self._address = address
+        self.dtype, self.shape, self.strides = dtype, shape, strides
+
+    rank = property(lambda self: self._address.rank)
+    ndim = property(lambda self: len(self.shape))
+    size = property(lambda self: math.prod(self.shape))
+
+    def __repr__(self):
+        return f"<ferry.RemoteArray of {self.dtype} {self.shape} on rank {self.rank}>"
+
+    def __getitem__(self, index):
+        index = list(index) if isinstance(index, tuple) else [index]
+        dots = next((axis for axis, item in enumerate(index) if item is ...), len(index))
+        del index[dots:dots + 1]
+        if len(index) > self.ndim:
+            raise IndexError(f"too many indices for the shape {self.shape}")
+        index[dots:dots] = [slice(None)] * (self.ndim - len(index))
+
+        offset, shape, strides = self._address.offset, [], []
+        for item, length, stride in zip(index, self.shape, self.strides):
+            chosen = range(length)[item]
+            if isinstance(chosen, int):
+                offset += chosen * stride
+            elif chosen.step < 0:
+                raise ValueError("a remote slice cannot run backwards: reverse the local array instead")
+            else:
+                offset += chosen.start * stride if chosen else 0
+                shape.append(len(chosen))
+                strides.append(chosen.step * stride)
+        address = _c.Address(self._address.segment, self.rank, offset)
+        return RemoteArray(address, self.dtype, tuple(shape), tuple(strides))
+
+    def __setitem__(self, index, values):
+        self[index].put(values)
+
+    def __array__(self, dtype=None, copy=None):
+        return np.asarray(self.get(), dtype)
+
+    # ---- Transfers ----
+
+    def get(self, out=None, *, wait=True):
+        """Returns a copy, in `out` if that is given."""
+        if out is None:
+            out = np.empty(self.shape, self.dtype)
+        elif (out.shape, out.dtype) != (self.shape, self.dtype) or not (out.flags.c_contiguous and out.flags.writeable):
+            raise ValueError(f"out must be a writeable, C-contiguous array of {self.dtype} {self.shape}")
+        return run(lib.ferry_get_strided, (out.ctypes.data, self._address, self._patch()), out, returns=True, wait=wait)
+
+    def put(self, values, *, wait=True):
+        """Stores `values`, which are broadcast to this view's shape."""
+        values = self._operand(values, self.shape)
+        arguments = (self._address, values.ctypes.data, self._patch())
+        return run(lib.ferry_put_strided, arguments, values, returns=False, wait=wait)
+
+    def accumulate(self, values, scale=None, *, wait=True):
+        """Adds scale * values, exactly once, and atomically for each element."""
+        values = self._operand(values, self.shape)
+        arguments = (self._address, values.ctypes.data, self._patch(), _c.type_of(self.dtype), self._scale(scale))
+        return run(lib.ferry_accumulate_strided, arguments, values, returns=False, wait=wait)
+
+    # ---- Scattered elements: `indices` is an integer array for each axis, and indices may repeat ----
+
+    def get_at(self, indices, *, wait=True):
+        offsets = self._offsets(indices)
+        out = np.empty(offsets.shape, self.dtype)
+        return run(lib.ferry_get_vector, self._pieces(offsets, out), out, returns=True, wait=wait)
+
+    def put_at(self, indices, values, *, wait=True):
+        offsets = self._offsets(indices)
+        values = self._operand(values, offsets.shape)
+        return run(lib.ferry_put_vector, self._pieces(offsets, values), values, returns=False, wait=wait)
+
+    def accumulate_at(self, indices, values, scale=None, *, wait=True):
+        offsets = self._offsets(indices)
+        values = self._operand(values, offsets.shape)
+        arguments = (*self._pieces(offsets, values), _c.type_of(self.dtype), self._scale(scale))
+        return run(lib.ferry_accumulate_vector, arguments, values, returns=False, wait=wait)
+
+    # ---- Atomics, on a view of one int32 or int64. Each returns the old value. ----
+
+    def fetch_add(self, add=1, *, wait=True):
+        return self._atomic(lib.ferry_fetch_add, [add], wait)
+
+    def swap(self, value, *, wait=True):
+        return self._atomic(lib.ferry_swap, [value], wait)
+
+    def compare_swap(self, expected, value, *, wait=True):
+        return self._atomic(lib.ferry_compare_swap, [expected, value], wait)
+
+    # ---- Mutexes, on a view of one 8-byte element that starts as zero ----
+
+    def lock(self):
+        """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank."""
+        check(lib.ferry_lock(self._word(8)))
+
+    def unlock(self):
+        """Begins with a fence."""
+        check(lib.ferry_unlock(self._word(8)))
+
+    @contextlib.contextmanager
+    def locked(self):
+        """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank."""
+        taken_over = False
+        try:
+            check(persist(lib.ferry_lock, self._word(8)))
+        except RanksFailed:
+            taken_over = True
+        try:
+            yield taken_over
+        finally:
+            check(persist(lib.ferry_unlock, self._word(8)))
+
+    # ---- Direct access ----
+
+    @contextlib.contextmanager
+    def access(self, write=False):
+        """Yields this contiguous view as an array, in place if this node serves it. Do not use it after the block."""
+        if self._patch().dimensions > 1:
+            raise ValueError("direct access needs a contiguous view")
+        pointer = ctypes.c_void_p()
+        check(lib.ferry_access_begin(self._address, self.size * self.dtype.itemsize, bool(write), pointer))
+        array = _c.array_at(pointer.value, self.shape, self.dtype)
+        array.flags.writeable = write
+        try:
+            yield array
+        finally:
+            array.flags.writeable = False
+            while (status := lib.ferry_access_end(pointer)) == UNREACHABLE:
+                pass
+            check(status)
+
+    def in_place(self):
+        """An array over an unmirrored segment on this node, valid until the segment is freed."""
+        if self.size == 0:
+            return np.empty(self.shape, self.dtype)
+        pointer = ctypes.c_void_p()
+        check(lib.ferry_pointer(self._address, pointer))
+        extent = self.dtype.itemsize + sum((length - 1) * stride for length, stride in zip(self.shape, self.strides))
+        return _c.array_at(pointer.value, self.shape, self.dtype, self.strides, extent)
+
+    # ---- Translation ----
+
+    def _patch(self):
+        """This view against a C-contiguous local array, in as few dimensions as possible."""
+        if self.size == 0:
+            return _c.Shape(1)
+        counts, local, remote = [self.dtype.itemsize], [1], [1]
+        for length, stride in zip(reversed(self.shape), reversed(self.strides)):
+            if length == 1 or stride == counts[-1] * remote[-1]:
+                counts[-1] *= length
+            else:
+                local.append(counts[-1] * local[-1])
+                remote.append(stride)
+                counts.append(length)
+        if len(counts) > _c.DIMENSIONS:
+            raise ValueError(f"a transfer can have at most {_c.DIMENSIONS - 1} strides")
+        return _c.Shape(len(counts), tuple(counts), tuple(local), tuple(remote))
+
+    def _operand(self, values, shape):
+        values = np.asarray(values).astype(self.dtype, casting="same_kind", copy=False)
+        return np.ascontiguousarray(np.broadcast_to(values, shape))
+
+    def _scale(self, scale):
+        return None if scale is None else self._operand(scale, ()).ctypes
+
+    def _offsets(self, indices):
+        indices = indices if isinstance(indices, tuple) else (indices,)
+        coordinates = np.unravel_index(np.ravel_multi_index(indices, self.shape), self.shape)
+        return np.asarray(sum(coordinate * stride for coordinate, stride in zip(coordinates, self.strides)))
+
+    def _pieces(self, offsets, local):
+        pieces = np.empty((offsets.size, 3), np.uintp)  # Each row is a ferry_piece.
+        pieces[:, 0] = local.ctypes.data + np.arange(offsets.size) * self.dtype.itemsize
+        pieces[:, 1] = offsets.ravel()
+        pieces[:, 2] = self.dtype.itemsize
+        return self._address, pieces.ctypes, len(pieces)
+
+    def _word(self, itemsize):
+        if self.size != 1 or self.dtype.itemsize != itemsize:
+            raise ValueError(f"expected a view of one element of {itemsize} bytes, and not {self}")
+        return self._address
+
+    def _atomic(self, call, operands, wait):
+        old = np.zeros((), np.int64)
+        arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *map(operator.index, operands),
+                     old.ctypes.data)
+        return run(call, arguments, old, returns=True, wait=wait)

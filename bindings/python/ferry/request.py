@@ -1,0 +1,57 @@
+"""Operations in flight."""
+
+import ctypes
+
+from . import _c
+from ._c import lib
+from .errors import Timeout, check
+
+
+class Request:
+    """An accepted operation. It keeps its arrays alive, and belongs to one thread at a time."""
+
+    def __init__(self, local, returns):
+        self._handle = _c.Handle()
+        self._local = local
+        self._returns = returns
+
+    def wait(self):
+        """Returns what a get or an atomic fetched. After Timeout, wait again."""
+        try:
+            if self._handle.id:
+                check(lib.ferry_wait(self._handle))
+        except Timeout as timeout:
+            timeout.request = self
+            raise
+        if not self._returns:
+            return None
+        return self._local if self._local.ndim else self._local[()]
+
+    def test(self):
+        """Whether wait() would return at once."""
+        done = ctypes.c_int(1)
+        if self._handle.id:
+            check(lib.ferry_test(self._handle, done))
+        return bool(done.value)
+
+    def abandon(self):
+        """Gives the arrays back. A write still goes ahead."""
+        if self._handle.id:
+            self._returns = False
+            check(lib.ferry_abandon(self._handle))
+
+    def __del__(self, abandon=lib.ferry_abandon):
+        if self._handle.id:
+            abandon(self._handle)
+
+
+def run(call, arguments, local, *, returns, wait):
+    """Issues an operation on the array `local`, and returns its result, or its Request if `wait` is false."""
+    request = Request(local, returns)
+    if wait and not returns:  # A write that has timed out has been copied, and leaves nothing to wait for.
+        return check(call(*arguments, None))
+    try:
+        check(call(*arguments, request._handle))
+    except Timeout:
+        pass  # It was accepted, which is all that a request promises.
+    return request.wait() if wait else request

@@ -1,0 +1,89 @@
+"""Allocation."""
+
+import ctypes
+import math
+import operator
+import weakref
+
+import numpy as np
+
+from . import _c
+from ._c import lib
+from .errors import check
+from .remote import RemoteArray
+
+
+class Segment:
+    """One array on each rank: segment[r] is rank r's. In a `with` block it is freed at the end."""
+
+    def __init__(self, shape, dtype):
+        self._handle = _c.Handle()
+        self._shape = shape
+        self.dtype = dtype
+
+    def __getitem__(self, rank):
+        nbytes = ctypes.c_size_t()
+        check(lib.ferry_segment_size(self._handle, rank, nbytes))
+        strides = [math.prod(self._shape[axis + 1:]) * self.dtype.itemsize for axis in range(len(self._shape))]
+        shape = self._shape
+        if shape and strides[0]:
+            shape = (nbytes.value // strides[0], *shape[1:])
+        return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, tuple(strides))
+
+    def __iter__(self):
+        return (self[rank] for rank in range(lib.ferry_size()))
+
+    def seal(self):
+        """Collective. From now on writes are refused, and each node may cache what it reads."""
+        check(lib.ferry_seal(self._handle))
+
+    def unseal(self):
+        """Collective."""
+        check(lib.ferry_unseal(self._handle))
+
+    def free(self):
+        """Collective."""
+        check(lib.ferry_free(self._handle))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, kind, *_):
+        if kind is None:  # The other ranks may not have met the exception, and would not be freeing.
+            self.free()
+
+
+def _layout(shape, dtype):
+    shape = tuple(map(operator.index, shape if np.iterable(shape) else [shape]))
+    dtype = np.dtype(dtype)
+    if dtype.hasobject:
+        raise TypeError("Python objects cannot be shared between processes")
+    nbytes = math.prod(shape) * dtype.itemsize
+    if min(shape, default=0) < 0 or nbytes >= 2**63:
+        raise ValueError(f"no array can have the shape {shape}")
+    return shape, dtype, nbytes
+
+
+def alloc(shape, dtype=float, *, mirrored=True, sums="serial", quantum=0.0, group=None):
+    """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
+
+    `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
+    """
+    shape, dtype, nbytes = _layout(shape, dtype)
+    segment = Segment(shape, dtype)
+    options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored,
+                              _c.choice(sums, ("serial", "exact", "relaxed")), quantum)
+    if group is None:
+        return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
+    ranks = (ctypes.c_int * len(group))(*group)
+    return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
+
+
+def buffer(shape, dtype=float):
+    """A local array that the agent can reach, which saves a copy as the `out` of a get. It ends with the job."""
+    shape, dtype, nbytes = _layout(shape, dtype)
+    pointer = ctypes.c_void_p()
+    check(lib.ferry_buffer_alloc(max(nbytes, 1), pointer))
+    array = _c.array_at(pointer.value, shape, dtype)
+    weakref.finalize(array.base, lib.ferry_buffer_free, pointer).atexit = False
+    return array

@@ -1,0 +1,31 @@
+set(run ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --ranks-per-node 2 --)
+
+# Passes if the command succeeds and prints exactly `line`.
+function(add_example_test name line)
+  add_test(NAME Example.${name} COMMAND sh -c "printed=$(\"$@\") && test \"$printed\" = \"$0\"" ${line} ${run} ${ARGN})
+endfunction()
+
+add_example_test(C "1 + ... + 4 = 10" $<TARGET_FILE:example_sum>)
+
+if(TARGET ferry_fortran)
+  add_example_test(Fortran "trace = 3003600" $<TARGET_FILE:example_gram>)
+  add_executable(fortran_test fortran_test.f90)
+  target_link_libraries(fortran_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.Fortran COMMAND ${run} $<TARGET_FILE:fortran_test>)
+endif()
+
+# The system's interpreter comes first, since that is the one for which its packages are installed.
+find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
+add_example_test(Python "trace = 3003600" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/gram.py)
+add_test(NAME Bindings.Python COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Interface)
+add_test(NAME Bindings.PythonSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 1
+  --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Survival)
+add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
+set_tests_properties(Example.Python Bindings.Python Bindings.PythonSurvives Bindings.PythonCommunicator PROPERTIES
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
+if(TARGET ferry_fortran)
+  add_test(NAME Bindings.Installed COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_test.sh ${PROJECT_BINARY_DIR}
+    ${PROJECT_SOURCE_DIR}/examples ${CMAKE_INSTALL_LIBDIR} ${FERRY_PYTHON_DIR} ${CMAKE_Fortran_COMPILER} ${PYTHON})
+  set_tests_properties(Bindings.Installed PROPERTIES LABELS unsanitized)
+endif()

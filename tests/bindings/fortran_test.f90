@@ -1,0 +1,170 @@
+! On two nodes of two ranks. Each rank writes to the next, so both paths are taken.
+program fortran_test
+  use, intrinsic :: iso_c_binding, only: c_loc
+  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use ferry
+  implicit none
+  type(ferry_segment) :: segment
+  type(ferry_address) :: there
+  integer :: me, next
+
+  call ferry_init()
+  me = ferry_rank()
+  next = mod(me + 1, ferry_size())
+  call ferry_alloc(4096_int64, segment)
+  there = ferry_at(segment, next)
+  call job()
+  call every_type()
+  call patches()
+  call requests()
+  call vectors()
+  call atomics()
+  call direct_access()
+  call errors()
+  call ferry_finalize()
+
+contains
+
+  subroutine expect(condition, what)
+    logical, intent(in) :: condition
+    character(*), intent(in) :: what
+    if (.not. condition) error stop 'wrong: '//what
+  end subroutine
+
+  subroutine job()
+    type(ferry_segment) :: pair
+    type(ferry_counters) :: counters
+    integer(int64) :: bytes
+    integer :: highest(2)
+    call expect(ferry_node_of(3) == 1 .and. .not. ferry_rank_failed(3), 'the job')
+    highest = [me, -me]
+    call ferry_allreduce(highest, FERRY_MAX)
+    call expect(all(highest == [3, 0]), 'a reduction')
+    call ferry_alloc(8_int64*me, pair, group=[mod(me, 2), mod(me, 2) + 2])
+    call ferry_segment_size(pair, ieor(me, 2), bytes)
+    call expect(bytes == 8*ieor(me, 2), 'a group')
+    call ferry_free(pair)
+    call ferry_node_counters(counters)
+    call expect(counters%failovers == 0, 'the counters')
+  end subroutine
+
+  subroutine every_type()
+    integer(int32) :: i4(2)
+    integer(int64) :: i8
+    real(real32) :: r4(2)
+    real(real64) :: r8(2)
+    complex(real32) :: c4
+    complex(real64) :: c8
+    call ferry_put(there, [1, 2])
+    call ferry_accumulate(there, [3, 4], scale=2)
+    call ferry_get(i4, there)
+    call ferry_put(there, 2_int64**40)
+    call ferry_accumulate(there, 1_int64)
+    call ferry_get(i8, there)
+    call ferry_put(there, [1.0, 2.0])
+    call ferry_accumulate(there, [1.0, 2.0], scale=0.5)
+    call ferry_get(r4, there)
+    call ferry_put(there, [1d0, 2d0])
+    call ferry_accumulate(there, [1d0, 2d0])
+    call ferry_get(r8, there)
+    call ferry_put(there, (1.0, 2.0))
+    call ferry_accumulate(there, (1.0, 0.0), scale=(0.0, 1.0))
+    call ferry_get(c4, there)
+    call ferry_put(there, (1d0, 2d0))
+    call ferry_accumulate(there, (0d0, 1d0), scale=(0d0, 1d0))
+    call ferry_get(c8, there)
+    call expect(all(i4 == [7, 10]) .and. i8 == 2_int64**40 + 1, 'integers')
+    call expect(all(r4 == [1.5, 3.0]) .and. all(r8 == [2, 4]), 'reals')
+    call expect(c4 == (1, 3) .and. c8 == (0, 2), 'complex numbers')
+  end subroutine
+
+  subroutine patches()
+    integer :: model(5, 4, 3), copy(5, 4, 3), i
+    model = reshape([(i, i=1, size(model))], shape(model))
+    call ferry_put(there, model)
+    call ferry_accumulate(ferry_at(segment, next, 4*6), model(1:5:2, 1:2, 2:3), within=shape(model))
+    model(2:4, 2:3, 1:2) = model(2:4, 2:3, 1:2) + model(1:5:2, 1:2, 2:3)
+    call ferry_get(copy, there)
+    call expect(all(copy == model), 'accumulating a section')
+    copy = 0
+    call ferry_get(copy(4:5, :, 3), there, within=[5, 4])
+    call expect(all(copy(4:5, :, 3) == model(1:2, :, 1)) .and. count(copy /= 0) == 8, 'getting a section')
+  end subroutine
+
+  subroutine requests()
+    real(real64), pointer, contiguous, asynchronous :: buffer(:)
+    type(ferry_request) :: request
+    logical :: done
+    integer :: stat
+    call ferry_buffer_alloc(512_int64, buffer)
+    buffer = 1
+    call ferry_start_put(there, buffer, request)
+    call ferry_wait(request)
+    call ferry_start_accumulate(there, buffer, request, scale=2d0)
+    call ferry_abandon(request)
+    call ferry_flush(next)
+    call ferry_start_get(buffer, there, request)
+    done = .false.
+    do while (.not. done)
+      call ferry_test(request, done)
+    end do
+    call expect(all(buffer == 3), 'requests')
+    call ferry_start_get(buffer(::2), there, request, stat=stat)
+    call expect(stat == FERRY_ERR_ARGUMENT, 'starting on a section with gaps')
+    call ferry_buffer_free(buffer)
+  end subroutine
+
+  subroutine vectors()
+    real(real64), target :: values(2)
+    type(ferry_piece) :: pieces(2)
+    values = [1, 2]
+    pieces = [ferry_piece(c_loc(values(1)), 80, 8), ferry_piece(c_loc(values(2)), 16, 8)]
+    call ferry_put_vector(there, pieces)
+    call ferry_accumulate_vector(there, pieces, 10d0)
+    call ferry_get_vector(there, pieces)
+    call expect(all(values == [11, 22]), 'vectors')
+  end subroutine
+
+  subroutine atomics()
+    integer(int64) :: old(3)
+    call ferry_put(there, 0_int64)
+    call ferry_lock(there)
+    call ferry_unlock(there)
+    call ferry_swap(there, 5_int64)
+    call ferry_fetch_add(there, 2_int64, old(1))
+    call ferry_compare_swap(there, 7_int64, -1_int64, old(2))
+    call ferry_fetch_add(there, 0_int64, old(3), type=FERRY_INT32)
+    call ferry_fence()
+    call expect(all(old == [5, 7, -1]), 'atomics')
+  end subroutine
+
+  subroutine direct_access()
+    type(ferry_segment) :: unmirrored
+    integer, pointer, contiguous :: values(:)
+    integer :: copy(3)
+    call ferry_access_begin(there, 3_int64, FERRY_WRITE, values)
+    values = [4, 5, 6]
+    call ferry_access_end(values)
+    call ferry_get(copy, there)
+    call expect(all(copy == [4, 5, 6]) .and. .not. associated(values), 'direct access')
+    call ferry_alloc(12_int64, unmirrored, mirrored=.false.)
+    call ferry_pointer(ferry_at(unmirrored, me), 3_int64, values)
+    values = me
+    call ferry_barrier()
+    call ferry_get(copy, ferry_at(unmirrored, next))
+    call expect(all(copy == next), 'a lasting pointer')
+    call ferry_free(unmirrored)
+  end subroutine
+
+  subroutine errors()
+    integer :: stat
+    call ferry_put(ferry_at(segment, next, 4096), 1, stat=stat)
+    call expect(ferry_status_name(stat) == 'FERRY_ERR_BOUNDS' .and. len(ferry_last_error()) > 0, 'bounds')
+    call ferry_put(there, [1, 2, 3], within=[2], stat=stat)
+    call expect(stat == FERRY_ERR_ARGUMENT, 'a section larger than its array')
+    call ferry_seal(segment)
+    call ferry_put(there, 1, stat=stat)
+    call expect(stat == FERRY_ERR_STATE, 'sealing')
+    call ferry_unseal(segment)
+  end subroutine
+end program

@@ -1,0 +1,152 @@
+"""Every rank runs the same tests in the same order. Name one class on the command line."""
+import os
+import signal
+import threading
+import unittest
+
+import ferry
+import numpy as np
+from numpy.testing import assert_array_equal
+
+
+class Interface(unittest.TestCase):
+    """On two nodes of two ranks. Each rank writes to the next, so both paths are taken."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.enterClassContext(ferry.session())
+        cls.me, cls.next = ferry.rank(), (ferry.rank() + 1) % 4
+
+    def test_job(self):
+        self.assertEqual((ferry.size(), ferry.node_of(3), ferry.failed_ranks()), (4, 1, []))
+        self.assertEqual(ferry.allreduce(self.me), 6)
+        assert_array_equal(ferry.allreduce([self.me, -1.5 * self.me], "max"), [3, 0])
+        self.assertEqual(ferry.node_counters()["failovers"], 0)
+
+    def test_views_behave_as_in_numpy(self):
+        for dtype in np.int32, np.int64, np.float32, np.float64, np.complex64, np.complex128:
+            with ferry.alloc((4, 5, 6), dtype) as segment:
+                remote, model = segment[self.next], np.zeros((4, 5, 6), dtype)
+                for index in np.s_[...], np.s_[1], np.s_[1:3, ::2, 1:], np.s_[..., -1], np.s_[2, 3, 4], np.s_[3:3]:
+                    values = np.arange(model[index].size).reshape(model[index].shape[::-1]).T
+                    remote[index] = values
+                    remote[index].accumulate(2, scale=3)
+                    model[index] = values + 6
+                    assert_array_equal(remote[index].get(), model[index])
+                    assert_array_equal(remote, model)
+
+    def test_scattered_elements(self):
+        with ferry.alloc((3, 4)) as segment:
+            remote = segment[self.next][:, 1:]
+            remote.put_at(([0, 2], [1, 2]), [5, 7])
+            remote.accumulate_at(([2, 2], [2, 2]), 1, scale=0.5)
+            assert_array_equal(segment[self.next].get_at(([2, 0, 1], [3, 2, 0])), [8, 5, 0])
+
+    def test_sizes_may_differ(self):
+        with ferry.alloc((self.me, 2)) as segment:
+            self.assertEqual([part.shape for part in segment], [(0, 2), (1, 2), (2, 2), (3, 2)])
+        with ferry.alloc(1, group=[self.me % 2, self.me % 2 + 2]) as segment:
+            self.assertEqual(segment[self.me ^ 2].get(), 0)
+
+    def test_requests(self):
+        with ferry.alloc(100_000) as segment:
+            remote = segment[self.next]
+            remote.put(np.arange(100_000), wait=False).wait()
+            remote.accumulate(1, wait=False)  # Dropping the request does not drop the write.
+            ferry.flush(self.next)
+            out = ferry.buffer(100_000)
+            request = remote.get(out, wait=False)
+            while not request.test():
+                pass
+            self.assertIs(request.wait(), out)
+            assert_array_equal(out, np.arange(100_000) + 1)
+            remote.get(wait=False).abandon()
+
+    def test_atomics(self):
+        for dtype in np.int32, np.int64:
+            with ferry.alloc(2, dtype) as segment:
+                word = segment[self.next][1]
+                olds = [word.fetch_add(-5), word.swap(9), word.compare_swap(1, 2), word.compare_swap(9, 3)]
+                self.assertEqual(olds + [word.fetch_add(wait=False).wait(), word.get()], [0, -5, 9, 9, 3, 4])
+
+    def test_mutex(self):
+        with ferry.alloc(2, np.int64) as segment:
+            mutex, count = segment[0][0], segment[0][1]
+            for _ in range(10):
+                with mutex.locked() as taken_over:
+                    self.assertFalse(taken_over)
+                    count.put(count.get() + 1)
+            ferry.barrier()
+            self.assertEqual(count.get(), 40)
+
+    def test_direct_access(self):
+        with ferry.alloc((2, 3)) as mirrored, ferry.alloc((2, 3), mirrored=False) as unmirrored:
+            with mirrored[self.next][1].access(write=True) as row:
+                row[:] = self.next
+            unmirrored[self.me][:, 1].in_place()[:] = self.me
+            ferry.barrier()
+            with mirrored[self.me].access() as mine:
+                assert_array_equal(mine, [[0] * 3, [self.me] * 3])
+                self.assertFalse(mine.flags.writeable)
+            assert_array_equal(unmirrored[self.next], [[0, self.next, 0]] * 2)
+
+    def test_errors(self):
+        with ferry.alloc(4, np.int64) as segment:
+            self.assertRaisesRegex(ferry.ArgumentError, "99", lambda: segment[99])
+            remote = segment[self.next]
+            self.assertRaises(IndexError, lambda: remote[4])
+            self.assertRaises(TypeError, remote.put, 0.5)
+            self.assertRaises(ValueError, remote.get, np.empty(3, np.int64))
+            segment.seal()
+            self.assertRaises(ferry.StateError, remote.put, 1)
+            segment.unseal()
+            remote.put(1)
+        self.assertRaises(ferry.ArgumentError, remote.get)
+        self.assertRaises(MemoryError, ferry.alloc, 2**43)
+
+    def test_a_waiting_call_releases_the_gil(self):
+        """Rank 0's barrier cannot end before its main thread has written a flag, which needs the GIL."""
+        with ferry.alloc(1, np.int64) as flag:
+            if self.me == 0:
+                waiter = threading.Thread(target=ferry.barrier)
+                waiter.start()
+                waiter.join(0.1)
+                flag[0].swap(1)
+                waiter.join()
+            else:
+                while flag[0].fetch_add(0) == 0:
+                    pass
+                ferry.barrier()
+
+
+class Survival(unittest.TestCase):
+    def test_a_dead_nodes_memory_is_still_there(self):
+        with ferry.session():
+            segment = ferry.alloc(3)
+            segment[ferry.rank()].put(ferry.rank() + 1)
+            ferry.barrier()
+            if ferry.rank() == 1:
+                os.killpg(0, signal.SIGKILL)
+            with self.assertRaises(ferry.RanksFailed) as caught:
+                ferry.allreduce(1)
+            self.assertEqual((caught.exception.result, ferry.failed_ranks()), (2, [1]))
+            assert_array_equal(segment[1], [2, 2, 2])
+
+
+class Communicator(unittest.TestCase):
+    """This class is itself a communicator of one process."""
+    rank, size = 0, 1
+
+    def allgather(self, mine):
+        return [mine]
+
+    def bcast(self, data, root):
+        return data
+
+    def test_starts_its_own_agent(self):
+        with ferry.session(self):
+            self.assertEqual(ferry.allreduce(7), 7)
+
+
+if __name__ == "__main__":
+    unittest.main(failfast=True)
