@@ -29,7 +29,7 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",
-     "The most that a node's cache of sealed segments may take. It never takes over 1/8 of what the node exposes."},
+     "The most that a node's cache of sealed segments may take. It grows to 1/8 of what the node exposes."},
     {"FERRY_MEMORY", &Settings::memory, "0B", "0B..16TiB",
      "The most that a node may hold in segments and mirrors. 0B means whatever the machine has free."},
     {"FERRY_MERGE", &Settings::merge, "on", "",

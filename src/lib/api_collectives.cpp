@@ -80,6 +80,7 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
         if (const Status status =
                 Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, segment, bytes))
           return status;
+        client.attachment.memory().header().exposed += bytes;
         segment.id = id;
         handle->id = raw(id);
         return FERRY_OK;
@@ -91,6 +92,7 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = client.find(handle, segment)) return status;
   return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
+    if (sealed && client.attachment.memory().shape().nodes > 1) client.cache.grow();
     const Status status = rounds.run();
     if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
     return status;
@@ -149,10 +151,13 @@ ferry_status ferry_free(ferry_segment handle) {
   return in_job(__func__, [&](Client& client) {
     Segment* segment;
     if (const Status status = client.find(handle, segment)) return status;
+    const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       const Status status =
           Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment->id, *segment);
-      if (status == FERRY_OK) segment->id = SegmentId{};
+      if (status != FERRY_OK) return status;
+      client.attachment.memory().header().exposed -= mine;
+      segment->id = SegmentId{};
       return status;
     });
   });

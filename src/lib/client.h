@@ -12,11 +12,15 @@ struct Client {
 
   Attachment attachment;
   Buffers buffers{attachment};
-  Ledger ledger{attachment, buffers};
-  Transfers transfers{attachment, ledger, buffers};
+  SegmentTable segments;
+  Cache cache{attachment.memory(), [this](SegmentId id, std::uint64_t sealing) {
+                const Segment* segment = segments.find(id);
+                return segment != nullptr && segment->sealing == sealing;
+              }};
+  Ledger ledger{attachment, buffers, cache};
+  Transfers transfers{attachment, ledger, buffers, cache};
   Accesses accesses{attachment, transfers};
   Mutexes mutexes{attachment, ledger, transfers};
-  SegmentTable segments;
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
 

@@ -6,8 +6,8 @@
 
 namespace ferry {
 
-Ledger::Ledger(const Attachment& attachment, Buffers& buffers)
-    : attachment_(attachment), buffers_(buffers), pool_(attachment.memory(), attachment.seat()) {}
+Ledger::Ledger(const Attachment& attachment, Buffers& buffers, Cache& cache)
+    : attachment_(attachment), buffers_(buffers), cache_(cache), pool_(attachment.memory(), attachment.seat()) {}
 
 // ---- Issuing ----
 
@@ -29,6 +29,7 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   flight->slot = *slot;
   flight->old = nullptr;
   flight->rows.clear();
+  flight->line.reset();
   Op& fresh = op(*flight);
   fresh.state.store(Op::pending, std::memory_order_relaxed);
   fresh.shard = shard;
@@ -63,10 +64,9 @@ void Ledger::land(Flight& flight) {
   if (flight.old != nullptr && is_done(status)) *flight.old = done.result.value;
   if (flight.use != Flight::Use::read_in_place && status == FERRY_OK && !flight.rows.empty()) {
     const std::byte* data = attachment_.memory().at(done.landing);
-    Piece{flight.rows, 0}.for_each_row([&](std::byte* to, std::uint64_t, std::size_t bytes) {
-      std::memcpy(to, data, bytes);
-      data += bytes;
-    });
+    const Piece piece{flight.rows, 0};
+    flight.line ? piece.copy_from(data, flight.line->start) : piece.unpack(data);
+    if (flight.line) cache_.fill(*flight.line, {data, done.action.bytes});
   }
   if (flight.is_write()) {
     const auto writes = writes_.find(shard);

@@ -10,6 +10,7 @@
 #include "lib/buffers.h"
 #include "lib/op_pool.h"
 #include "lib/patch.h"
+#include "memory/cache.h"
 
 namespace ferry {
 
@@ -30,6 +31,8 @@ struct Flight {
   RequestId request;
   std::int64_t* old;  // For an atomic.
   std::vector<Rows> rows;
+  std::optional<CacheKey>
+      line;  // A read fetches this whole line, of which `rows` are a part, and offers it to the cache.
   std::uint64_t serial;
 
   bool is_write() const { return use >= Use::relayed_write && use <= Use::errand; }
@@ -37,7 +40,7 @@ struct Flight {
 
 class Ledger {
  public:
-  Ledger(const Attachment& attachment, Buffers& buffers);
+  Ledger(const Attachment& attachment, Buffers& buffers, Cache& cache);
   Lock lock() { return Lock(mutex_); }
 
   // ---- Issuing: begin, fill in the op and the flight, hand the op over, and then launched. ----
@@ -88,6 +91,7 @@ class Ledger {
 
   const Attachment& attachment_;
   Buffers& buffers_;
+  Cache& cache_;
   std::mutex mutex_;
   OpPool pool_;
   std::deque<Flight> flights_;   // By the index of their op. Grows only as far as ops are used.

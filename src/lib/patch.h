@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <span>
+#include <utility>
 
 #include "lib/status.h"
 #include "memory/action.h"
@@ -50,6 +51,17 @@ struct Piece {
     for (const auto& [remote, local, local_stride] : rows)
       for (std::uint32_t row = 0; row < remote.count; ++row)
         visit(local + row * local_stride, remote.offset + row * remote.stride, remote.bytes);
+  }
+  // Both fill the caller's rows: from packed data, or from an image of the segment that begins at offset `start`.
+  void unpack(const std::byte* data) const {
+    for_each_row([&](std::byte* to, std::uint64_t, std::size_t size) {
+      std::memcpy(to, std::exchange(data, data + size), size);
+    });
+  }
+  void copy_from(const std::byte* image, std::uint64_t start) const {
+    for_each_row([&](std::byte* to, std::uint64_t offset, std::size_t size) {
+      std::memmove(to, image + (offset - start), size);
+    });
   }
 };
 

@@ -34,6 +34,7 @@ std::optional<DirectPath> Transfers::direct_path(const Target& target, std::uint
 
 Status Transfers::get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
   auto path = direct_path(target, piece.reach());
+  if (!path && model.has(Action::sealed)) return get_sealed(target, model, piece, request);
   if (!path) return fetch(target, model, piece, request);
   if (read_directly(*path, model, piece)) return FERRY_OK;
   // With a mirror, the agent knows when the bytes are durable. Without, it is only a matter of finding them at rest.
@@ -49,20 +50,57 @@ Status Transfers::get_piece(const Target& target, const Action& model, const Pie
 
 bool Transfers::read_directly(DirectPath& path, const Action& model, const Piece& piece) {
   if (!path.begin_read(piece.stripes(model.segment), model.has(Action::sealed))) return false;
-  piece.for_each_row(
-      [&](std::byte* to, std::uint64_t offset, std::size_t bytes) { std::memmove(to, path.base() + offset, bytes); });
+  piece.copy_from(path.base(), 0);
   return path.end_read() && path.may_trust(Clock::now);
 }
 
-Status Transfers::fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
-  const Action action = piece.describe(model);
-  const Place in_place = piece.is_contiguous() ? buffers_.place_of(piece.rows[0].local, piece.bytes) : Place{};
+// A contiguous piece is taken line by line. A strided one can use the cache if it lies within a single line.
+Status Transfers::get_sealed(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
+  constexpr std::uint64_t kLine = Cache::kLineBytes;
+  const Rows& first = piece.rows[0];
+  if (!piece.is_contiguous()) {
+    const bool in_one_line = std::ranges::all_of(piece.rows, [line = first.remote.offset / kLine](const Rows& rows) {
+      return rows.remote.offset / kLine == line && (rows.remote.offset + rows.remote.span() - 1) / kLine == line;
+    });
+    return in_one_line ? get_from_line(target, model, piece, request) : fetch(target, model, piece, request);
+  }
+  for (std::uint32_t at = 0, bytes; at < piece.bytes; at += bytes) {
+    const std::uint64_t offset = first.remote.offset + at;
+    bytes = std::min<std::uint64_t>(piece.bytes - at, kLine - offset % kLine);
+    const Rows part{{offset, 0, bytes, 1}, first.local + at, 0};
+    if (const Status status = get_from_line(target, model, {{&part, 1}, bytes}, request)) return status;
+  }
+  return FERRY_OK;
+}
+
+// A node that has been expelled may have missed an unsealing, so a hit counts only while this one is known not to be.
+Status Transfers::get_from_line(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
+  const NodeMemory& memory = attachment_.memory();
+  const CacheKey key{model.segment, target.segment->sealing, piece.rows[0].remote.offset & ~(Cache::kLineBytes - 1),
+                     raw(owner_of(target.shard))};
+  const bool hit = cache_.read(key, [&](const std::byte* line) { piece.copy_from(line, key.start); }) &&
+                   Clock::now() < memory.header().member_until.load();
+  Seat& seat = memory.seat(attachment_.seat());
+  (hit ? seat.cache_hits : seat.cache_misses).fetch_add(1, std::memory_order_relaxed);
+  if (hit) return FERRY_OK;
+  const bool is_part = piece.bytes < std::min(Cache::kLineBytes, target.size - key.start) / 2;
+  return fetch(target, model, piece, request, cache_.wants(key, is_part) ? &key : nullptr);
+}
+
+Status Transfers::fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request,
+                        const CacheKey* line) {
+  const Rows whole{
+      {line ? line->start : 0, 0, line ? std::uint32_t(std::min(Cache::kLineBytes, target.size - line->start)) : 0, 1}};
+  const Piece asked = line ? Piece{{&whole, 1}, whole.remote.bytes} : piece;
+  const Action action = asked.describe(model);
+  const Place in_place = !line && piece.is_contiguous() ? buffers_.place_of(piece.rows[0].local, piece.bytes) : Place{};
   Lock lock = ledger_.lock();
   Flight* flight;
   const std::size_t room = in_place != Place{} ? 0 : action.data_offset() + action.bytes;
   if (const Status status = ledger_.begin(lock, target.shard, room, patience(), flight)) return status;
   flight->rows.assign(piece.rows.begin(), piece.rows.end());
-  piece.store_runs(ledger_.buffer(*flight));
+  if (line) flight->line = *line;
+  asked.store_runs(ledger_.buffer(*flight));
   Op& op = ledger_.op(*flight);
   op.action = action;
   op.landing = in_place != Place{} ? in_place : Place{raw(op.payload) + action.data_offset()};

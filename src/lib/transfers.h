@@ -18,8 +18,8 @@ struct Target {
 
 class Transfers {
  public:
-  Transfers(const Attachment& attachment, Ledger& ledger, Buffers& buffers)
-      : attachment_(attachment), ledger_(ledger), buffers_(buffers) {}
+  Transfers(const Attachment& attachment, Ledger& ledger, Buffers& buffers, Cache& cache)
+      : attachment_(attachment), ledger_(ledger), buffers_(buffers), cache_(cache) {}
 
   // Where `request` is null these wait; otherwise it is set to what remains to be waited for, if anything.
   Status get(const Target& target, const Patch& patch, RequestId* request);
@@ -51,7 +51,11 @@ class Transfers {
 
   Status get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request);
   bool read_directly(DirectPath& path, const Action& model, const Piece& piece);
-  Status fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request);
+  Status get_sealed(const Target& target, const Action& model, const Piece& piece, RequestId& request);
+  Status get_from_line(const Target& target, const Action& model, const Piece& piece, RequestId& request);
+  // With `line`, fetches all of that and not just the piece.
+  Status fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request,
+               const CacheKey* line = nullptr);
 
   Status write(const Write& write, const Patch& patch);
   Status write_piece(const Write& write, const Piece& piece);
@@ -70,6 +74,7 @@ class Transfers {
   const Attachment& attachment_;
   Ledger& ledger_;
   Buffers& buffers_;
+  Cache& cache_;
   std::mutex backlog_mutex_;  // Taken before the ledger's.
   std::list<Deferred> backlog_;
   std::atomic<std::size_t> backlog_size_ = 0;

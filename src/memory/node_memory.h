@@ -77,6 +77,9 @@ struct NodeHeader {
   std::atomic<Instant> member_until;  // Until then, no collective will complete without this node.
   Counter allowance;                  // What FERRY_MEMORY still lets the node take.
   Counter failovers, shards_at_risk;
+  std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.
+  std::atomic<std::uint64_t> cache_sets;
+  alignas(64) std::atomic<std::uint64_t> cache_clock;
   Inbox inboxes[kMaxLanes + 1];
 };
 

@@ -64,6 +64,14 @@ Mapping::Mapping(int fd, std::size_t bytes, std::size_t offset) : bytes_(round_u
 Mapping::~Mapping() { munmap(base_, bytes_); }
 
 bool reserve_pages(std::byte* start, std::size_t bytes) {
+  // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
+  // and one page to start from; where it is refused, small pages do.
+  constexpr int kCollapse = 25;
+  for (std::size_t at = -reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes; at + kHugePageBytes <= bytes;
+       at += kHugePageBytes)
+    if (madvise(start + at, kPageBytes, MADV_POPULATE_WRITE) != 0 ||
+        madvise(start + at, kHugePageBytes, kCollapse) != 0)
+      break;
   if (madvise(start, round_up(bytes, kPageBytes), MADV_POPULATE_WRITE) == 0) return true;
   if (errno != EINVAL) return false;
   for (std::size_t at = 0; at < bytes; at += kPageBytes)  // Before Linux 5.14.
