@@ -6,9 +6,9 @@ namespace ferry {
 // void.
 Liveness::Peer& Liveness::peer(NodeId node) {
   const Incarnation incarnation = view_.node(node).incarnation;
-  Peer& peer = peers_.try_emplace(node, Peer{.incarnation = incarnation}).first->second;
+  Peer& peer = peers_.try_emplace(node, Peer{.incarnation = incarnation, .met_in = view_.version()}).first->second;
   if (peer.incarnation != incarnation) {
-    peer = {.incarnation = incarnation, .granted_at = peer.granted_at};
+    peer = {.incarnation = incarnation, .granted_at = peer.granted_at, .met_in = view_.version()};
     memory_.entry(node).lease = Instant{};
   }
   return peer;
@@ -59,7 +59,8 @@ void Liveness::on_pong(NodeId from, const Message& pong) {
   ponger.heard_at = now;
   if (pong.result.value == 0) return;
   ponger.offer_until = asked + trusted_part(view_.rules().lease);
-  ponger.offer_version = pong.sequence;
+  // A restarted agent does not know what its predecessors took from us, but all that is older than its joining.
+  ponger.offer_version = std::max(pong.sequence, ponger.met_in);
 }
 
 Duration Liveness::silence(NodeId node, Instant now) const {

@@ -42,6 +42,7 @@ class Liveness {
     Incarnation incarnation;
     bool watched = false;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
+    std::uint64_t met_in = 0;  // A view in which this agent of the node had joined.
     std::uint64_t must_have_seen = 0;
     Instant offer_until;  // A lease from it, which waits for the lanes to reach offer_version.
     std::uint64_t offer_version = 0;
