@@ -84,7 +84,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     if (shard.heir() != self_) return;
     const NodeInfo& primary = view_.node(shard.primary);
     const bool orphaned = shard.phase == Phase::orphaned;
-    const bool lease_is_unused = orphaned && primary.gone && primary.joins <= 1;
+    const bool lease_is_unused = orphaned && primary.gone && primary.incarnation == primary.first_incarnation;
     if ((orphaned || (trusted && liveness_.is_silent(shard.primary, now))) &&
         (lease_is_unused || liveness_.grant_has_lapsed(shard.primary, now)))
       propose(EventKind::promote, choose_mirror(rank, now));
