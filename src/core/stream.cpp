@@ -35,7 +35,7 @@ void Stream::submit(const Work& work) {
   if (placement_.phase == Phase::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
   if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
     // Every write to a sealed segment was confirmed long ago, so this get need not queue.
-    if (!share_fetch(work)) transmit(gets_.emplace_back(work));
+    if (!share_fetch(work)) transmit(gets_.emplace_back(Request{work}));
     return;
   }
   // Whatever this rank has waiting must now go first, unless this op can join it.
@@ -44,7 +44,7 @@ void Stream::submit(const Work& work) {
   if (!merge(work)) {
     // While one sum is on its way to a range, the next one gathers here.
     const bool hold = can_merge(work.action) && held_.size() < kLookBack && is_ahead(work.action);
-    (hold ? held_ : ready_).emplace_back(work);
+    (hold ? held_ : ready_).emplace_back(Request{work});
   }
   pump();
 }
@@ -52,6 +52,8 @@ void Stream::submit(const Work& work) {
 bool Stream::share_fetch(const Work& get) {
   Request* fetch = get.action.runs == 0 ? find_recent(gets_, get.action) : nullptr;
   if (fetch == nullptr || fetch->work.op->sealing != get.op->sealing) return false;
+  // The others may have expelled this node and unsealed the segment since that fetch was answered.
+  if (context_.outbox.now() >= context_.memory.header().member_until.load()) return false;
   fetch->riders.push_back(get);
   return true;
 }
@@ -93,7 +95,7 @@ void Stream::pump() {
 std::uint64_t Stream::adopt(const Work& work) {
   FERRY_CHECK(held_.empty());
   in_flight_ += weight_of(work.payload.size());
-  return writes_.emplace_back(work).sequence = ++numbered_;
+  return writes_.emplace_back(Request{work}).sequence = ++numbered_;
 }
 
 void Stream::transmit(Request& request) {
