@@ -35,9 +35,9 @@ Result Replica::execute(const Action& action, Bytes payload) {
 ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
   if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
   Extent& extent = gate_.extents[slot_of(segment)];
-  drop(extent.segment);  // Left behind if whoever was to drop it failed first.
   const Place place = heap_.allocate(bytes);
   if (place == Place{}) return FERRY_ERR_NO_MEMORY;
+  drop(extent.segment);  // Left behind if whoever was to drop it failed first.
   segments_[segment] = bytes;
   extent.place = place;
   extent.bytes = bytes;
