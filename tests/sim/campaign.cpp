@@ -8,9 +8,11 @@ namespace {
 Config draw_config(Random& random) {
   Config config;
   config.node_of.clear();
-  const std::uint32_t nodes = random.one_of({2, 2, 3, 3, 3, 3, 4, 4, 5, 6});
+  // A collective's tree has a third level only from ten nodes on.
+  const std::uint32_t nodes =
+      random.one_in(40) ? random.between(10, 12) : random.one_of({2, 2, 3, 3, 3, 3, 4, 4, 5, 6});
   for (std::uint32_t node = 0; node < nodes; ++node)
-    for (std::uint32_t seats = random.between(1, nodes <= 4 ? 3 : 2); seats > 0; --seats)
+    for (std::uint32_t seats = random.between(1, std::min(3u, kMostRanks / nodes)); seats > 0; --seats)
       config.node_of.push_back(node);
   config.nodes_per_machine = random.one_of({1, 1, 2});
   config.rules.lanes = random.one_of({1, 1, 2});

@@ -7,7 +7,7 @@
 
 namespace ferry::sim {
 
-inline constexpr std::uint32_t kMostNodes = 6, kMostRanks = 12;
+inline constexpr std::uint32_t kMostNodes = 12, kMostRanks = 12;
 inline constexpr Duration kLease = 40ms;
 
 struct Config {

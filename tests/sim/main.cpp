@@ -68,7 +68,7 @@ void print_totals(const Board& board, Duration elapsed) {
     for (const Board::Worker& worker : board.workers) sum += worker.coverage.*field;
     return sum;
   };
-  fmt::print("{} seeds in {:.1f} s, {} failed; {} steps\n", total(&Coverage::runs), elapsed / 1.0s,
+  fmt::print("{} seeds in {:.1f} s, {} failed; {} steps\n", total(&Coverage::runs), double(elapsed / 1.0s),
              board.failures.load(), total(&Coverage::steps));
   fmt::print("{} writes ({} direct, {} merged), {} reads ({} direct, {} cached), {} collective calls\n",
              total(&Coverage::writes), total(&Coverage::direct_writes), total(&Coverage::merges),

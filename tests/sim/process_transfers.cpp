@@ -114,9 +114,9 @@ Task Process::get(Order order, std::uint64_t sealing) {
   if (!order.relayed && may_go_direct(read.part.shard)) co_await read_directly(order, read, sealing != 0, done);
   if (done) co_return;
 
-  // What the node has, or is fetching, is good only while no collective can have unsealed it behind our back.
-  const bool shares = sealing != 0 && now() < memory_.header().member_until.load();
-  if (const auto cached = cache_.find({read.part, sealing}); shares && cached != cache_.end() && !order.relayed) {
+  // What the node has kept is good only while no collective can have unsealed it behind our back.
+  const bool trusted = sealing != 0 && now() < memory_.header().member_until.load();
+  if (const auto cached = cache_.find({read.part, sealing}); trusted && cached != cache_.end() && !order.relayed) {
     ++cache_hits;
     Words words = cached->second;
     co_return model_.end_read(read, words);
@@ -126,10 +126,10 @@ Task Process::get(Order order, std::uint64_t sealing) {
                                          .bytes = sizeof(Words),
                                          .runs = order.strided,
                                          .verb = Verb::get,
-                                         .flags = std::uint8_t(shares ? Action::sealed : 0)});
+                                         .flags = std::uint8_t(sealing != 0 ? Action::sealed : 0)});
   put_run(slot.op->action, payload_of(slot));
   slot.read = read;
-  slot.op->sealing = slot.cache_as = shares ? sealing : 0;
+  slot.op->sealing = slot.cache_as = sealing;
   relay(slot);
 }
 
@@ -172,7 +172,6 @@ Task Process::access(Order order) {
     std::memcpy(path.base() + order.segment.start + write.word * kWord, &write.id, kWord);
     co_await reach(Point::stored);
     co_await send(prepare(order, write), order.relayed);
-    co_await fence();  // Until the put is logged, the hold is all that says that the copies differ.
   }
   hold = 0;
 }

@@ -1,0 +1,101 @@
+// Bugs that the core once had. journal/simulator.md tells how each was found.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+class Regression : public Scenario {
+ protected:
+  // The first agent of n0 dies before it can join, and its successor is there before the job starts.
+  void start_with_n0_restarted() {
+    build();
+    job->agent(n0).conductor.log.halt();
+    job->crash(n0, true);
+    job->store.cut_off(n1, kLease / 2);
+    job->store.cut_off(n2, kLease);
+    pass(kLease / 4);
+    job->restart(n0);
+    all(alloc);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Regression, testing::Range(1, 11));
+
+TEST_P(Regression, JobStartsWithItsOwnRulesAndWholeCopiesAfterAnEarlyRestart) {
+  start_with_n0_restarted();
+  EXPECT_EQ(job->view().rules().lease, kLease);
+}
+
+TEST_P(Regression, LeaseOfARestartedAgentIsWaitedOutThoughItsPredecessorIsGone) {
+  start_with_n0_restarted();
+  await_return();
+  pass(kLease);
+  job->kill_agent(n0, {});
+  pass(kLease / 2);
+  EXPECT_EQ(placement(r0).phase, Phase::orphaned);
+}
+
+TEST_P(Regression, OutcomeOfANodeThatLeftTheTreeIsIgnored) {
+  start({.node_of = {0, 1, 2}});
+  issue(r1, allreduce);
+  issue(r2, allreduce);
+  pass(kLease / 16);
+  job->cut(n0, n1, kLong);
+  job->network.cut(n0, n2);
+  job->network.cut(n2, n0);
+  pass(kLease / 4);  // Now n2 has repeated itself, and n0 will answer that late.
+  complete(r0, allreduce);
+  job->cut(n1, n2, kLong);
+  job->kill(r0);
+  await([&] { return is_idle(r1); });
+  job->network.mend(n0, n2);
+  job->network.mend(n2, n0);
+  pass(kLease / 4);
+}
+
+TEST_P(Regression, RankThatDiesWithALockOnAnUnusedGateHoldsUpNoRepair) {
+  start({.node_of = {0, 1, 2}});
+  issue(r0, accumulate);
+  run_to(r0, Point::found_gate);
+  job->isolate(n0, 4 * kLease);
+  await_move();
+  pass(kLease);
+  run_to(r0, Point::locked);
+  job->kill(r0);
+  await_return();
+  job->crash(n2, true);  // Makes n0 the primary of its other copy too.
+}
+
+TEST_P(Regression, RestartedMirrorGrantsNoLeaseToALaneThatMissedTheTakeover) {
+  start();
+  job->agent(n0).thread(0).pause_until(kForever);
+  job->isolate(n0, 4 * kLease);
+  await_move();
+  complete(r4, accumulate);
+  job->crash(n1, true);
+  job->restart(n1);
+  pass(6 * kLease);
+  issue(r1, get);
+  pass(kLease);
+}
+
+TEST_P(Regression, ExpelledNodeSharesNoFetchFromBeforeAnUnsealing) {
+  start({.node_of = {0, 1, 2, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  all(seal);
+  job->network.cut(n0, n2);
+  issue(r2, get);
+  pass(kLease / 16);
+  job->isolate(n2, 8 * kLease);
+  job->store.cut_off(n2, kLong);
+  job->agent(n2).conductor.pause_until(kForever);
+  for (Rank rank : {r0, r1}) issue(rank, unseal);
+  complete(r1, accumulate);
+  issue(r3, get);
+  pass(kLease / 16);
+  job->network.heal();
+  pass(kLease);
+}
+
+}  // namespace
+}  // namespace ferry::sim
