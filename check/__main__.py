@@ -1,6 +1,7 @@
 """Runs ferry under load and faults, and checks what its clients saw against each promise. See check/README.md."""
 
 import argparse
+import gc
 import math
 import os
 import subprocess
@@ -159,5 +160,6 @@ def parse_arguments():
 
 
 if __name__ == "__main__":
+    gc.disable()  # Histories are large and have no cycles.
     arguments = parse_arguments()
     sys.exit(0 if arguments.function(arguments) else 1)

@@ -23,7 +23,9 @@ def check(history: History):
     for index, attempts in sorted(by_index.items()):
         entered = {call.rank: call for call in attempts}  # Earlier attempts timed out before they entered.
         done = [call for call in entered.values() if carried_out(call) or call.status == "ARGUMENT"]
-        survivors = [call for call in done if last.get(call.rank, 0) > index or history.ends.get(call.rank) == "finished"]
+        survivors = [
+            call for call in done if last.get(call.rank, 0) > index or history.ends.get(call.rank) == "finished"
+        ]
         for call in survivors:
             if _outcome(call) != _outcome(survivors[0]):
                 yield Violation("agreement", "survivors got different outcomes", (survivors[0], call))

@@ -17,20 +17,28 @@ def check_statuses(history: History):
             if call.status != "ARGUMENT" and len(history.ranks) - len(call.failed) > 1:
                 yield Violation("status", "the ranks' calls differed, and were not refused", (call,))
         elif call.status == "UNPROTECTED":
-            if history.knows_faults and _machines_untouched(history, call) > 1:
+            if history.knows_faults and _nodes_surely_there(history, call) > 1:
                 yield Violation("unprotected", "there were nodes left to mirror on", (call,))
         elif call.status not in ALWAYS_POSSIBLE:
             if not (call.status == "RANKS_FAILED" and call.op in ("collective", "lock")):
                 yield Violation("status", "nothing that the client did can explain this status", (call,))
 
 
-def _machines_untouched(history, call) -> int:
-    nodes = set(history.node_of)
+def _nodes_surely_there(history, call) -> int:
+    """A warning may be about any write since the faults last ended in a repair, so it looks back that far."""
+    since = max(
+        (note["t"] for note in history.notes["repaired"] if note["t"] < call.start - history.settings.timeout),
+        default=0,
+    )
+    gone = set()
     for fault in history.faults:
-        recent = fault.effect in ("silence", "hamper") and fault.healed + history.settings.expel > call.start
-        if fault.start <= call.end and (recent or history.destroys(fault)):
-            nodes -= set(fault.nodes)
-    return len(nodes)
+        if fault.start > call.end:
+            break
+        if fault.effect == "restart" and fault.healed < since:
+            gone -= set(fault.nodes)
+        elif history.destroys(fault) or (fault.effect in ("silence", "hamper") and fault.healed > since):
+            gone |= set(fault.nodes)
+    return len(set(history.node_of) - gone)
 
 
 def check_failed_ranks(history: History):

@@ -159,8 +159,6 @@ def group(items, key) -> dict:
     return groups
 
 
-def _lines(path: Path):
-    with path.open(errors="replace") as file:
-        for line in file:
-            if line.endswith("\n"):  # A process that is killed may leave half a line.
-                yield json.loads(line)
+def _lines(path: Path) -> list[dict]:
+    lines = path.read_text(errors="replace").split("\n")[:-1]  # A process that is killed may leave half a line.
+    return json.loads(f"[{','.join(lines)}]")

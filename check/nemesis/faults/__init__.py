@@ -1,0 +1,38 @@
+"""The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
+
+from . import deaths, overlapping, passing
+
+# How often each is drawn.
+ANYWHERE = {
+    passing.reset_connections: 5,
+    passing.pause_node: 4,
+    passing.pause_agent: 3,
+    passing.pause_rank: 2,
+    passing.pause_nodes_in_turn: 2,
+    deaths.kill_rank: 2,
+    deaths.kill_agent: 1.5,
+    deaths.kill_node: 2,
+    deaths.kill_node_during_resets: 0.5,
+    deaths.kill_two_nodes: 0.5,
+    deaths.expel_by_pause: 0.7,
+    overlapping.kill_during_pause: 1.5,
+    overlapping.kill_while_catching_up: 1,
+    overlapping.pause_during_repair: 1,
+    overlapping.pause_ranks_across_failover: 1.5,
+    overlapping.pause_during_resets: 1.5,
+}
+ON_MACHINES = {
+    passing.pause_machine: 1,
+    passing.isolate_machine: 4,
+    passing.cut_from_peers: 2,
+    passing.cut_one_way: 3,
+    passing.cut_one_link: 2,
+    passing.split_in_halves: 2,
+    passing.lose_etcd_member: 1.5,
+    passing.lose_etcd: 1,
+    deaths.kill_machine: 2,
+    deaths.expel_by_cut: 0.7,
+    overlapping.kill_during_cut: 1.5,
+    overlapping.kill_without_etcd: 1,
+}
+BY_NAME = {fault.__name__: fault for fault in ANYWHERE | ON_MACHINES}
