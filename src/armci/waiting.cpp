@@ -21,13 +21,17 @@ void Patience::endure(ferry_status status) {
   std::fprintf(stderr, "ferry: rank %d is still waiting after %s: %s\n", job.world.rank, waited, what.c_str());
 }
 
+// Yielding is quickest while cores are free. On a crowded machine it gives away a whole time slice, whereas a thread
+// that naps is let back in at once. A nap is a small part of the wait so far, which bounds what it can add.
 void Backoff::pause() {
-  const Duration waited = Clock::now() - start_;
-  // A nap is a small part of the wait so far, which bounds what oversleeping can add to it.
-  if (waited < job.settings.spin)
-    sched_yield();
-  else
-    std::this_thread::sleep_for(std::min<Duration>(waited / 32, 1ms));
+  constexpr Duration kSlowYield = 500us, kCrowdedFor = 50ms, kShortestNap = 1us, kLongestNap = 1ms;
+  thread_local Instant crowded_until;
+  const Instant now = Clock::now();
+  const Duration waited = now - start_;
+  if (waited >= job.settings.spin || now < crowded_until)
+    return std::this_thread::sleep_for(std::clamp(waited / 16, kShortestNap, kLongestNap));
+  sched_yield();
+  if (Clock::now() - now > kSlowYield) crowded_until = now + kCrowdedFor;
 }
 
 }  // namespace ferry::armci
