@@ -18,7 +18,7 @@ struct Outcome {
   std::string output;
 };
 
-// Three nodes of two ranks. The busy time makes the job long enough for every rank to get some tasks.
+// Three nodes of two ranks.
 Outcome run(const std::string& options, const std::string& sabotage = "", const std::string& launch = "") {
   const std::string command = fmt::format(
       "SABOTAGE='{}' '{}' run --nodes 3 --ranks-per-node 2 {} -- '{}' --mib-per-rank 1 --tasks 1001 --compute-us 500 "
@@ -28,6 +28,11 @@ Outcome run(const std::string& options, const std::string& sabotage = "", const 
   std::string output;
   for (int c; (c = std::fgetc(pipe)) != EOF;) output += static_cast<char>(c);
   const int status = pclose(pipe);
+  if (!sabotage.empty()) {
+    const std::string note = "sabotaged\n";
+    EXPECT_THAT(output, HasSubstr(note));
+    output.erase(std::min(output.find(note), output.size()), note.size());
+  }
   return {WIFEXITED(status) ? WEXITSTATUS(status) : -1, output};
 }
 

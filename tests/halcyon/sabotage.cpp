@@ -8,6 +8,7 @@
 #include <signal.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <sstream>
 #include <string>
@@ -24,6 +25,8 @@ struct Plan {
 
 std::string_view action_for(std::string_view call) {
   if (call != plan.call || ferry_rank() != plan.rank || --plan.countdown != 0) return "";
+  std::puts("sabotaged");
+  std::fflush(stdout);
   if (plan.action == "kill-rank") kill(getpid(), SIGKILL);
   if (plan.action == "kill-node") kill(0, SIGKILL);  // A node is a process group.
   return plan.action;
@@ -60,4 +63,15 @@ extern "C" ferry_status __wrap_ferry_accumulate(ferry_address to, const void* fr
   }
   const ferry_status status = accumulate();
   return std::exchange(refused, false) && status == FERRY_OK ? FERRY_ERR_TIMEOUT : status;
+}
+
+// The victim makes the first claim, so it has tasks however it is scheduled.
+extern "C" decltype(ferry_fetch_add) __real_ferry_fetch_add;
+extern "C" ferry_status __wrap_ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old,
+                                               ferry_request* request) {
+  static bool first = true;
+  if (std::exchange(first, false) && plan.call == "accumulate" && ferry_rank() != plan.rank)
+    for (int64_t claimed = 0; ferry_get(&claimed, at, sizeof claimed, nullptr) == FERRY_OK && claimed == 0;)
+      usleep(1000);
+  return __real_ferry_fetch_add(at, type, add, old, request);
 }
