@@ -17,9 +17,8 @@ behaviour_job(one_node 1 3 -With*)
 behaviour_job(two_nodes 2 2 -With*)
 behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node* FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
 behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)
-if(NOT FERRY_SANITIZE MATCHES thread)  # Its shadow memory is several times the size.
-  behaviour_job(above_4GiB 2 1 WithMuchMemory.*)
-endif()
+behaviour_job(above_4GiB 2 1 WithMuchMemory.*)
+set_tests_properties(behaviour.above_4GiB PROPERTIES LABELS unsanitized)
 
 add_executable(lifetime_test lifetime.cpp)
 target_include_directories(lifetime_test PRIVATE ..)

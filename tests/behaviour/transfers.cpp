@@ -1,5 +1,6 @@
 // Contiguous, strided and vector transfers give the reference's bits on every path.
 #include <algorithm>
+#include <cfenv>
 
 #include "behaviour/fixture.h"
 
@@ -76,6 +77,19 @@ TEST_P(OnEveryPath, AccumulatesOfEveryTypeAndScale) {
     }
     expect_model();
   }
+}
+
+// The agent knows nothing of the caller's floating-point environment, so the shared-memory path must ignore it too.
+TEST_P(OnEveryPath, SumsIgnoreTheCallersRoundingMode) {
+  fill(KiB, FERRY_DOUBLE);
+  const Bytes values = random_values(random, FERRY_DOUBLE, KiB);
+  const double scale = 0.1;
+  std::fesetround(FE_UPWARD);
+  EXPECT_OK(ferry_accumulate(at(0), values.data(), KiB, FERRY_DOUBLE, &scale, nullptr));
+  EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  std::fesetround(FE_TONEAREST);
+  accumulate(model.data(), values.data(), KiB, FERRY_DOUBLE, &scale);
+  expect_model();
 }
 
 TEST_P(OnEveryPath, AnAccumulatesSourceNeedsNoAlignment) {

@@ -17,6 +17,7 @@ inline constexpr int kMostRanks = 16;
 struct Board {
   std::atomic<uint32_t> reset_one_send_in;  // 0 leaves connections alone. See resets.cpp.
   std::atomic<uint64_t> resets;
+  std::atomic<bool> failed_over;
   std::atomic<bool> stop;                    // Ends the ranks' loops.
   std::atomic<uint64_t> rounds[kMostRanks];  // How many rounds of its loop each rank has completed.
   std::atomic<uint8_t> claims[1 << 24];      // How often each number of the shared counter was handed out.

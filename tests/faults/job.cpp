@@ -155,10 +155,6 @@ uint64_t Job::counter(int rank, uint64_t ferry_counters::*which) {
   return on(rank, [=] { return node_counters().*which; });
 }
 
-void Job::await_failovers(uint64_t more_than) {
-  await("a failover", [&] { return counter(survivors()[0], &ferry_counters::failovers) > more_than; });
-}
-
 void Job::await_mirrors() {
   await("new mirrors", [&] { return counter(survivors()[0], &ferry_counters::shards_at_risk) == 0; });
 }

@@ -50,9 +50,7 @@ class Job : public Cluster {
   // A barrier that must report the ranks that were killed, and no others.
   void expect_failures_reported();
   uint64_t counter(int rank, uint64_t ferry_counters::*which);
-  // Both ask the first survivor.
-  void await_failovers(uint64_t more_than = 0);
-  void await_mirrors();
+  void await_mirrors();  // In the view of the first survivor.
   // Until the memory is served by its own node again, as a rank on another node finds. The job must be quiet.
   void await_home(ferry_address memory, int stranger);
   // Until each survivor has completed this many more rounds of its loop.
