@@ -50,6 +50,7 @@ Status Transfers::get_piece(const Target& target, const Action& model, const Pie
 
 bool Transfers::read_directly(DirectPath& path, const Action& model, const Piece& piece) {
   if (!path.begin_read(piece.stripes(model.segment), model.has(Action::sealed))) return false;
+  const sanitizer::OptimisticReads optimistic;
   piece.copy_from(path.base(), 0);
   return path.end_read() && path.may_trust(Clock::now);
 }
@@ -78,8 +79,11 @@ Status Transfers::get_from_line(const Target& target, const Action& model, const
   const NodeMemory& memory = attachment_.memory();
   const CacheKey key{model.segment, target.segment->sealing, piece.rows[0].remote.offset & ~(Cache::kLineBytes - 1),
                      raw(owner_of(target.shard))};
-  const bool hit = cache_.read(key, [&](const std::byte* line) { piece.copy_from(line, key.start); }) &&
-                   Clock::now() < memory.header().member_until.load();
+  const auto copy = [&](const std::byte* line) {
+    const sanitizer::OptimisticReads optimistic;
+    piece.copy_from(line, key.start);
+  };
+  const bool hit = cache_.read(key, copy) && Clock::now() < memory.header().member_until.load();
   Seat& seat = memory.seat(attachment_.seat());
   (hit ? seat.cache_hits : seat.cache_misses).fetch_add(1, std::memory_order_relaxed);
   if (hit) return FERRY_OK;

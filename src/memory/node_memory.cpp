@@ -39,6 +39,8 @@ MutableBytes NodeMemory::checked_bytes(Place place, std::size_t bytes) const {
 }
 
 Op* NodeMemory::reverse(Place newest) const {
+  if (newest == Place{}) return nullptr;
+  sanitizer::take_from_rank();
   Op* oldest = nullptr;
   std::size_t budget = shape().seats * shape().ops_per_seat;  // A damaged chain may be a cycle.
   for (Op* op; budget-- > 0 && (op = checked_op(newest)) != nullptr; oldest = op)

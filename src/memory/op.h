@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/sanitizer.h"
 #include "memory/action.h"
 
 namespace ferry {
@@ -29,6 +30,7 @@ struct alignas(64) Op {
   // Returns whether somebody must be woken.
   [[nodiscard]] bool finish(Result outcome) {
     result = outcome;
+    sanitizer::give_to_rank();
     return state.exchange(done) == watched;
   }
 };

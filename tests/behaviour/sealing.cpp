@@ -1,5 +1,6 @@
 // Sealed segments, and the cache that they allow.
 #include <array>
+#include <thread>
 
 #include "behaviour/fixture.h"
 
@@ -75,6 +76,33 @@ TEST_F(InJob, AllRanksReadSealedPartsOfUnevenSizes) {
       for (int again = 0; size > 0 && again < 2; ++again) EXPECT_TRUE(same_bits(get({segment, rank, 0}, size), part));
     }
     EXPECT_OK(ferry_free(segment));  // Still sealed: the next generation must not find its blocks.
+  }
+}
+
+// The popular blocks keep changing, so lines are replaced while other threads and ranks copy from them. Meanwhile
+// another segment is sealed and unsealed, which makes its lines worthless.
+TEST_F(InJob, ThreadsReadASealedSegmentWhileItsCacheChurns) {
+  constexpr size_t kBlock = 64 * KiB, kBlocks = 48;
+  const ferry_segment segment = allocate(kBlocks * kBlock), other = allocate(kBlock);
+  const auto block_of = [](size_t rank, size_t block) { return std::vector<uint64_t>(kBlock / 8, rank << 32 | block); };
+  for (size_t block = 0; block < kBlocks; ++block)
+    EXPECT_OK(ferry_put({segment, me, block * kBlock}, block_of(me, block).data(), kBlock, nullptr));
+  EXPECT_OK(ferry_seal(segment));
+  std::vector<std::jthread> threads;
+  for (int t = 0; t < 3; ++t)
+    threads.emplace_back([&, own = Random(random())]() mutable {
+      std::vector<uint64_t> seen(kBlock / 8);
+      for (size_t i = 0; i < 600; ++i) {
+        const int rank = own() % ranks;
+        const size_t block = (i / 10 + own() % 4) % kBlocks;
+        EXPECT_OK(ferry_get(seen.data(), {segment, rank, block * kBlock}, kBlock, nullptr));
+        EXPECT_TRUE(seen == block_of(rank, block));
+      }
+    });
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_OK(ferry_seal(other));
+    for (int i = 0; i < 8; ++i) get({other, (me + i) % ranks, 0}, kBlock);
+    EXPECT_OK(ferry_unseal(other));
   }
 }
 

@@ -177,6 +177,25 @@ TEST(Pause, BeyondExpelTheRanksAreToldAndWriteNothingMore) {
   });
 }
 
+// The job goes on without node 1, unseals and writes. Its rank still runs, with the old bytes in its node's cache.
+TEST(Pause, BeyondExpelTheCacheAnswersNothing) {
+  Job job(ring(3, 1, "4s"));
+  const ferry_address far = {job.allocate(8 * MiB), 0, 0};
+  job.on_all([=] { EXPECT_OK(ferry_seal(far.segment)); });
+  await("a hit", [&] { return job.on(1, [=] { return get(far), node_counters().cache_hits; }) > 0; });
+  job.pause_agent(1);
+  job.note_crash(1);
+  job.on_all([=] { EXPECT_STATUS(ferry_unseal(far.segment), FERRY_ERR_RANKS_FAILED); });
+  job.on(0, [=] { put(far, 1), flush(0); });
+  job.start(1, [=] {
+    uint64_t word;
+    EXPECT_NE(ferry_get(&word, far, 8, nullptr), FERRY_OK);
+  });
+  std::this_thread::sleep_for(200ms);
+  job.resume(1);
+  job.finish(1);
+}
+
 TEST(Restart, AnEmptyAgentEndsTheLackOfProtection) {
   Shape shape = ring(2, 1);
   shape.restart_agents = true;
