@@ -14,7 +14,7 @@ class Cutter {
   bool add(std::byte* local, std::size_t local_stride, std::size_t offset, std::size_t stride, std::size_t bytes,
            std::size_t count) {
     if (count == 1) stride = local_stride = 0;
-    if (stride == bytes && local_stride == bytes) return add(local, 0, offset, 0, bytes * count, 1);
+    if (count > 1 && stride == bytes && local_stride == bytes) return add(local, 0, offset, 0, bytes * count, 1);
     while (count > 0 && bytes > 0) {
       std::size_t taken = 1;
       if (bytes > kLongRow) {
