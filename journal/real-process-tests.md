@@ -22,7 +22,7 @@ a copy of the source, one at a time:
 | Taken out | What happened |
 |---|---|
 | The lease check on the direct path | The test of trap 1 failed. |
-| Keeping a replaced copy while a rank is inside it | Of the two tests of trap 2, that of direct access failed. The paused accumulate passed. |
+| Keeping a replaced copy while a rank is inside it | Both tests of trap 2 fail. One passed at first, because the stray stores landed in another rank's part; it now checks all parts. |
 | Marking a copy as damaged when a rank dies inside it | The test of trap 3 failed. |
 | Waiting for the mirror | The test of trap 4 and `AFlushWaitsForTheMirrorOnEveryPath` failed. |
 | A target's fair share of a rank's buffers | The test of trap 5 hung. |
@@ -33,3 +33,6 @@ a copy of the source, one at a time:
 | The filter in a repair | The crash and pause tests under load had not finished after 25 s; they take about 4 s. |
 
 The tests of traps 6, 7 and 10 were not tried in this way.
+
+**Found.** An empty piece of a vector transfer sent `Cutter::add` into endless recursion. The optimiser had removed the
+loop, so only the build with AddressSanitizer showed it.

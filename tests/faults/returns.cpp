@@ -98,9 +98,13 @@ TEST(Pause, Trap2ARankPausedInsideAWriteDoesNotScribble) {
   job.resume(1);
   job.finish(2);
   job.await_home(memory, 0);
-  job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, 32 * KiB, 21)); });
+  const auto check = [=] {  // The pages of the old copy could have gone to any part.
+    for (int rank = 0; rank < 6; ++rank)
+      EXPECT_TRUE(holds_pattern({memory.segment, rank, 0}, 32 * KiB, rank == 3 ? 21 : 0));
+  };
+  job.on_all(check);
   job.crash_node(1);
-  job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, 32 * KiB, 21)); });
+  job.on_all(check);
 }
 
 TEST(Pause, Trap2ADirectAccessOutlastsAMoveAndAReturn) {
