@@ -1,0 +1,38 @@
+// What an agent reads from the event log: into a view from its first event on, and into a running agent.
+#include "base/check.h"
+#include "fuzz/victim.h"
+
+namespace ferry::fuzz {
+namespace {
+
+// Whatever the log holds, a placement names only live nodes, and no node in two roles that exclude each other.
+void check(const View& view) {
+  if (!view.started()) return;
+  FERRY_CHECK(view.rules().lanes >= 1 && view.rules().lanes <= kMaxLanes);
+  for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
+    const Placement shard = view.placement(shard_of(Rank{rank}, false));
+    if (shard.phase == Phase::lost) continue;
+    FERRY_CHECK(shard.phase == Phase::orphaned ? shard.previous != kNoNode : view.is_live(shard.primary));
+    for (NodeId node : {shard.mirror, shard.previous})
+      FERRY_CHECK(node == kNoNode || (view.is_live(node) && node != shard.primary));
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  View view(std::array{0u, 0u, 1u, 2u});
+  return run(data, size, [&](Victim& victim, Input& input) {
+    Event event = input.event();
+    if (input.ConsumeBool()) {
+      // Only this agent speaks in its name.
+      if (event.author != NodeId{0} || event.incarnation != Incarnation{1}) victim.apply(event);
+      return;
+    }
+    event.rules = {std::uint32_t(input.number()), std::uint32_t(input.number())};
+    view.apply(event);
+    check(view);
+  });
+}
+
+}  // namespace ferry::fuzz

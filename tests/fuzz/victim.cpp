@@ -1,0 +1,145 @@
+#include "fuzz/victim.h"
+
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+
+namespace ferry::fuzz {
+namespace {
+
+constexpr std::uint32_t kNodeOf[] = {0, 0, 1, 2, 2};
+constexpr NodeShape kShape{.node = NodeId{0},
+                           .ranks = std::size(kNodeOf),
+                           .nodes = 3,
+                           .seats = 2,
+                           .ops_per_seat = Victim::kOps / 2,
+                           .staging_bytes = Victim::kOps / 2 * Victim::kStagingPerOp,
+                           .heap_bytes = 256 * MiB};
+constexpr LaneLimits kLimits{.stream_window = 1000, .shard_quota = 2000, .repair_window = 1000};
+
+Event join_of(std::uint32_t node) {
+  return {.kind = EventKind::join, .author = NodeId{node}, .incarnation = Incarnation{1}, .machine = node};
+}
+
+}  // namespace
+
+Victim::Victim()
+    : mapping(-1, NodeMemory::bytes_needed(kShape)),
+      memory(NodeMemory::format(mapping.base(), kShape, Layout(kNodeOf))),
+      heap(memory, 256 * KiB) {
+  for (std::uint32_t i = 0; i < kOps; ++i) memory.ops(0)[i].state = Op::done;
+  lane.emplace(memory, heap, static_cast<Outbox&>(*this), 0, kLimits);
+  conductor_.emplace(memory, heap, static_cast<Outbox&>(*this), View(kNodeOf), join_of(0));
+  proposed_.clear();
+  for (std::uint32_t node = 0; node < kShape.nodes; ++node) apply(join_of(node));
+  poll();
+  for (const ShardId shard : {ShardId{0}, ShardId{1}, ShardId{2}, ShardId{3}}) {
+    Op& op = *take_op();
+    op.shard = shard;
+    op.action = {.segment = kSegment, .offset = kSegmentBytes, .verb = Verb::define};
+    submit(op, 0);
+  }
+  poll();
+  for (const NodeId peer : {NodeId{1}, NodeId{2}}) {
+    deliver(peer, {.kind = Kind::pong, .index = std::uint64_t(now_.time_since_epoch().count()), .result = {1}}, {});
+    deliver(peer, {.kind = Kind::logged, .shard = ShardId{2 * raw(peer) - 2}, .epoch = 1, .index = 1}, {});
+  }
+  poll();
+}
+
+// AddressSanitizer cannot see inside the node's memory.
+Victim::~Victim() {
+  FERRY_CHECK(memory.shape().heap_bytes == kShape.heap_bytes && memory.shape().ranks == kShape.ranks);
+  for (std::uint32_t rank = 0; rank < kShape.ranks; ++rank)
+    FERRY_CHECK(raw(memory.entry(Rank{rank}).home) == kNodeOf[rank]);
+  for (std::uint32_t shard = 0; lane && shard < 2 * kShape.ranks; ++shard)
+    if (const Replica* copy = lane->copy_of(ShardId{shard}))
+      for (const auto& [segment, bytes] : copy->segments()) {
+        static constexpr std::byte kZeros[kPageBytes] = {};
+        FERRY_CHECK(std::memcmp(copy->find(segment, bytes) + bytes, kZeros, -bytes % kPageBytes) == 0);
+      }
+  lane.reset();
+}
+
+// Copying lets the sanitizer see a payload that has gone.
+void Victim::send(NodeId to, const Message& message, Bytes payload) {
+  FERRY_CHECK(raw(to) < kShape.nodes && to != kShape.node && payload.size() <= max_payload(message.kind));
+  const Payload copy = Payload(payload).keep();
+  asm volatile("" : : "r"(copy.bytes().data()) : "memory");
+}
+
+void Victim::propose(Event event) {
+  event.author = kShape.node;
+  event.incarnation = Incarnation{1};
+  proposed_.push_back(event);
+}
+
+void Victim::deliver(NodeId from, const Message& message, Payload payload) {
+  conductor_->on_message(from, message, payload.bytes());
+  lane->on_message(from, message, std::move(payload));
+}
+
+void Victim::apply(const Event& event) {
+  conductor_->on_events({&event, 1});
+  if (!conductor_->is_member() || (shown_ && shown_->version() == conductor_->view().version())) return;
+  lane->on_view(shown_ = std::make_shared<const View>(conductor_->view()));
+}
+
+Op* Victim::take_op() {
+  for (std::uint32_t i = 0; i < kOps; ++i) {
+    Op& op = memory.ops(0)[i];
+    if (!op.is_done()) continue;
+    op.payload = op.landing = Place{raw(memory.staging(0)) + i * kStagingPerOp};
+    return &op;
+  }
+  return nullptr;
+}
+
+void Victim::submit(Op& op, std::uint32_t inbox) {
+  op.state = Op::pending;
+  FERRY_CHECK(memory.header().inboxes[inbox].ops.push(op, memory.place_of(&op)));
+}
+
+void Victim::poll() {
+  conductor_->poll(now_);
+  for (int turns = 0; lane->poll(now_); ++turns) FERRY_CHECK(turns < 1000);  // Nothing may make a lane spin.
+}
+
+void Victim::stir(Input& input) {
+  switch (input.below(8)) {
+    case 0:
+      now_ += 1ms * (1 << input.below(13));
+      return conductor_->on_confirmed(now_);
+    case 1:
+      return lane->on_reset(input.peer());
+    case 2:
+      return conductor_->on_rank_exit(input.below(kShape.seats));
+    case 3:
+      for (const Event& event : std::exchange(proposed_, {})) apply(event);
+      return;
+    case 4: {
+      const Rank rank{input.below(kShape.ranks)};
+      return apply({.kind = EventKind(raw(EventKind::promote) + input.below(5)),
+                    .author = input.peer(),
+                    .incarnation = Incarnation{1},
+                    .subject = NodeId{input.below(kShape.nodes)},
+                    .rank = rank,
+                    .epoch = conductor_->view().placement(shard_of(rank, false)).epoch});
+    }
+    case 5: {
+      std::vector<std::byte> payload;
+      const Message message = input.message(payload);
+      return deliver(input.peer(), message, Payload(payload));
+    }
+    default:
+      if (Op* op = take_op()) {
+        op->shard = ShardId{input.below(2 * kShape.ranks)};
+        op->action = {.segment = kSegment, .bytes = 8, .verb = Verb(input.below(6)), .type = FERRY_INT64};
+        op->action.flags = input.below(8);
+        submit(*op, 0);
+      }
+  }
+}
+
+}  // namespace ferry::fuzz
