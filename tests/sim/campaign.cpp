@@ -40,7 +40,9 @@ class Programs {
       allocate(segments_.emplace_back(SegmentId{slot + 1}));
     const std::uint32_t phases = random_.between(1, 6);
     for (std::uint32_t phase = 0; phase < phases; ++phase) {
-      for (Process& process : cluster_.processes) add_transfers(process, length / phases, 12 / phases);
+      for (Process& process : cluster_.processes)
+        random_.one_in(5) ? add_watching(process, length / phases)
+                          : add_transfers(process, length / phases, 12 / phases);
       add_collective();
     }
   }
@@ -59,11 +61,13 @@ class Programs {
     using enum Order::What;
     for (std::uint32_t burst = 0; burst < bursts; ++burst) {
       Order order{};
+      const bool hammers = random_.one_in(4);  // Adds to one range again and again, so that its writes merge.
       for (std::uint32_t count = random_.between(1, 6); count > 0; --count) {
         if (order.segment.id == SegmentId{} || random_.one_in(3))
           order = {.segment = any_segment(), .target = random_.one_of({hot_, hot_, process.rank, any_rank()})};
         order.what = random_.one_of({accumulate, accumulate, accumulate, accumulate, accumulate, get, get, get, get,
                                      fetch_add, fetch_add, put, swap, compare_swap, random_.one_of({access, stray})});
+        if (hammers && !random_.one_in(5)) order.what = accumulate;
         order.which = random_.one_in(3) ? random_.below(kCounters) : 0;
         order.strided = random_.one_in(8);
         order.mergeable = !random_.one_in(8);
@@ -73,6 +77,15 @@ class Programs {
       }
       if (random_.one_in(3)) process.give({fence});
       if (!random_.one_in(4)) process.give({.what = think, .duration = random_.up_to(2 * length / bursts)});
+    }
+  }
+
+  // A rank that only reads is never held up by its writes, so it is still reading when its node has gone stale.
+  void add_watching(Process& process, Duration length) {
+    const Order get{Order::get, any_segment(), random_.one_of({hot_, process.rank})};
+    for (int i = 0; i < 10; ++i) {
+      process.give(get);
+      process.give({.what = Order::think, .duration = random_.up_to(length / 4)});
     }
   }
 

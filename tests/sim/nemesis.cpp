@@ -97,6 +97,10 @@ void Nemesis::inject(Fault fault, NodeId node) {
     case Fault::isolate:
       if (random_.one_in(2)) cluster_.store.cut_off(node, duration);
       return cluster_.isolate(node, duration);
+    case Fault::stale_lanes:
+      world_.trace("FAULT: the lanes of n{} pause until the end", raw(node));
+      for (LaneThread& lane : cluster_.agent(node).lanes) lane.pause_until(end_);
+      return cluster_.isolate(node, duration);
     case Fault::partition:
       return partition();
     case Fault::store_down: {

@@ -19,6 +19,7 @@ class Nemesis {
     pause_rank,
     cut_link,
     isolate,
+    stale_lanes,  // The node loses its shards and comes back, and only its conductor knows.
     partition,
     store_down,
     no_room,
