@@ -38,7 +38,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                            [this](Instant asked) { post([this, asked] { conductor_.on_confirmed(asked); }); }})),
       conductor_(file.memory(), file.heap(), *this, view, join_event()),
       reception_(poller_, Fd(kRankListenerFd), file.memory(), view.layout(),
-                 std::bind_front(&Agent::on_rank_exit, this)) {
+                 std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)) {
   poller_.add(lifeline_.fd(), on_lifeline_);
 }
 
@@ -63,6 +63,7 @@ int Agent::run() {
     conductor_.poll(now);
     links_.flush();
     acceptor_.tidy(now);
+    dialler_.tidy(now);
     reception_.tidy();
     if (const auto status = exit_status(now)) return *status;
     sleep_until(conductor_.next_poll(), [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
@@ -102,6 +103,14 @@ void Agent::on_connection(Fd socket, const Hello& hello) {
 void Agent::on_rank_exit(std::uint32_t seat) {
   conductor_.on_rank_exit(seat);
   for (const auto& lane : lanes_) lane->ring();
+}
+
+void Agent::dial_for(Rank rank, DialRequest request) {
+  const auto answer = [=, this](Fd connection) { reception_.answer(rank, request, connection); };
+  if (!conductor_.view().is_live(request.node) || request.lane >= lanes_.size()) return answer({});
+  const NodeInfo& node = conductor_.view().node(request.node);
+  dialler_.dial(node.endpoint, {name_.node, request.lane, name_.incarnation},
+                {request.node, request.lane, node.incarnation}, rank, answer);
 }
 
 void Agent::read_lifeline() {

@@ -8,6 +8,7 @@
 #include "agent/reception.h"
 #include "core/conductor.h"
 #include "net/acceptor.h"
+#include "net/dialler.h"
 
 namespace ferry {
 
@@ -25,6 +26,7 @@ class Agent final : public Worker {
   void start_lanes(const std::shared_ptr<const View>& view);
   void on_connection(Fd socket, const Hello& hello);
   void on_rank_exit(std::uint32_t seat);
+  void dial_for(Rank rank, DialRequest request);
   void read_lifeline();
   std::optional<int> exit_status(Instant now);
   EventLog& event_log() override { return *log_; }
@@ -39,6 +41,7 @@ class Agent final : public Worker {
   Lifeline& lifeline_;
   Poller::Handler on_lifeline_ = [this](std::uint32_t) { read_lifeline(); };
   Acceptor acceptor_;
+  Dialler dialler_{poller_, secret_};
   std::unique_ptr<EventLog> log_;
   Conductor conductor_;
   Reception reception_;

@@ -10,6 +10,7 @@ LaneThread::LaneThread(const NodeMemory& memory, Heap& heap, const Secret& secre
                        std::shared_ptr<const View> view, Duration spin)
     : Worker(memory, secret, name), log_(log), spin_(spin), lane_(memory, heap, *this, name.channel) {
   links_.on_view(*view);
+  guests_.on_view(*view);
   lane_.on_view(std::move(view));
   thread_ = std::thread([this] { run(); });
 }
@@ -22,12 +23,21 @@ LaneThread::~LaneThread() {
 void LaneThread::show(std::shared_ptr<const View> view) {
   post([this, view] {
     links_.on_view(*view);
+    guests_.on_view(*view);
     lane_.on_view(view);
   });
 }
 
 void LaneThread::adopt(Fd socket, const Hello& hello) {
-  post([this, socket = std::make_shared<Fd>(std::move(socket)), hello] { links_.adopt(std::move(*socket), hello); });
+  post([this, socket = std::make_shared<Fd>(std::move(socket)), hello] {
+    hello.guest != 0 ? guests_.adopt(std::move(*socket), hello) : links_.adopt(std::move(*socket), hello);
+  });
+}
+
+void LaneThread::send(NodeId to, const Message& message, Bytes payload) {
+  if (message.guest == 0) return Worker::send(to, message, payload);
+  inbox_.bytes_sent += sizeof message + payload.size();
+  guests_.send(message, payload);
 }
 
 void LaneThread::run() {
@@ -41,6 +51,7 @@ void LaneThread::run() {
     const Instant now = Clock::now();
     bool again = lane_.poll(now);
     again |= links_.flush();
+    guests_.tidy();
     if (again) {
       look();
       continue;

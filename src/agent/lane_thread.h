@@ -5,6 +5,7 @@
 
 #include "agent/worker.h"
 #include "core/lane.h"
+#include "net/guests.h"
 
 namespace ferry {
 
@@ -20,6 +21,7 @@ class LaneThread final : public Worker {
 
  private:
   void run();
+  void send(NodeId to, const Message& message, Bytes payload) override;
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     lane_.on_message(from, message, std::move(payload));
@@ -29,6 +31,7 @@ class LaneThread final : public Worker {
 
   EventLog& log_;
   const Duration spin_;
+  Guests guests_{poller_, *this};
   Lane lane_;
   bool stopping_ = false;
   std::thread thread_;

@@ -5,15 +5,18 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include "base/descriptors.h"
+
 namespace ferry {
 
 Reception::Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
-                     std::function<void(std::uint32_t)> on_exit)
+                     std::function<void(std::uint32_t)> on_exit, std::function<void(Rank, DialRequest)> on_dial)
     : poller_(poller),
       listener_(std::move(listener)),
       memory_(memory),
       layout_(layout),
       on_exit_(std::move(on_exit)),
+      on_dial_(std::move(on_dial)),
       taken_(memory.shape().seats) {
   or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
   poller_.add(listener_.get(), on_listener_);
@@ -39,6 +42,8 @@ void Reception::greet(Guest& guest) {
   if (guest.seat >= 0) {
     // A rank closes its socket only when it can no longer touch the memory: on finalising, exec or death.
     if (count <= 0) see_off(guest);
+    if (count == sizeof(DialRequest))
+      on_dial_(layout_.ranks_on(memory_.shape().node)[guest.seat], load<DialRequest>(&greeting));
     return;
   }
   const bool expected = count == sizeof greeting && greeting.version == kProtocolVersion && is_local(greeting.rank);
@@ -60,17 +65,18 @@ void Reception::open(std::vector<int> descriptors) {
 }
 
 void Reception::welcome(const Guest& guest) const {
-  Welcome welcome{NodeMemory::bytes_needed(memory_.shape()), std::uint64_t(guest.seat)};
-  iovec part{&welcome, sizeof welcome};
-  const std::size_t bytes = descriptors_.size() * sizeof(int);
-  alignas(cmsghdr) char control[CMSG_SPACE((kMaxLanes + 2) * sizeof(int))] = {};
-  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = CMSG_SPACE(bytes)};
-  cmsghdr* header = CMSG_FIRSTHDR(&message);
-  *header = {CMSG_LEN(bytes), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(header), descriptors_.data(), bytes);
-  if (sendmsg(guest.socket.get(), &message, MSG_NOSIGNAL) >= 0 || errno == EPIPE) return;
+  const Welcome welcome{NodeMemory::bytes_needed(memory_.shape()), std::uint64_t(guest.seat)};
+  if (send_with_descriptors(guest.socket.get(), bytes_of(welcome), descriptors_) >= 0 || errno == EPIPE) return;
   spdlog::error("cannot hand its memory to a rank: {}", std::strerror(errno));
   shutdown(guest.socket.get(), SHUT_RDWR);
+}
+
+// If the answer cannot be sent, the rank goes on relaying its gets.
+void Reception::answer(Rank rank, DialRequest request, const Fd& connection) const {
+  const int descriptor = connection.get();
+  for (const Guest& guest : guests_)
+    if (guest.socket && guest.seat == layout_.seat(rank))
+      send_with_descriptors(guest.socket.get(), bytes_of(request), {&descriptor, connection ? 1u : 0u});
 }
 
 void Reception::see_off(Guest& guest) {

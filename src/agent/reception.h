@@ -13,12 +13,13 @@ namespace ferry {
 class Reception {
  public:
   Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
-            std::function<void(std::uint32_t seat)> on_exit);
+            std::function<void(std::uint32_t seat)> on_exit, std::function<void(Rank, DialRequest)> on_dial);
 
   // Ranks wait until this is called, with the descriptors that Welcome lists.
   void open(std::vector<int> descriptors);
   // The launcher's word, which counts only for a rank that never came.
   void report_exit(Rank rank);
+  void answer(Rank rank, DialRequest request, const Fd& connection) const;
   bool is_deserted() const { return arrivals_ == 0; }
   void tidy();  // Not from a handler.
 
@@ -41,6 +42,7 @@ class Reception {
   NodeMemory memory_;
   const Layout& layout_;
   std::function<void(std::uint32_t)> on_exit_;
+  std::function<void(Rank, DialRequest)> on_dial_;
   Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
   std::list<Guest> guests_;
   std::vector<bool> taken_;  // By seat. A rank is let in only once.

@@ -27,7 +27,7 @@ class Worker : public Outbox, protected Links::Listener {
   }
 
   Instant now() final { return Clock::now(); }
-  void send(NodeId to, const Message& message, Bytes payload) final {
+  void send(NodeId to, const Message& message, Bytes payload) override {
     inbox_.bytes_sent += sizeof message + payload.size();
     links_.send(to, message, payload);
   }

@@ -94,12 +94,15 @@ void Conductor::publish_view() {
     confirm_at_ = {};
   }
   published_version_ = view_.version();
+  header.failures = view_.failures();
   std::uint64_t at_risk = 0;
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     RankEntry& entry = memory_.entry(Rank{rank});
     entry.primary.store(shard.primary, std::memory_order_relaxed);
     entry.mirror.store(shard.mirror, std::memory_order_relaxed);
+    for (const bool pinned : {false, true})
+      entry.epoch[pinned].store(view_.placement(shard_of(Rank{rank}, pinned)).epoch, std::memory_order_relaxed);
     entry.lost[false].store(shard.phase == Phase::lost, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
     at_risk += shard.phase == Phase::repairing || shard.phase == Phase::orphaned;

@@ -89,9 +89,7 @@ const Replica* Lane::copy_of(ShardId shard) const {
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
   if (!context_.view->is_live(from) || !context_.owns(message.shard)) return;
-  const auto ask_again = [&](Kind kind) {
-    context_.send(from, {.kind = kind, .shard = message.shard, .epoch = message.epoch, .attempt = message.attempt});
-  };
+  const auto ask_again = [&](Kind kind) { context_.send(from, reply_to(message, kind)); };
   Holding* mine = holding(message.shard);
   if (mine && mine->placement.epoch != message.epoch) mine = nullptr;
 

@@ -124,10 +124,7 @@ void Primary::on_request(Envelope request) {
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
 }
 
-void Primary::refuse(const Envelope& request) {
-  context_.send(request.from,
-                {.kind = Kind::retry, .shard = shard_, .epoch = placement_.epoch, .attempt = request.message.attempt});
-}
+void Primary::refuse(const Envelope& request) { context_.send(request.from, reply_to(request.message, Kind::retry)); }
 
 bool Primary::try_request(Envelope& request) {
   if (!context_.view->is_live(request.from)) return true;  // It failed while this was parked.
@@ -174,7 +171,7 @@ bool Primary::try_get(const Envelope& request) {
   const bool overtook = get.sequence > 0 && get.sequence > replica_.filter()[request.from].applied;
   if (overtook || context_.outbox.congested(request.from)) return refuse(request), true;
 
-  Message reply{.kind = Kind::data, .shard = shard_, .epoch = placement_.epoch, .index = get.index};
+  Message reply = reply_to(get, Kind::data);
   const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
   if (base == nullptr) reply.result.status = FERRY_ERR_BOUNDS;
   const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);

@@ -6,7 +6,7 @@
 #include <sys/un.h>
 
 #include "base/check.h"
-#include "memory/welcome.h"
+#include "base/descriptors.h"
 
 namespace ferry {
 namespace {
@@ -22,18 +22,12 @@ Fd connect_to_agent(const std::string& name) {
 }
 
 Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
-  Welcome welcome;
-  iovec part{&welcome, sizeof welcome};
-  alignas(cmsghdr) char control[CMSG_SPACE((kMaxLanes + 2) * sizeof(int))];
-  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-  if (TEMP_FAILURE_RETRY(recvmsg(socket, &message, MSG_CMSG_CLOEXEC)) != sizeof welcome)
+  static_assert(kMaxLanes + 2 <= kMaxDescriptors);
+  const auto welcome = receive_with_descriptors<Welcome>(socket, descriptors);
+  if (!welcome)
     throw std::runtime_error("this node's agent has ended or refused this rank; a rank can join its job only once");
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message))
-    for (std::size_t at = 0; CMSG_LEN(at) < header->cmsg_len; at += sizeof(int))
-      descriptors.emplace_back(load<int>(CMSG_DATA(header) + at));
-  if ((message.msg_flags & MSG_CTRUNC) != 0 || descriptors.size() < 3)
-    throw std::runtime_error("too many open files; raise ulimit -n");
-  return welcome;
+  if (descriptors.size() < 3) throw std::runtime_error("too many open files; raise ulimit -n");
+  return *welcome;
 }
 
 }  // namespace
@@ -55,6 +49,17 @@ void Attachment::submit(Op& op, std::uint32_t channel) const {
 void Attachment::ring(std::uint32_t channel) const {
   if (memory_->header().inboxes[channel].asleep)
     eventfd_write(descriptors_[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
+}
+
+bool Attachment::ask_to_dial(DialRequest request) const {
+  return send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof request;
+}
+
+std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
+  std::vector<Fd> descriptors;
+  const auto request = receive_with_descriptors<DialRequest>(socket_.get(), descriptors, MSG_DONTWAIT);
+  connection = descriptors.empty() ? Fd() : std::move(descriptors[0]);
+  return request;
 }
 
 bool Attachment::has_lost_agent() const {

@@ -10,6 +10,7 @@
 #include "lib/status.h"
 #include "memory/node_memory.h"
 #include "memory/pages.h"
+#include "memory/welcome.h"
 
 namespace ferry {
 
@@ -28,6 +29,10 @@ class Attachment {
   std::uint32_t channel_of(ShardId shard) const { return lane_of(shard, memory_->header().lanes); }
   void submit(Op& op, std::uint32_t channel) const;
   void ring(std::uint32_t channel) const;  // After a push.
+
+  // Neither waits. The second gives the next request that the agent has answered, and the connection if there is one.
+  bool ask_to_dial(DialRequest request) const;
+  std::optional<DialRequest> take_dialled(Fd& connection) const;
 
   bool is_expelled() const { return memory_->header().expelled.load(std::memory_order_relaxed); }
   // Costs a system call, but also notices an agent that was killed.

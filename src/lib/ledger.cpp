@@ -14,7 +14,7 @@ Ledger::Ledger(const Attachment& attachment, Buffers& buffers, Cache& cache)
 Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience patience, Flight*& flight) {
   if (bytes >= kPageBytes && flying_.size() <= 64) reap();  // A buffer that has just come back is still warm.
   std::optional<Slot> slot = pool_.take(shard, bytes);
-  while (!slot && (reap(), !(slot = pool_.take(shard, bytes)))) {
+  while (!slot && (direct_gets_.receive(), reap(), !(slot = pool_.take(shard, bytes)))) {
     if (const Status status = patience.check(attachment_); status != FERRY_OK)
       return status != FERRY_ERR_TIMEOUT
                  ? status
@@ -22,7 +22,7 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
                                                       " are stuck, and hold all the buffers that it may have");
     // Any op may make room, and the oldest of this target is the likeliest.
     const auto same = std::ranges::find(flying_, shard, [](const Flight* other) { return other->slot.shard; });
-    sleep_on(lock, op(same != flying_.end() ? **same : *flying_.front()), 1ms);
+    sleep_on(lock, same != flying_.end() ? **same : *flying_.front(), 1ms);
   }
   if (slot->index >= flights_.size()) flights_.resize(slot->index + 1);
   flight = &flights_[slot->index];
@@ -30,6 +30,7 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   flight->old = nullptr;
   flight->rows.clear();
   flight->line.reset();
+  flight->shortcut = nullptr;
   Op& fresh = op(*flight);
   fresh.state.store(Op::pending, std::memory_order_relaxed);
   fresh.shard = shard;
@@ -38,11 +39,22 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   return FERRY_OK;
 }
 
+void Ledger::send_get(Flight& flight, bool may_go_direct) {
+  Op& get = op(flight);
+  if (may_go_direct && direct_gets_.is_on()) {
+    const bool as_it_comes = !flight.line && get.action.runs == 0;
+    const MutableBytes into = as_it_comes ? MutableBytes(flight.rows[0].local, get.action.bytes) : MutableBytes();
+    flight.shortcut = direct_gets_.start(get, into, reads_);
+  }
+  if (flight.shortcut == nullptr) attachment_.submit(get, attachment_.channel_of(flight.slot.shard));
+}
+
 void Ledger::launched(Flight& flight, Flight::Use use, RequestId id) {
   flight.use = use;
   flight.request = id;
   flight.serial = ++serial_;
   if (id != RequestId::none) ++request(id).flights;
+  reads_ += flight.is_read();
   if (flight.is_write()) {
     Writes& writes = writes_[flight.slot.shard];
     ++writes.all;
@@ -62,12 +74,14 @@ void Ledger::land(Flight& flight) {
   const ShardId shard = flight.slot.shard;
   const auto status = static_cast<Status>(done.result.status);
   if (flight.old != nullptr && is_done(status)) *flight.old = done.result.value;
-  if (flight.use != Flight::Use::read_in_place && status == FERRY_OK && !flight.rows.empty()) {
+  const bool in_place = flight.use == Flight::Use::read_in_place || done.landing == Place{};
+  if (!in_place && status == FERRY_OK && !flight.rows.empty()) {
     const std::byte* data = attachment_.memory().at(done.landing);
     const Piece piece{flight.rows, 0};
     flight.line ? piece.copy_from(data, flight.line->start) : piece.unpack(data);
     if (flight.line) cache_.fill(*flight.line, {data, done.action.bytes});
   }
+  reads_ -= flight.is_read();
   if (flight.is_write()) {
     const auto writes = writes_.find(shard);
     writes->second.relayed -= flight.use != Flight::Use::direct_write;
@@ -98,12 +112,14 @@ Status Ledger::await(Lock& lock, Patience patience, Awaited awaited) {
     if (progress && status != FERRY_ERR_EXPELLED) patience.renew(), status = FERRY_OK;
     if (status == FERRY_ERR_TIMEOUT) explain(status, "no answer from " + attachment_.describe(newest->slot.shard));
     if (status != FERRY_OK) return status;
-    sleep_on(lock, op(*newest), patience.slice());
+    sleep_on(lock, *newest, patience.slice());
   }
 }
 
 // Another thread may reuse the op meanwhile. Then this wakes too early or, within the limit, too late.
-void Ledger::sleep_on(Lock& lock, Op& op, Duration limit) {
+void Ledger::sleep_on(Lock& lock, const Flight& flight, Duration limit) {
+  Op& op = this->op(flight);
+  if (flight.shortcut != nullptr && flight.shortcut->await(lock, op, limit)) return;
   thread_local Spinner spinner;
   lock.unlock();
   if (!spinner.spin(std::min(limit, attachment_.settings().spin), [&] { return op.is_done(); })) {
@@ -138,7 +154,7 @@ void Ledger::close(RequestId id) {
 }
 
 bool Ledger::is_complete(RequestId id) {
-  if (request(id).flights > 0) reap();
+  if (request(id).flights > 0) direct_gets_.receive(), reap();
   return request(id).flights == 0;
 }
 
@@ -155,6 +171,8 @@ Status Ledger::wait(Lock& lock, RequestId id, Patience patience) {
 void Ledger::abandon(RequestId id) {
   for (Flight* flight : flying_) {
     if (flight->request != id) continue;
+    // The agent has never heard of such a get, so it is over.
+    if (flight->shortcut != nullptr && flight->shortcut->withdraw(op(*flight))) op(*flight).state = Op::done;
     if (flight->use == Flight::Use::read_in_place && !op(*flight).is_done())
       buffers_.withdraw(flight->rows[0].local, flight->rows[0].remote.bytes);
     flight->request = RequestId::none;

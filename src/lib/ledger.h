@@ -8,6 +8,7 @@
 
 #include "base/spinner.h"
 #include "lib/buffers.h"
+#include "lib/direct_gets.h"
 #include "lib/op_pool.h"
 #include "lib/patch.h"
 #include "memory/cache.h"
@@ -32,9 +33,11 @@ struct Flight {
   std::int64_t* old;  // For an atomic.
   std::vector<Rows> rows;
   std::optional<CacheKey>
-      line;  // A read fetches this whole line, of which `rows` are a part, and offers it to the cache.
+      line;            // A read fetches this whole line, of which `rows` are a part, and offers it to the cache.
+  Shortcut* shortcut;  // For a read that set out on one. It may have been recalled since.
   std::uint64_t serial;
 
+  bool is_read() const { return use <= Use::read_in_place; }
   bool is_write() const { return use >= Use::relayed_write && use <= Use::errand; }
 };
 
@@ -49,6 +52,8 @@ class Ledger {
   Status begin(Lock& lock, ShardId shard, std::size_t bytes, Patience patience, Flight*& flight);
   Op& op(const Flight& flight) const { return pool_.op(flight.slot); }
   std::byte* buffer(const Flight& flight) const { return pool_.buffer(flight.slot); }
+  // Hands a get over: straight to the lane that serves it if it `may_go_direct` and that pays, or else to the agent.
+  void send_get(Flight& flight, bool may_go_direct);
   void launched(Flight& flight, Flight::Use use, RequestId request = {});
 
   // ---- Requests: each stands for any number of flights. ----
@@ -87,15 +92,17 @@ class Ledger {
   void land(Flight& flight);
   template <class Awaited>
   Status await(Lock& lock, Patience patience, Awaited awaited);
-  void sleep_on(Lock& lock, Op& op, Duration limit);
+  void sleep_on(Lock& lock, const Flight& flight, Duration limit);
 
   const Attachment& attachment_;
   Buffers& buffers_;
   Cache& cache_;
   std::mutex mutex_;
   OpPool pool_;
+  DirectGets direct_gets_{attachment_};
   std::deque<Flight> flights_;   // By the index of their op. Grows only as far as ops are used.
   std::vector<Flight*> flying_;  // In the order launched.
+  std::size_t reads_ = 0;        // Among them.
   std::uint64_t serial_ = 0;
   std::vector<Request> requests_;
   std::vector<std::uint32_t> free_requests_;

@@ -50,7 +50,8 @@ struct RankEntry {
   NodeId home;
   std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
   std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
-  std::atomic<bool> lost[2];             // These two are indexed by is_pinned.
+  std::atomic<bool> lost[2];             // These three are indexed by is_pinned.
+  std::atomic<std::uint32_t> epoch[2];
   std::atomic<Place> gate[2];
 };
 
@@ -73,9 +74,10 @@ struct NodeHeader {
   std::uint32_t lanes;
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
-  std::atomic<std::uint32_t> exits;   // Seats that have `exited` set.
-  std::atomic<Instant> member_until;  // Until then, no collective will complete without this node.
-  Counter allowance;                  // What FERRY_MEMORY still lets the node take.
+  std::atomic<std::uint32_t> exits;     // Seats that have `exited` set.
+  std::atomic<std::uint32_t> failures;  // As View::failures, before any rank can learn of one.
+  std::atomic<Instant> member_until;    // Until then, no collective will complete without this node.
+  Counter allowance;                    // What FERRY_MEMORY still lets the node take.
   Counter failovers, shards_at_risk;
   std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.
   std::atomic<std::uint64_t> cache_sets;

@@ -20,7 +20,7 @@ struct alignas(64) Op {
   Place next;
   Action action;
   Place payload;
-  Place landing;  // Where the data of a get goes.
+  Place landing;  // Where the data of a get goes. Nowhere, once the rank itself has received it in its final place.
   Result result;
   std::uint64_t sealing;  // Gets of the same range share one fetch only within one sealing.
   std::uint64_t unused;

@@ -1,12 +1,14 @@
-// The only exchange on a rank's socket. After it, the socket just tells each side when the other has gone.
+// What is said on a rank's socket. It also tells each side when the other has gone.
 #pragma once
+
+#include <compare>
 
 #include "base/ids.h"
 
 namespace ferry {
 
 // Changes whenever shared memory or the wire format does.
-inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'0001;
+inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'0002;
 
 struct Greeting {
   std::uint64_t version = kProtocolVersion;
@@ -18,6 +20,14 @@ struct Greeting {
 struct Welcome {
   std::uint64_t memory_bytes;
   std::uint64_t seat;
+};
+
+// From a rank: it wants a connection of its own to this lane, for its gets.
+// The agent answers with the same bytes, and with the connection unless it could not be made.
+struct DialRequest {
+  NodeId node;
+  std::uint32_t lane;
+  auto operator<=>(const DialRequest&) const = default;
 };
 
 }  // namespace ferry

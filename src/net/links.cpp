@@ -18,7 +18,7 @@ constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 }  // namespace
 
 struct Links::Connection final : Decoder::Sink {
-  enum class State { awaiting_challenge, awaiting_proof, open, dropped };
+  enum class State { shaking_hands, open, dropped };
 
   Connection(Listener& listener, NodeId node) : listener(listener), node(node) {}
   MutableBytes landing(const Message& message) override { return listener.landing(node, message); }
@@ -34,8 +34,7 @@ struct Links::Connection final : Decoder::Sink {
   Fd socket;
   Poller::Handler handler;
   State state = State::open;
-  std::unique_ptr<Hello> hello;  // During the handshake, as is what has come of the other side's next step.
-  std::vector<std::byte> greeting;
+  std::unique_ptr<Handshake> handshake;
   Decoder decoder;
   SendQueue queue;
   bool listed = false;  // In unflushed_.
@@ -97,8 +96,9 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
   Peer& peer = peers_[to];
   if (!is_reply(message.kind) && !peer.dialled) {
     peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
-    peer.dialled->state = Connection::State::awaiting_challenge;
-    peer.dialled->dial = ++dials_;
+    peer.dialled->state = Connection::State::shaking_hands;
+    peer.dialled->handshake = std::make_unique<Handshake>(
+        Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
     if (!peer.dialled->socket) drop(*peer.dialled);
   }
   Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
@@ -153,32 +153,12 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
 }
 
 void Links::shake_hands(Connection& connection) {
-  using State = Connection::State;
-  const int fd = connection.socket.get();
-  auto& greeting = connection.greeting;
-  const std::size_t wanted = connection.state == State::awaiting_challenge ? sizeof(Nonce) : sizeof(Signature);
-  const ssize_t count = recv(fd, scratch_.get(), wanted - greeting.size(), 0);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
-  if (count <= 0) return drop(connection);
-  greeting.insert(greeting.end(), scratch_.get(), scratch_.get() + count);
-  if (greeting.size() < wanted) return;
-
-  const std::vector<std::byte> step = std::exchange(greeting, {});
-  if (connection.state == State::awaiting_proof) {
-    if (!secret_.verify(bytes_of(*connection.hello), load<Signature>(step.data()))) return drop(connection);
-    connection.hello.reset();
-    connection.state = State::open;
-    return transmit(connection);
-  }
-  Hello hello{.from = self_,
-              .to = {connection.node, self_.channel, connection.incarnation},
-              .dial = connection.dial,
-              .challenge = load<Nonce>(step.data()),
-              .counter_challenge = random_nonce()};
-  hello.signature = secret_.sign(hello.signed_part());
-  connection.hello = std::make_unique<Hello>(hello);
-  connection.state = State::awaiting_proof;
-  if (::send(fd, &hello, sizeof hello, MSG_NOSIGNAL) != sizeof hello) drop(connection);
+  const Handshake::Step step = connection.handshake->advance(connection.socket.get(), secret_);
+  if (step == Handshake::Step::failed) drop(connection);
+  if (step != Handshake::Step::done) return;
+  connection.handshake.reset();
+  connection.state = Connection::State::open;
+  transmit(connection);
 }
 
 void Links::receive(Connection& connection) {

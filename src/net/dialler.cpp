@@ -1,0 +1,36 @@
+#include "net/dialler.h"
+
+#include "net/socket.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank guest, Deliver deliver) {
+  Fd socket = dial_tcp(endpoint);
+  if (!socket) return deliver({});
+  const Hello hello{.from = from, .to = to, .dial = ++dials_, .guest = raw(guest) + 1};
+  Call& call = calls_.emplace_back(std::move(socket), Clock::now(), Handshake(hello), std::move(deliver));
+  call.handler = [this, &call](std::uint32_t) {
+    const Handshake::Step step = call.handshake.advance(call.socket.get(), secret_);
+    if (step != Handshake::Step::waiting) end(call, step == Handshake::Step::done);
+  };
+  poller_.add(call.socket.get(), call.handler);
+}
+
+void Dialler::end(Call& call, bool succeeded) {
+  Fd socket = std::move(call.socket);
+  poller_.remove(socket.get());
+  call.deliver(succeeded ? std::move(socket) : Fd());
+}
+
+void Dialler::tidy(Instant now) {
+  for (Call& call : calls_)
+    if (call.socket && now - call.since > kPatience) end(call, false);
+  calls_.remove_if([](const Call& call) { return !call.socket; });
+}
+
+}  // namespace ferry

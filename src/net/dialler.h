@@ -1,0 +1,37 @@
+// Opens guest connections for this node's ranks, which do not have the job's secret.
+#pragma once
+
+#include <list>
+
+#include "base/endpoint.h"
+#include "net/handshake.h"
+#include "net/poller.h"
+
+namespace ferry {
+
+class Dialler {
+ public:
+  // Called once for each dial, after the handshake, or with no socket if that failed or took too long.
+  using Deliver = std::function<void(Fd)>;
+
+  Dialler(Poller& poller, const Secret& secret) : poller_(poller), secret_(secret) {}
+  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank guest, Deliver deliver);
+  void tidy(Instant now);  // Not from a handler.
+
+ private:
+  struct Call {
+    Fd socket;  // Empty once it has been dealt with.
+    Instant since;
+    Handshake handshake;
+    Deliver deliver;
+    Poller::Handler handler;
+  };
+  void end(Call& call, bool succeeded);
+
+  Poller& poller_;
+  const Secret& secret_;
+  std::list<Call> calls_;
+  std::uint64_t dials_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+// The connections on which ranks of other nodes send their gets straight to one lane. A guest can always fall back on
+// its own agent, so whatever is odd about one is dealt with by closing it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "net/links.h"
+
+namespace ferry {
+
+class Guests {
+ public:
+  // The listener gets each request as one from the rank's node, with Message::guest set.
+  Guests(Poller& poller, Links::Listener& listener);
+  ~Guests();
+
+  // As in Links.
+  void on_view(const View& view);
+  void adopt(Fd socket, const Hello& hello);
+
+  // Never blocks. What the socket does not take is queued, up to kGuestWindow.
+  void send(const Message& reply, Bytes payload);
+  void tidy();  // Not from a handler.
+
+ private:
+  struct Guest;
+  void receive(Guest& guest);
+  void transmit(Guest& guest, Bytes tail = {});
+  void drop(Guest& guest);
+
+  Poller& poller_;
+  Links::Listener& listener_;
+  const View* view_ = nullptr;
+  // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.
+  std::map<std::uint32_t, std::unique_ptr<Guest>> guests_;
+  std::uint32_t last_number_ = 0;
+  bool untidy_ = false;
+};
+
+}  // namespace ferry

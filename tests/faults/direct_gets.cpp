@@ -1,0 +1,152 @@
+// Gets that a rank sends on a connection of its own, and what becomes of them when that goes wrong.
+#include <algorithm>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+Shape with_direct_gets(int nodes, int ranks_per_node, const std::string& lease = "10min") {
+  return {nodes,
+          ranks_per_node,
+          {"FERRY_DIRECT_GETS=64", "FERRY_TIMEOUT=1s", "FERRY_LEASE=" + lease, "FERRY_EXPEL=1h", "FERRY_LANES=1",
+           "FERRY_MIRROR_WIDTH=1"}};
+}
+
+// Whether this rank's agent sent nothing during a get. The job must be quiet.
+bool goes_direct(ferry_address from) {
+  const uint64_t before = node_counters().bytes_sent;
+  get(from);
+  return node_counters().bytes_sent == before;
+}
+
+void await_connection(Job& job, int rank, ferry_address from) {
+  await("a direct get", [&] { return job.on(rank, [=] { return goes_direct(from); }) != 0; });
+}
+
+ferry_address filled(Job& job, int rank, size_t bytes, ferry_alloc_options options = {}) {
+  const ferry_address memory = {job.allocate(bytes, options), rank, 0};
+  job.on(rank, [=] { put_pattern(memory, bytes, 7), flush(rank); });
+  return memory;
+}
+
+TEST(DirectGets, AJobBeyondTheBudgetRelays) {
+  Job job({2, 2, {"FERRY_DIRECT_GETS=1", "FERRY_LANES=1"}});
+  const ferry_address memory = filled(job, 2, 8);
+  job.on(0, [=] {
+    for (int i = 0; i < 100; ++i) {
+      EXPECT_FALSE(goes_direct(memory));
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+}
+
+TEST(DirectGets, AGetNeverOvertakesItsRanksWrite) {
+  Job job(with_direct_gets(2, 1));
+  const ferry_address memory = filled(job, 1, 8);
+  await_connection(job, 0, memory);
+  job.pause_agent(0);
+  job.start(0, [=] {
+    put(memory, 42);
+    EXPECT_EQ(get(memory), 42u);
+  });
+  std::this_thread::sleep_for(200ms);
+  EXPECT_FALSE(job.has_finished(0));
+  job.resume(0);
+  job.finish(0);
+}
+
+TEST(DirectGets, AGetShowsNoWriteThatIsNotMirrored) {
+  Job job(with_direct_gets(3, 1));
+  const ferry_address memory = filled(job, 1, 8);
+  await_connection(job, 0, memory);
+  job.pause_agent(2);
+  job.on(1, [=] { put(memory, 42); });
+  job.on(0, [=] {
+    uint64_t word;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&word, memory, 8, nullptr); });
+  });
+  job.resume(2);
+  job.on(0, [=] { EXPECT_EQ(get(memory), 42u); });
+}
+
+TEST(DirectGets, Trap8ALateReplyLandsNowhere) {
+  static std::vector<uint64_t> buffer;
+  for (bool abandon : {false, true}) {
+    Job job(with_direct_gets(2, 1));
+    const ferry_address memory = filled(job, 1, MiB);
+    await_connection(job, 0, memory);
+    job.pause_agent(1);
+    job.on(0, [=] {
+      buffer.resize(MiB / 8);
+      if (ferry_request request; abandon) {
+        EXPECT_OK(ferry_get(buffer.data(), memory, MiB, &request));
+        EXPECT_OK(ferry_abandon(&request));
+      } else {
+        expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(buffer.data(), memory, MiB, nullptr); });
+      }
+      std::ranges::fill(buffer, 1);
+    });
+    job.resume(1);
+    await_connection(job, 0, memory);
+    job.on(0, [=] {
+      EXPECT_TRUE(holds_pattern(memory, MiB, 7));
+      EXPECT_EQ(size_t(std::ranges::count(buffer, 1)), buffer.size());
+    });
+  }
+}
+
+TEST(DirectGets, ARankThatStopsReadingHoldsUpNobody) {
+  constexpr size_t kBytes = 32 * MiB;
+  static std::vector<uint64_t> buffer;
+  static ferry_request request;
+  Job job(with_direct_gets(2, 2));
+  const ferry_address memory = filled(job, 2, kBytes);
+  for (int rank : {0, 1}) await_connection(job, rank, memory);
+  job.on(0, [=] {
+    buffer.resize(kBytes / 8);
+    EXPECT_OK(patiently([&] { return ferry_get(buffer.data(), memory, kBytes, &request); }));
+  });
+  job.pause_rank(0);
+  job.on(1, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 7)); });
+  job.resume(0);
+  job.on_all([] { EXPECT_OK(patiently(ferry_barrier)); });
+  job.on(0, [=] {
+    EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+    EXPECT_TRUE(buffer == pattern(kBytes, 7));
+  });
+}
+
+// The connection to the deposed primary stays open, and its copy is stale.
+TEST(DirectGets, TheyFollowAShardThatMovesAwayAndBack) {
+  Job job(with_direct_gets(4, 1, "500ms"));
+  const ferry_address memory = filled(job, 1, 8);
+  for (int rank : {0, 3}) await_connection(job, rank, memory);
+  job.pause_node(1);
+  job.on(3, [=] { get(memory), put(memory, 42), flush(1); });
+  job.resume(1);
+  job.on(0, [=] { EXPECT_EQ(get(memory), 42u); });
+  job.await_home(memory, 0);
+  for (int rank : {0, 3}) await_connection(job, rank, memory);
+}
+
+TEST(DirectGets, TheyGoOnAfterTheirTargetCrashes) {
+  Job job(with_direct_gets(4, 1, "500ms"));
+  const ferry_address memory = filled(job, 1, MiB), pinned = filled(job, 1, 8, {.unmirrored = true});
+  await_connection(job, 0, pinned);
+  job.crash_node(1);
+  job.on(0, [=] {
+    uint64_t word;
+    EXPECT_TRUE(holds_pattern(memory, MiB, 7));
+    EXPECT_STATUS(patiently([&] { return ferry_get(&word, pinned, 8, nullptr); }), FERRY_ERR_LOST);
+  });
+  job.expect_failures_reported();
+  await_connection(job, 0, memory);
+}
+
+}  // namespace
+}  // namespace ferry::test
