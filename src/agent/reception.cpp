@@ -81,8 +81,8 @@ void Reception::answer(Rank rank, DialRequest request, const Fd& connection) con
 
 void Reception::see_off(Guest& guest) {
   if (!guest.socket) return;
-  guest.socket = Fd();
-  guest.process = Fd();
+  poller_.close(guest.socket);
+  poller_.close(guest.process);
   if (guest.seat >= 0) on_exit_(guest.seat);
 }
 

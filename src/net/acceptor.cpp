@@ -68,8 +68,11 @@ void Acceptor::tidy(Instant now) {
     poller_.add(listener_.get(), on_listener_);
   }
   if (callers_.empty()) return;
-  callers_.remove_if([now](const Caller& caller) { return !caller.socket || now - caller.since > kPatience; });
-  for (const std::size_t most = most_callers(); callers_.size() > most;) callers_.pop_front();
+  callers_.remove_if([](const Caller& caller) { return !caller.socket; });
+  const std::size_t most = most_callers();
+  for (; !callers_.empty() && (callers_.size() > most || now - callers_.front().since > kPatience);
+       callers_.pop_front())
+    poller_.close(callers_.front().socket);
 }
 
 }  // namespace ferry

@@ -83,7 +83,7 @@ void Links::adopt(Fd socket, const Hello& hello) {
 
 void Links::drop(Connection& connection) {
   if (std::exchange(connection.state, Connection::State::dropped) == Connection::State::dropped) return;
-  connection.socket = Fd();
+  poller_.close(connection.socket);
   backlog_ -= connection.queue.size();
   Peer& peer = peers_[connection.node];
   dropped_.push_back(std::move(connection.dialled ? peer.dialled : peer.accepted));

@@ -20,6 +20,11 @@ class Poller {
   void add(int fd, Handler& handler, std::uint32_t events = EPOLLIN) { control(EPOLL_CTL_ADD, fd, &handler, events); }
   void change(int fd, Handler& handler, std::uint32_t events) { control(EPOLL_CTL_MOD, fd, &handler, events); }
   void remove(int fd) { control(EPOLL_CTL_DEL, fd, nullptr, 0); }
+  // Closing alone is not enough: events keep coming while anybody, such as a monitor reading /proc, has the file open.
+  void close(Fd& fd) {
+    if (fd) remove(fd.get());
+    fd = Fd();
+  }
 
   // Runs the handlers of what is ready, and returns whether anything was. `awake` is called before them.
   template <class Awake>
