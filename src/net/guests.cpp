@@ -79,7 +79,7 @@ void Guests::transmit(Guest& guest, Bytes tail) {
 }
 
 void Guests::drop(Guest& guest) {
-  guest.socket = Fd();
+  poller_.close(guest.socket);
   untidy_ = true;
 }
 
