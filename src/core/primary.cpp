@@ -118,7 +118,8 @@ void Primary::take_local_writes(Place newest) {
 void Primary::on_request(Envelope request) {
   const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
   const bool adds_weight = request.message.kind == Kind::write || !parked_.empty() || !held_.empty();
-  if (state_ != State::serving || (full && adds_weight)) return refuse(request);
+  // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
+  if (state_ != State::serving || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
