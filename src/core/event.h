@@ -36,6 +36,9 @@ struct JobRules {
   Duration lease = 2s, expel = 30s;
 };
 
+// Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent.
+inline constexpr std::int32_t kOutOfTouch = 1;
+
 struct Event {
   EventKind kind{};
   NodeId author = kNoNode;
@@ -44,7 +47,7 @@ struct Event {
   Rank rank{};
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
   std::uint32_t epoch = 0;            // The shard's epoch, or for a join the node's earlier joins.
-  std::int32_t status = 0;
+  std::int32_t status = 0;            // For abort; or kOutOfTouch.
   // For join.
   Endpoint endpoint;
   std::uint64_t machine = 0;  // Nodes with equal values fail together.

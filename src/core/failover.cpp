@@ -49,7 +49,13 @@ void Failover::poll(Instant now, bool store_is_up) {
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
   if (trusted)
     for (NodeId node : liveness_.watched())
-      if (liveness_.silence(node, now) >= view_.rules().expel) expel(node);
+      if (is_overdue(node, now)) expel(node);
+}
+
+// Expelling a node that holds only copies would lose them, so it gets the time to expel us instead.
+bool Failover::is_overdue(NodeId node, Instant now) const {
+  const Duration silence = liveness_.silence(node, now), expel = view_.rules().expel;
+  return silence >= expel && (silence >= 2 * expel || !view_.serves_alone(node) || view_.serves_alone(self_));
 }
 
 // A node that hears fewer than half of its partners is more likely cut off than they are dead.
@@ -76,8 +82,15 @@ bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
 void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
   const auto propose = [&](EventKind kind, NodeId mirror) {
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
+    const NodeId rival = shard.led_by(self_) ? shard.heir() : shard.primary;
+    const bool out_of_touch = mirror == kNoNode && shard.phase != Phase::orphaned && liveness_.is_silent(rival, now);
+    if (out_of_touch && view_.serves_alone(rival)) return;
     proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
-    outbox_.propose({.kind = kind, .subject = mirror, .rank = rank, .epoch = shard.epoch});
+    outbox_.propose({.kind = kind,
+                     .subject = mirror,
+                     .rank = rank,
+                     .epoch = shard.epoch,
+                     .status = out_of_touch ? kOutOfTouch : 0});
   };
 
   if (!shard.led_by(self_)) {

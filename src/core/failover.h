@@ -33,6 +33,7 @@ class Failover {
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
   NodeId choose_mirror(Rank rank, Instant now) const;
   bool has_room(NodeId node, Instant now) const;
+  bool is_overdue(NodeId node, Instant now) const;
   void expel(NodeId node);
 
   const NodeId self_;

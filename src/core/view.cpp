@@ -127,6 +127,10 @@ bool View::move_shard(const Event& event) {
   if (event.epoch != shard.epoch) return false;
   // A choice that has failed meanwhile leaves the shard waiting for another, not unprotected.
   const auto begin_with_choice = [&](NodeId previous) {
+    // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
+    // The first to go on alone gets them all.
+    if (mirror == kNoNode && event.status == kOutOfTouch && is_live(previous) && serves_alone(previous))
+      return void(shard = {shard.epoch + 1, Phase::repairing, author, kNoNode, previous});
     begin_epoch(shard, author, mirror, previous);
     if (mirror != kNoNode && (mirror == author || !is_live(mirror))) shard.mirror = kNoNode;
   };
@@ -183,6 +187,12 @@ Placement View::placement(ShardId shard) const {
   if (!is_pinned(shard)) return placements_[raw(owner_of(shard))];
   const NodeId home = layout_->home(owner_of(shard));
   return node(home).original ? Placement{1, Phase::serving, home} : Placement{2, Phase::lost};
+}
+
+bool View::serves_alone(NodeId id) const {
+  return std::ranges::any_of(placements_, [id](const Placement& shard) {
+    return shard.phase == Phase::serving && shard.primary == id && shard.mirror == kNoNode;
+  });
 }
 
 NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const {

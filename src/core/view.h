@@ -62,6 +62,7 @@ class View {
   bool is_live(NodeId id) const { return raw(id) < nodes_.size() && node(id).state == NodeState::live; }
   bool is_live(NodeId id, Incarnation incarnation) const { return is_live(id) && node(id).incarnation == incarnation; }
   Placement placement(ShardId shard) const;
+  bool serves_alone(NodeId id) const;  // It holds the only copy of some mirrored shard.
 
   // Counts the events by which ranks failed. failed_at is the count that first included the rank, or 0.
   std::uint32_t failures() const { return failures_; }
