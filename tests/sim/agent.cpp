@@ -1,5 +1,6 @@
 #include "sim/agent.h"
 
+#include "memory/cache.h"
 #include "sim/describe.h"
 
 namespace ferry::sim {
@@ -14,6 +15,7 @@ NodeShape shape_of(const Layout& layout, NodeId node) {
           .seats = std::uint32_t(layout.ranks_on(node).size()),
           .ops_per_seat = kOpsPerSeat,
           .staging_bytes = kOpsPerSeat * kStagingPerOp,
+          .cache_bytes = 9 * Cache::kLineBytes,  // One set.
           .heap_bytes = 64 * MiB};
 }
 

@@ -115,6 +115,19 @@ class Programs {
   std::set<SegmentId> sealed_;
 };
 
+// Trouble on one node costs no mirrored memory, and no other node its ranks. Of two, nobody can tell which it was.
+void require_contained(Cluster& cluster, NodeId victim) {
+  const View& view = cluster.view();
+  cluster.world.require(view.failures() <= 1, "one fault made {} nodes fail", view.failures());
+  for (const Process& process : cluster.processes) {
+    const bool spared = view.layout().home(process.rank) != victim && cluster.nodes() > 2;
+    cluster.world.require(!spared || view.failed_at(process.rank) == 0, "rank {} failed for another's fault",
+                          raw(process.rank));
+    cluster.world.require(view.placement(shard_of(process.rank, false)).phase != Phase::lost,
+                          "one fault lost the mirrored memory of rank {}", raw(process.rank));
+  }
+}
+
 void add_up(Cluster& cluster, Coverage& total) {
   ++total.runs;
   total.steps += cluster.world.steps();
@@ -147,9 +160,13 @@ std::string run_seed(std::uint64_t seed, bool tracing, Coverage& coverage) {
                       config.limits.stream_window, config.limits.shard_quota);
   const Duration length = random.between(3, 14) * kLease;
   Programs(cluster, random).write(length);
-  Nemesis nemesis(cluster, length);
+  std::optional<Nemesis> nemesis;
+  const NodeId victim =
+      config.may_expel_the_living && random.one_in(5) ? schedule_single_fault(cluster, length) : kNoNode;
+  if (victim == kNoNode) nemesis.emplace(cluster, length);
   cluster.world.run_for(length);
   cluster.finish();
+  if (victim != kNoNode) require_contained(cluster, victim);
   add_up(cluster, coverage);
   return cluster.world.violation();
 }

@@ -6,10 +6,10 @@ namespace ferry::sim {
 Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
     : Surroundings{config, World(seed, tracing)}, holders_(config.node_of.size()) {
   const Layout& layout = view().layout();
+  memory_is_short = false;
   on_expelled = [this](Agent& agent) { on_expelled_agent(agent); };
   store.on_change = [this](const Event& event, const View& before) { on_view_change(event, before); };
   machines.resize(layout.nodes());
-  caches_.resize(layout.nodes());
   for (std::uint32_t index = 0; index < layout.nodes(); ++index) {
     const NodeId node{index};
     machines[index].watch = {10s + world.random.up_to(1000s),
@@ -22,7 +22,7 @@ Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
   }
   for (std::uint32_t rank = 0; rank < layout.ranks(); ++rank) {
     const NodeId home = layout.home(Rank{rank});
-    Process& process = processes.emplace_back(agent(home), Rank{rank}, model, caches_[raw(home)]);
+    Process& process = processes.emplace_back(agent(home), Rank{rank}, model);
     process.on_outcome = [this, &process](RankSet team, const Outcome& outcome) {
       check_outcome(process, team, outcome);
     };

@@ -50,7 +50,6 @@ class Cluster : public Surroundings {
   bool has_unnoticed_death();
 
   std::deque<Store::Client> launchers_;
-  std::deque<Cache> caches_;
   // By rank: the agents that held its shard when it last served.
   std::vector<std::vector<std::pair<NodeId, Incarnation>>> holders_;
 };

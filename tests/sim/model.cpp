@@ -53,11 +53,12 @@ bool Model::judge(const Read& read, Write& write, bool present, RankSet& later_s
 void Model::end_read(const Read& read, const Words& words) {
   ++reads_checked;
   Words explained{};
+  const RankSet readable_notes = read.reported | set_of(read.rank);
   RankSet later_seen = 0;
   const std::vector<Write*>& writes = parts_[read.part].writes;
   for (auto at = writes.rbegin(); at != writes.rend(); ++at) {
     Write& write = **at;
-    if (write.kind == Write::put || (write.kind == Write::note && write.rank == read.rank)) {
+    if (write.kind == Write::put || (write.kind == Write::note && (readable_notes & set_of(write.rank)))) {
       judge(read, write, words[write.word] >= write.id, later_seen);
       if (words[write.word] == write.id) explained[write.word] = write.id;
     } else if (write.kind <= Write::fetch_add) {
@@ -73,7 +74,7 @@ void Model::end_read(const Read& read, const Words& words) {
   }
   judge_token(read, explained[kToken] = words[kToken]);
   for (std::uint32_t word = 0; word < words.size(); ++word)
-    if (word < kFirstNote || word == kFirstNote + raw(read.rank))
+    if (word < kFirstNote || (readable_notes & set_of(Rank{word - kFirstNote})))
       world_.require(words[word] == explained[word], "rank {} read {:#x} in word {}, which nobody wrote",
                      raw(read.rank), words[word], word);
 }
@@ -137,7 +138,7 @@ void Model::confirm_swap(Write& write, const Read& read) {
 
 void Model::audit(Part part, const Words& words, RankSet survivors) {
   for (std::uint32_t rank = 0; rank < kMostRanks; ++rank)
-    if (survivors & set_of(Rank{rank})) end_read(begin_read(Rank{rank}, part, 0), words);
+    if (survivors & set_of(Rank{rank})) end_read(begin_read(Rank{rank}, part, ~survivors), words);
 }
 
 std::uint64_t Model::last_swap(Part part) {

@@ -2,6 +2,23 @@
 
 namespace ferry::sim {
 
+NodeId schedule_single_fault(Cluster& cluster, Duration length) {
+  Random& random = cluster.world.random;
+  const NodeId node{random.below(cluster.nodes())};
+  const Time at = kLease / 2 + random.up_to(length / 4);
+  const Duration duration = random.up_to(length - at);
+  cluster.world.after(at, [=, &cluster, kind = random.below(6)] {
+    if (kind == 0) return cluster.crash(node, false);
+    if (kind == 1) return cluster.pause(node, duration);
+    if (kind == 2) cluster.store.cut_off(node, duration);
+    for (NodeId other{0}; raw(other) < cluster.nodes(); other = NodeId{raw(other) + 1}) {
+      if (other != node && kind != 3) cluster.cut(node, other, duration);
+      if (other != node && kind != 4) cluster.cut(other, node, duration);
+    }
+  });
+  return node;
+}
+
 Nemesis::Nemesis(Cluster& cluster, Duration length)
     : cluster_(cluster),
       world_(cluster.world),

@@ -6,6 +6,9 @@
 
 namespace ferry::sim {
 
+// Instead of a Nemesis: one fault, of any length, on one node. Returns that node.
+NodeId schedule_single_fault(Cluster& cluster, Duration length);
+
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, Duration length);

@@ -14,18 +14,23 @@ constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "h
 
 }  // namespace
 
-Process::Process(Agent& agent, Rank rank, Model& model, Cache& cache)
+Process::Process(Agent& agent, Rank rank, Model& model)
     : rank(rank),
       seat(agent.around.store.view().layout().seat(rank)),
       agent_(agent),
       world_(agent.around.world),
       memory_(agent.memory),
       model_(model),
-      cache_(cache),
+      cache_(memory_,
+             [this](SegmentId id, std::uint64_t sealing) {
+               return allocations_.contains(id) && allocations_[id].sealing == sealing;
+             }),
       everybody_(set_of(Rank{memory_.shape().ranks}) - 1),
       main_(run()),
       resume_at_(main_.handle()) {
   for (std::uint32_t i = 0; i < kOpsPerSeat; ++i) slots_[i].op = memory_.ops(seat) + i;
+  memory_.header().exposed = GiB;  // Earns the node all the cache that it has room for.
+  cache_.grow();
   world_.add(*this);
   wake_at(world_.now());
 }
@@ -167,7 +172,7 @@ void Process::complete(Slot& slot) {
   } else if (slot.read) {
     const auto words = load<Words>(memory_.at(op.landing));
     model_.end_read(*slot.read, words);
-    if (slot.cache_as != 0) cache_[{slot.read->part, slot.cache_as}] = words;
+    if (slot.line) cache_.fill(*slot.line, bytes_of(words));
   }
   if (slot.write != nullptr) slot.write->excused = true;
 }

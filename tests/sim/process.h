@@ -3,15 +3,13 @@
 
 #include <set>
 
+#include "memory/cache.h"
 #include "memory/direct.h"
 #include "sim/agent.h"
 #include "sim/order.h"
 #include "sim/task.h"
 
 namespace ferry::sim {
-
-// A node's copies of sealed parts, by sealing.
-using Cache = std::map<std::pair<Part, std::uint64_t>, Words>;
 
 struct Outcome {
   RankSet present, holders;
@@ -21,7 +19,7 @@ struct Outcome {
 
 class Process : public Actor {
  public:
-  Process(Agent& agent, Rank rank, Model& model, Cache& cache);
+  Process(Agent& agent, Rank rank, Model& model);
 
   void give(const Order& order);
   void on_done() { waiting_ ? wake_at(world_.now() + world_.random.up_to(agent_.around.config.reaction)) : void(); }
@@ -50,7 +48,7 @@ class Process : public Actor {
     bool busy = false, relayed_write = false, stray = false;
     Write* write = nullptr;
     std::optional<Read> read;
-    std::uint64_t cache_as = 0;
+    std::optional<CacheKey> line;
   };
   struct Pause : std::suspend_always {
     Process& process;
@@ -95,7 +93,7 @@ class Process : public Actor {
   World& world_;
   const NodeMemory memory_;
   Model& model_;
-  Cache& cache_;
+  Cache cache_;
   const RankSet everybody_;
 
   std::deque<Order> program_;

@@ -115,10 +115,11 @@ Task Process::get(Order order, std::uint64_t sealing) {
   if (done) co_return;
 
   // What the node has kept is good only while no collective can have unsealed it behind our back.
-  const bool trusted = sealing != 0 && now() < memory_.header().member_until.load();
-  if (const auto cached = cache_.find({read.part, sealing}); trusted && cached != cache_.end() && !order.relayed) {
+  const CacheKey key{order.segment.id, sealing, 0, raw(order.target)};
+  Words words;
+  const auto copy = [&](const std::byte* line) { words = load<Words>(line); };
+  if (sealing != 0 && !order.relayed && cache_.read(key, copy) && now() < memory_.header().member_until.load()) {
     ++cache_hits;
-    Words words = cached->second;
     co_return model_.end_read(read, words);
   }
   Slot& slot = prepare(read.part.shard, {.segment = order.segment.id,
@@ -129,7 +130,8 @@ Task Process::get(Order order, std::uint64_t sealing) {
                                          .flags = std::uint8_t(sealing != 0 ? Action::sealed : 0)});
   put_run(slot.op->action, payload_of(slot));
   slot.read = read;
-  slot.op->sealing = slot.cache_as = sealing;
+  slot.op->sealing = sealing;
+  if (sealing != 0 && cache_.wants(key, false)) slot.line = key;
   relay(slot);
 }
 

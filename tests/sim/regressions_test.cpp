@@ -80,6 +80,13 @@ TEST_P(Regression, RestartedMirrorGrantsNoLeaseToALaneThatMissedTheTakeover) {
   pass(kLease);
 }
 
+TEST_P(Regression, TwoNodesThatLoseTouchForGoodLoseNoMirroredMemory) {
+  start({.node_of = {0, 0, 1, 1}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  job->isolate(n0, kLong);
+  await([&] { return job->view().failures() > 0; });
+  for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).phase, Phase::lost);
+}
+
 TEST_P(Regression, ExpelledNodeSharesNoFetchFromBeforeAnUnsealing) {
   start({.node_of = {0, 1, 2, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
   all(seal);

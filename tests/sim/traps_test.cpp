@@ -123,5 +123,61 @@ TEST_P(Trap, LateMessagesOfAnEarlierEpochChangeNothing) {
   await_return();
 }
 
+TEST_P(Trap, PrimaryThatHasNotHeardOfAFailureLetsNoLateWriteAppear) {
+  start({.node_of = {0, 1, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  job->kill(r0);  // Now no collective waits for n0.
+  all(allreduce);
+  job->store.cut_off(n0, kLong);
+  job->network.cut(n2, n0);
+  issue(r2, accumulate);
+  pass(kLease / 16);
+  job->pause(n2, kLong);
+  complete(r1, allreduce);
+  issue(r1, get);
+  pass(kLease / 4);
+  job->network.mend(n2, n0);
+  pass(kLease / 4);
+  issue(r1, get);
+  pass(kLease / 4);
+}
+
+TEST_P(Trap, WriteThatWasParkedWhenItsNodeFailedNeverAppears) {
+  start();
+  issue(r0, accumulate);
+  run_to(r0, Point::locked);
+  issue(r4, accumulate);
+  pass(kLease / 16);
+  job->crash(n2, true);
+  job->give_all({.what = allreduce, .team = set_of(r1) | set_of(r4)});
+  complete(r1, get);
+  job->process(r0).resume();
+  pass(kLease / 4);
+  complete(r1, get);
+}
+
+TEST_P(Trap, SealedGetShowsNoWriteOfAFailedNodeThatIsNotDurable) {
+  start();
+  job->agent(n1).thread(0).pause_until(kForever);
+  issue(r4, accumulate);
+  pass(kLease / 16);
+  job->crash(n2, true);
+  all(seal);
+  issue(r1, get);
+  pass(kLease / 16);
+  job->crash(n0, true);
+}
+
+TEST_P(Trap, MirrorGrantsNoLeaseWhileItsTakeoverIsOnItsWayToTheLog) {
+  start();
+  job->isolate(n0, kLease * 3 / 2);
+  job->store.cut_off(n0, kLong);
+  pass(kLease * 6 / 10);
+  job->agent(n1).conductor.log.pause_until(job->world.now() + 2 * kLease);
+  await_move();
+  complete(r2, accumulate);
+  issue(r1, get);
+  pass(kLease / 4);
+}
+
 }  // namespace
 }  // namespace ferry::sim
