@@ -40,7 +40,7 @@ void Conductor::on_confirmed(Instant asked) {
 
 void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
   if (!is_member() || !view_.is_live(from)) return;
-  if (message.kind == Kind::ping) liveness_.on_ping(from, message, failover_.may_grant(from));
+  if (message.kind == Kind::ping) liveness_.on_ping(from, message, failover_.may_grant(from), follows_log());
   if (message.kind == Kind::pong) liveness_.on_pong(from, message);
   if (message.kind >= Kind::arrive && message.kind <= Kind::outcome) collectives_.on_message(from, message, payload);
 }
@@ -85,6 +85,11 @@ std::uint64_t Conductor::lanes_version() const {
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     version = std::min(version, memory_.header().inboxes[lane].view_version.load());
   return version;
+}
+
+// A shard that was sent home to a node that does not would serve nothing until it did.
+bool Conductor::follows_log() const {
+  return outbox_.now() - confirmed_at_ < view_.rules().lease && lanes_version() >= view_.version();
 }
 
 void Conductor::publish_view() {

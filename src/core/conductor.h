@@ -30,6 +30,7 @@ class Conductor {
 
  private:
   std::uint64_t lanes_version() const;
+  bool follows_log() const;
   void publish_view();
   bool settle_failures(Instant now);
   bool report_exits();

@@ -41,13 +41,18 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
   }
 }
 
-void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant) {
+void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log) {
   Peer& pinger = peer(from);
   const Instant now = outbox_.now();
   // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever.
   const bool grant = may_grant && !is_silent(from, now);
   if (grant) pinger.granted_at = now;
-  outbox_.send(from, {.kind = Kind::pong, .sequence = pinger.must_have_seen, .index = ping.index, .result = {grant}},
+  outbox_.send(from,
+               {.kind = Kind::pong,
+                .sequence = pinger.must_have_seen,
+                .acked = follows_log,
+                .index = ping.index,
+                .result = {grant}},
                {});
 }
 
@@ -57,6 +62,7 @@ void Liveness::on_pong(NodeId from, const Message& pong) {
   if (asked > now || asked < Instant{}) return;
   if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
   ponger.heard_at = now;
+  ponger.follows_log = pong.acked != 0;
   if (pong.result.value == 0) return;
   ponger.offer_until = asked + trusted_part(view_.rules().lease);
   // A restarted agent does not know what its predecessors took from us, but all that is older than its joining.
@@ -70,8 +76,8 @@ Duration Liveness::silence(NodeId node, Instant now) const {
 
 bool Liveness::is_steady(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
-  return found != peers_.end() && found->second.watched && now >= found->second.steady_from &&
-         silence(node, now) < view_.rules().lease / 2;
+  return found != peers_.end() && found->second.watched && found->second.follows_log &&
+         now >= found->second.steady_from && silence(node, now) < view_.rules().lease / 2;
 }
 
 std::vector<NodeId> Liveness::watched() const {

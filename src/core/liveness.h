@@ -25,7 +25,7 @@ class Liveness {
   void set_partners(const std::set<NodeId>& partners, Instant now);
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
-  void on_ping(NodeId from, const Message& ping, bool may_grant);
+  void on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log);
   void on_pong(NodeId from, const Message& pong);
 
   // After a takeover, a grant is good only for a node that knows which shards it has lost.
@@ -34,13 +34,13 @@ class Liveness {
 
   Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
   bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= view_.rules().lease; }
-  bool is_steady(NodeId node, Instant now) const;  // It has answered for a while.
+  bool is_steady(NodeId node, Instant now) const;  // It has answered for a while, and follows the log.
   std::vector<NodeId> watched() const;
 
  private:
   struct Peer {
     Incarnation incarnation;
-    bool watched = false;
+    bool watched = false, follows_log = false;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     std::uint64_t met_in = 0;  // A view in which this agent of the node had joined.
     std::uint64_t must_have_seen = 0;

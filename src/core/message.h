@@ -26,6 +26,7 @@ enum class Kind : std::uint32_t {
   logged,     // The mirror has applied the log up to `index`.
   log_retry,  // As retry, for the log.
   pong,       // `index` is the ping's. If result.value is set, a lease for whoever has seen view `sequence`.
+              // `acked` is set if the sender's lanes are following the event log.
 };
 constexpr bool is_reply(Kind kind) { return kind >= Kind::data; }
 

@@ -87,6 +87,15 @@ TEST_P(Regression, TwoNodesThatLoseTouchForGoodLoseNoMirroredMemory) {
   for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).phase, Phase::lost);
 }
 
+TEST_P(Regression, ShardIsNotSentHomeToANodeThatCannotReachTheLog) {
+  start();
+  job->isolate(n0, 3 * kLease);
+  job->store.cut_off(n0, kLong);
+  await_move();
+  pass(5 * kLease);
+  complete(r2, accumulate);
+}
+
 TEST_P(Regression, ExpelledNodeSharesNoFetchFromBeforeAnUnsealing) {
   start({.node_of = {0, 1, 2, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
   all(seal);
