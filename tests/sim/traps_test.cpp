@@ -156,9 +156,11 @@ TEST_P(Trap, WriteThatWasParkedWhenItsNodeFailedNeverAppears) {
 }
 
 TEST_P(Trap, SealedGetShowsNoWriteOfAFailedNodeThatIsNotDurable) {
-  start();
+  start({.node_of = {0, 0, 1, 2, 3}});
+  job->kill(r2);  // Now no collective waits for n1.
+  all(allreduce);
   job->agent(n1).thread(0).pause_until(kForever);
-  issue(r4, accumulate);
+  issue(r3, accumulate);
   pass(kLease / 16);
   job->crash(n2, true);
   all(seal);
