@@ -1,0 +1,31 @@
+# Failover: where it departs from the design, and why
+
+The design's two decisions stand: shards move quickly under leases, and ranks are declared failed slowly. Four mechanisms
+were replaced, each by something smaller. None of the rejected ones was built; they were argued away, and the simulator
+and the Spin model check what remains.
+
+**A shard serves nothing during its repair.** The design interleaves the repair's images with ordinary writes, yet makes
+every flush wait until the repair ends. Halcyon fences every 16 tasks, so interleaving would buy a few milliseconds of
+progress. Standing still makes the repair a plain copy of memory that cannot change, and removes the question of who
+grants the lease meanwhile. The cost is that gets wait too, and that a node's return stalls each of its shards twice: once
+to copy it home, and once to copy it back to the buddy.
+
+**Cut-offs are not logged.** A collective may report a rank only when nothing more of it can appear. Logging that in
+every shard takes a message from and to every node. Instead each request says how many failures its origin has seen, and
+a lane that has seen fewer asks for it again. So whoever knows of a failure is only ever served by lanes that ignore the
+failed node. A rank that dies alone is reported only after its agent has delivered what it wrote.
+
+**Seals are not logged.** Every surviving rank agrees on a seal, and refuses writes itself.
+
+**A collective's outcome is not recorded in the store.** That would put etcd on the path of every barrier. Only survivors
+must agree, and for that it is enough that messages count only between nodes that have seen the same failures, and that
+whoever has finished a round answers those who ask. The first version took an outcome from any node with the same count;
+the simulator showed that it must come from a neighbour in the current tree.
+
+**The cache's lease comes from the store.** A node that was expelled while paused may have missed an unsealing. We tried
+on paper to get this lease from partners' pongs: two nodes that are cut off together then keep each other's leases alive
+for ever. So a node trusts its cache for one lease after the store last confirmed it as a member, and collectives wait one
+lease after an expulsion. While the store is down, the cache misses and nothing else happens.
+
+**A crash need not cost a lease.** When a launcher has reaped a node's agent and all its ranks, nobody is left to use the
+lease, and it says so. Mirrors then take over at once.
