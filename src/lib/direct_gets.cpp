@@ -19,8 +19,16 @@ bool fits_budget(const Attachment& attachment) {
 DirectGets::DirectGets(const Attachment& attachment)
     : attachment_(attachment), on_(fits_budget(attachment)), calm_gets_(kFewGets) {}
 
-Shortcut* DirectGets::start(Op& op, MutableBytes into, std::size_t others) {
-  if (should_batch(op.action, others) || op.action.payload_bytes() > kMostRunBytes) return nullptr;
+// The agent sends a window of small gets with one system call. A rank that has just issued one will likely do so again,
+// so the first few of its next window go to the agent too.
+bool DirectGets::suit(const Action& get, std::size_t others) {
+  if (!on_ || get.payload_bytes() > kMostRunBytes) return false;
+  if (get.bytes >= kSmallBytes) return true;
+  calm_gets_ = others >= kFewGets ? 0 : calm_gets_ + 1;
+  return calm_gets_ > kFewGets;
+}
+
+Shortcut* DirectGets::start(Op& op, MutableBytes into) {
   // These two may be stale, or of different views. The lane then refuses the get.
   const RankEntry& entry = attachment_.memory().entry(owner_of(op.shard));
   const NodeId node = is_pinned(op.shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
@@ -31,14 +39,6 @@ Shortcut* DirectGets::start(Op& op, MutableBytes into, std::size_t others) {
   Shortcut& shortcut = shortcuts_.try_emplace({node, lane}, attachment_, node, lane).first->second;
   shortcut.is_dialling() ? collect_connections() : shortcut.dial();
   return shortcut.start(op, epoch, into) ? &shortcut : nullptr;
-}
-
-// The agent sends a window of small gets with one system call. A rank that has just issued one will likely do so again,
-// so the first few of its next window go to the agent too.
-bool DirectGets::should_batch(const Action& action, std::size_t others) {
-  if (action.bytes >= kSmallBytes) return false;
-  calm_gets_ = others >= kFewGets ? 0 : calm_gets_ + 1;
-  return calm_gets_ <= kFewGets;
 }
 
 void DirectGets::collect_connections() {

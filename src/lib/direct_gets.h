@@ -11,15 +11,15 @@ namespace ferry {
 class DirectGets {
  public:
   explicit DirectGets(const Attachment& attachment);
-  bool is_on() const { return on_; }
 
+  // To be asked once about each get. `others` counts the gets under way.
+  bool suit(const Action& get, std::size_t others);
   // Starts the get and gives its connection, or gives null, and then it is for the agent. This rank must have no
-  // unfinished write that the get has to see. `into` is as in Shortcut::start; `others` counts the gets under way.
-  Shortcut* start(Op& op, MutableBytes into, std::size_t others);
+  // unfinished write that the get has to see. `into` is as in Shortcut::start.
+  Shortcut* start(Op& op, MutableBytes into);
   void receive();  // On all connections.
 
  private:
-  bool should_batch(const Action& action, std::size_t others);
   void collect_connections();
 
   const Attachment& attachment_;

@@ -39,12 +39,14 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   return FERRY_OK;
 }
 
-void Ledger::send_get(Flight& flight, bool may_go_direct) {
+void Ledger::send_get(Flight& flight, bool has_backlog) {
   Op& get = op(flight);
-  if (may_go_direct && direct_gets_.is_on()) {
+  // Only the agent can order a get after writes that are still under way.
+  if (direct_gets_.suit(get.action, reads_) &&
+      (get.action.has(Action::sealed) || !(has_backlog || has_writes(flight.slot.shard, false)))) {
     const bool as_it_comes = !flight.line && get.action.runs == 0;
     const MutableBytes into = as_it_comes ? MutableBytes(flight.rows[0].local, get.action.bytes) : MutableBytes();
-    flight.shortcut = direct_gets_.start(get, into, reads_);
+    flight.shortcut = direct_gets_.start(get, into);
   }
   if (flight.shortcut == nullptr) attachment_.submit(get, attachment_.channel_of(flight.slot.shard));
 }

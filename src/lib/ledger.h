@@ -52,8 +52,8 @@ class Ledger {
   Status begin(Lock& lock, ShardId shard, std::size_t bytes, Patience patience, Flight*& flight);
   Op& op(const Flight& flight) const { return pool_.op(flight.slot); }
   std::byte* buffer(const Flight& flight) const { return pool_.buffer(flight.slot); }
-  // Hands a get over: straight to the lane that serves it if it `may_go_direct` and that pays, or else to the agent.
-  void send_get(Flight& flight, bool may_go_direct);
+  // Hands a get over: straight to the lane that serves it where that is right and pays, or else to the agent.
+  void send_get(Flight& flight, bool has_backlog);
   void launched(Flight& flight, Flight::Use use, RequestId request = {});
 
   // ---- Requests: each stands for any number of flights. ----

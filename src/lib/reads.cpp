@@ -110,8 +110,7 @@ Status Transfers::fetch(const Target& target, const Action& model, const Piece& 
   op.landing = in_place != Place{} ? in_place : Place{raw(op.payload) + action.data_offset()};
   op.sealing = target.segment->sealing;
   if (request == RequestId::none) request = ledger_.open_request();
-  // Only the agent can order a get after writes that are still under way.
-  ledger_.send_get(*flight, model.has(Action::sealed) || !(has_backlog() || ledger_.has_writes(target.shard, false)));
+  ledger_.send_get(*flight, has_backlog());
   ledger_.launched(*flight, in_place != Place{} ? Flight::Use::read_in_place : Flight::Use::read, request);
   return FERRY_OK;
 }

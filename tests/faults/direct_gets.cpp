@@ -45,6 +45,20 @@ TEST(DirectGets, AJobBeyondTheBudgetRelays) {
   });
 }
 
+TEST(DirectGets, WindowsOfSmallGetsAreLeftToTheAgent) {
+  Job job(with_direct_gets(2, 1));
+  const ferry_address memory = filled(job, 1, 8);
+  await_connection(job, 0, memory);
+  job.on(0, [=] {
+    uint64_t words[32];
+    ferry_request requests[32];
+    for (int i = 0; i < 32; ++i) EXPECT_OK(ferry_get(&words[i], memory, 8, &requests[i]));
+    for (ferry_request& request : requests) EXPECT_OK(patiently([&] { return ferry_wait(&request); }));
+    EXPECT_FALSE(goes_direct(memory));
+  });
+  await_connection(job, 0, memory);
+}
+
 TEST(DirectGets, AGetNeverOvertakesItsRanksWrite) {
   Job job(with_direct_gets(2, 1));
   const ferry_address memory = filled(job, 1, 8);
