@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <cstdint>
+#include <functional>
 #include <numeric>
 #include <span>
 
@@ -44,6 +45,11 @@ class Histogram {
       if ((left -= counts_[bucket]) <= 0) return std::ldexp(bucket - shift * kSteps + 0.5, shift) / 1e3;
     }
     return 0;
+  }
+
+  friend Histogram operator+(Histogram a, const Histogram& b) {
+    std::ranges::transform(a.counts_, b.counts_, a.counts_.begin(), std::plus());
+    return a;
   }
 
   std::span<std::int64_t> counts() { return counts_; }

@@ -5,6 +5,7 @@
 // with each status.
 #include <ferry.h>
 
+#include <cmath>
 #include <cstdio>
 #include <string>
 
@@ -26,6 +27,14 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
   if (is_leader()) fmt::print(stderr, "halcyon: {}\n", fmt::format(format, std::forward<Args>(args)...));
 }
 
+void trace(const Options& options, std::string_view phase) {
+  if (!options.trace || !patient::leads_node()) return;
+  const ferry_counters node = patient::node_counters();
+  fmt::print(stderr, "halcyon: node={} phase={} bytes_sent={} requests_served={} retries={} agent_cpu_ms={}\n",
+             ferry_node_of(ferry_rank()), phase, node.bytes_sent, node.requests_served, node.retries,
+             node.agent_cpu_ns / 1'000'000);
+}
+
 // If the leader fails before it has printed the line, the next one does. Printing and noting that it has been done
 // cannot be one step: a crash in the round trip between them repeats the line, which is better than losing it.
 void print_once(const Arrays& arrays, const std::string& line) {
@@ -40,7 +49,9 @@ void print_once(const Arrays& arrays, const std::string& line) {
 
 // Returns whether every element was right.
 bool run(Options options) {
-  if (options.tasks == 0) options.tasks = 2048 * std::max(ferry_size(), 256);
+  if (options.tasks == 0)
+    options.tasks = 2048 * std::max(ferry_size(), 256) * std::ceil(std::max(options.seconds, 1.0));
+  trace(options, "allocate");
   Meter meter;
   Arrays arrays(options);
   Worker worker(options, arrays, meter);
@@ -48,33 +59,46 @@ bool run(Options options) {
 
   say("{} ranks fill {} blocks of 64 KiB, {}", Survivors().count(), arrays.blocks(),
       options.no_mirror ? "unmirrored" : "mirrored");
+  trace(options, "fill");
   arrays.fill_input(Problem(shape, 0));
   if (!options.no_cache) arrays.seal_input();
 
   int iteration = 0, redone = 0;
-  std::int64_t wrong = 0;
+  std::int64_t wrong = 0, tasks_done = 0;
   for (; iteration < options.iterations && wrong == 0; ++iteration) {
-    const Problem problem(shape, iteration);
+    Problem problem(shape, iteration);
     if (iteration > 0) arrays.clear_output();
-    say("iteration {} of {}: {} tasks", iteration + 1, options.iterations, options.tasks);
+    say("iteration {} of {}: {}{} tasks", iteration + 1, options.iterations, options.seconds > 0 ? "up to " : "",
+        options.tasks);
 
+    // Every task that is claimed gets done, so when the time is up those that are done are the first so many.
+    std::int64_t done = 0;
+    const auto pass = [&] {
+      trace(options, "work");
+      done = worker.run(problem);
+      trace(options, "wait");
+      return patient::allreduce({&done, 1}, FERRY_SUM);
+    };
     meter.start();
-    worker.run(problem);
-    // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once the barrier has
+    // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once the sum has
     // reported that rank nothing more from it will arrive, so the survivors can start afresh.
-    while (!patient::barrier()) {
+    while (!pass()) {
       say("ranks have failed; the {} survivors redo the iteration", Survivors().count());
       ++redone;
+      trace(options, "clear");
       arrays.clear_output();
-      worker.run(problem);
     }
     meter.stop();
 
+    trace(options, "check");
+    if (options.seconds > 0) problem.stop_after(done);
+    tasks_done += done;
     wrong = arrays.count_wrong(problem);
   }
 
   // Work that had to be redone takes time, and is not counted.
-  const double operations = static_cast<double>(iteration) * options.tasks * (options.gets_per_task + 1);
+  trace(options, "end");
+  const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);
   print_once(arrays,
              fmt::format("{} redone={} verified={}", meter.summarise(operations), redone, wrong == 0 ? "yes" : "no"));
   return wrong == 0;

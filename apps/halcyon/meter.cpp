@@ -28,6 +28,8 @@ void Meter::watch_repairs(std::stop_token stop) {
   }
 }
 
+void Meter::look_for_failover() { disturbed_ = patient::node_counters().failovers > 0; }
+
 void Meter::start() { add_readings(-1); }
 void Meter::stop() { add_readings(+1); }
 
@@ -52,17 +54,23 @@ std::string Meter::summarise(double operations) {
                            static_cast<std::int64_t>(patient::node_counters().failovers)};
   patient::allreduce(sums, FERRY_SUM);
   patient::allreduce(maxima, FERRY_MAX);
-  patient::allreduce(gets_.counts(), FERRY_SUM);
-  patient::allreduce(fences_.counts(), FERRY_SUM);
+  for (apps::Histogram* waits : {&gets_[0], &gets_[1], &fences_[0], &fences_[1]})
+    patient::allreduce(waits->counts(), FERRY_SUM);
 
   const auto [cpu_ns, hits, misses, merges] = sums;
   const auto [wall_ns, stall_ns, repair_ns, failovers] = maxima;
-  return fmt::format(
+  std::string line = fmt::format(
       "ops_per_s={:.0f} seconds={:.3f} cpu_us_per_op={:.1f} get_p99_us={:.1f} fence_p99_us={:.1f} "
       "longest_stall_ms={:.1f} cache_hit_rate={:.3f} merged={} failovers={} repair_ms={:.0f}",
-      operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, gets_.percentile_us(99),
-      fences_.percentile_us(99), stall_ns / 1e6, hits / std::max<double>(hits + misses, 1), merges, failovers,
-      repair_ns / 1e6);
+      operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, (gets_[0] + gets_[1]).percentile_us(99),
+      (fences_[0] + fences_[1]).percentile_us(99), stall_ns / 1e6, hits / std::max<double>(hits + misses, 1), merges,
+      failovers, repair_ns / 1e6);
+  if (failovers > 0)
+    line += fmt::format(
+        " get_p99_before_us={:.1f} get_p99_after_us={:.1f} fence_p99_before_us={:.1f} fence_p99_after_us={:.1f}",
+        gets_[0].percentile_us(99), gets_[1].percentile_us(99), fences_[0].percentile_us(99),
+        fences_[1].percentile_us(99));
+  return line;
 }
 
 }  // namespace halcyon

@@ -25,7 +25,8 @@ class Meter {
     const auto begin = apps::Clock::now();
     call();
     const apps::Duration wait = apps::Clock::now() - begin;
-    if (kind != Wait::other) (kind == Wait::get ? gets_ : fences_).record(wait);
+    if (!disturbed_ && (kind == Wait::fence || wait > kSuspicious)) look_for_failover();
+    if (kind != Wait::other) (kind == Wait::get ? gets_ : fences_)[disturbed_].record(wait);
     longest_stall_ = std::max(longest_stall_, wait);
   }
 
@@ -36,11 +37,15 @@ class Meter {
   struct Totals {
     std::int64_t wall_ns, rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges;
   };
+  static constexpr std::chrono::milliseconds kSuspicious{10};
+
+  void look_for_failover();
   void add_readings(int sign);
   void watch_repairs(std::stop_token stop);
 
   Totals totals_{};
-  apps::Histogram gets_, fences_;
+  bool disturbed_ = false;               // This rank has heard of a failover.
+  apps::Histogram gets_[2], fences_[2];  // Before that, and after.
   apps::Duration longest_stall_{};
   apps::Duration longest_repair_{};  // The watcher's, until it has been joined.
   std::jthread watcher_;

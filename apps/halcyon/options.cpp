@@ -17,6 +17,9 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--tasks", options.tasks, "Tasks in an iteration (default: 2,048 per rank, and at least 524,288)")
       ->check(CLI::Range(1LL, 1LL << 40))
       ->default_str("");
+  app.add_option("--seconds", options.seconds, "End an iteration after this long, and check the tasks done by then")
+      ->check(CLI::Range(0.001, 1e5))
+      ->default_str("");
   app.add_option("--iterations", options.iterations, "Each has new tasks, and is checked")
       ->check(CLI::Range(1, 1'000'000));
   app.add_option("--zipf", options.zipf, "How uneven the blocks' popularity is; 0 is uniform")
@@ -28,6 +31,7 @@ Options parse_options(int argc, char** argv) {
       ->check(CLI::Range(0, kTasksPerClaim));
   app.add_flag("--no-mirror", options.no_mirror, "Keep one copy of everything, so that a crash ends the job");
   app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
+  app.add_flag("--trace", options.trace, "Have every node print its counters at the start of each phase");
   apps::parse_or_exit(app, argc, argv);
   return options;
 }

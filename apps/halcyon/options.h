@@ -10,6 +10,7 @@ struct Options {
   std::uint64_t seed = 1;
   double mib_per_rank = 64;
   std::uint64_t tasks = 0;  // In each iteration; 0 chooses from the number of ranks.
+  double seconds = 0;       // If not 0, ranks stop claiming tasks after this long.
   int iterations = 1;
   double zipf = 0.99;
   int gets_per_task = 2;
@@ -17,6 +18,7 @@ struct Options {
   int prefetch = 0;
   bool no_mirror = false;
   bool no_cache = false;
+  bool trace = false;
 };
 
 // Ends the program on a mistake, or after --help.

@@ -101,6 +101,7 @@ std::size_t Problem::count_wrong(Block block, std::span<const double> values) co
   double a = 0, b = 0, c = 0;  // Of a·x² + b·x + c.
   for (std::uint64_t slot = first_slot(popularity), end = first_slot(popularity + 1); slot < end; ++slot) {
     const Task task{slot_of_task_.inverse(slot)};
+    if (number(task) >= tasks_done_) continue;
     c += signature_of(task);
     for (int operand = shape_.gets_per_task - 1; operand >= 0; operand -= 2) {
       const Line p = line_of(input_of(task, operand));

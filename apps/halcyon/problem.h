@@ -41,6 +41,8 @@ class Problem {
   // Two blocks are multiplied element by element; more are multiplied in pairs and summed, as in a contraction.
   std::span<const double> compute(Task task, std::span<double> operands) const;
 
+  // Leaves all but the first `count` tasks out of the answer.
+  void stop_after(std::uint64_t count) { tasks_done_ = count; }
   // How many elements of an output block differ from the sum of all contributions to it.
   std::size_t count_wrong(Block block, std::span<const double> values) const;
 
@@ -60,6 +62,7 @@ class Problem {
   Permutation slot_of_task_;
   std::uint64_t stride_, phase_;
   std::vector<double> x_;
+  std::uint64_t tasks_done_ = shape_.tasks;
 };
 
 }  // namespace halcyon

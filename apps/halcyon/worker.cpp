@@ -49,16 +49,22 @@ Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
     trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task)};
 }
 
-void Worker::run(const Problem& problem) {
+std::int64_t Worker::run(const Problem& problem) {
   Progress progress(options_.tasks);
-  for (;;) {
+  const auto deadline =
+      options_.seconds > 0 ? Clock::now() + apps::from_seconds(options_.seconds) : Clock::time_point::max();
+  std::int64_t done = 0;
+  do {
     std::uint64_t first;
     meter_.time(Wait::other, [&] { first = patient::fetch_add(arrays_.next_task(), kTasksPerClaim); });
-    if (first >= options_.tasks) return;
+    if (first >= options_.tasks) break;
     progress.show(first);
-    run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
+    const std::uint64_t end = std::min(first + kTasksPerClaim, options_.tasks);
+    run_claimed(problem, first, end);
     meter_.time(Wait::fence, patient::fence);
-  }
+    done += end - first;
+  } while (Clock::now() < deadline);
+  return done;
 }
 
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {

@@ -18,8 +18,8 @@ class Worker {
  public:
   Worker(const Options& options, const Arrays& arrays, Meter& meter);
 
-  // Returns when no task is left to claim, with all of this rank's contributions fenced.
-  void run(const Problem& problem);
+  // Returns how many tasks this rank did, when none is left to claim or the time is up. All of them are fenced.
+  std::int64_t run(const Problem& problem);
 
  private:
   // Where one task's input blocks arrive.
