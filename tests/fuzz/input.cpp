@@ -11,10 +11,10 @@ std::uint64_t Input::number() {
 }
 
 Action Input::action() {
-  return {.segment = SegmentId{number()},
-          .offset = number(),
-          .bytes = std::uint32_t(number()),
-          .runs = std::uint32_t(number()),
+  return {.segment = SegmentId{mostly(raw(Victim::kSegment))},
+          .offset = mostly(8 * below(8)),
+          .bytes = std::uint32_t(mostly(8 << below(3))),
+          .runs = std::uint32_t(mostly(below(4) / 3)),
           .verb = Verb(below(10)),
           .type = below(7),
           .flags = below(8),
@@ -22,7 +22,7 @@ Action Input::action() {
 }
 
 std::vector<std::byte> Input::bytes(std::size_t count) {
-  std::vector<std::byte> bytes(count);
+  std::vector<std::byte> bytes(count, std::byte{1});
   if (count > 0) ConsumeData(bytes.data(), std::min<std::size_t>(count, number()));
   return bytes;
 }
@@ -30,7 +30,8 @@ std::vector<std::byte> Input::bytes(std::size_t count) {
 std::vector<std::byte> Input::payload_for(const Action& action) {
   std::vector<std::byte> payload = bytes(std::min<std::size_t>(action.payload_bytes(), Victim::kStagingPerOp));
   for (std::size_t i = 0; i < action.runs && (i + 1) * sizeof(Run) <= payload.size(); ++i) {
-    const Run run{number(), number(), std::uint32_t(number()), std::uint32_t(number())};
+    const Run run{mostly(8 * below(8)), mostly(8 * below(8)), std::uint32_t(mostly(8)),
+                  std::uint32_t(mostly(action.bytes / 8))};
     std::memcpy(&payload[i * sizeof run], &run, sizeof run);
   }
   return payload;
@@ -39,14 +40,14 @@ std::vector<std::byte> Input::payload_for(const Action& action) {
 Message Input::message(std::vector<std::byte>& payload) {
   Message message{.kind = Kind(below(raw(Kind::pong) + 1)),
                   .shard = ShardId(number()),
-                  .epoch = std::uint32_t(number()),
-                  .failures = std::uint32_t(number()),
+                  .epoch = std::uint32_t(mostly(1)),
+                  .failures = std::uint32_t(mostly(0)),
                   .attempt = std::uint32_t(number()),
                   .origin = NodeId(number()),
-                  .sequence = number(),
+                  .sequence = mostly(1),
                   .acked = number(),
-                  .index = number(),
-                  .result = {std::int64_t(number()), std::int64_t(number())}};
+                  .index = mostly(1),
+                  .result = {std::int64_t(number()), std::int64_t(mostly(FERRY_OK))}};
   if (message.kind <= Kind::log_write) message.action = action();
   payload = message.kind <= Kind::log_write ? payload_for(message.action) : bytes(number() % 4096);
   message.payload_bytes = payload.size();

@@ -17,9 +17,10 @@ class Input : public FuzzedDataProvider {
 
   std::uint8_t below(std::uint8_t bound) { return ConsumeIntegral<std::uint8_t>() % bound; }
   std::uint64_t number();
+  std::uint64_t mostly(std::uint64_t usual) { return below(4) == 3 ? number() : usual; }
   NodeId peer() { return NodeId(1 + below(2)); }
   Action action();
-  std::vector<std::byte> bytes(std::size_t count);  // Padded with zeros.
+  std::vector<std::byte> bytes(std::size_t count);  // Padded with ones, which show where they are written.
   std::vector<std::byte> payload_for(const Action& action);
   Message message(std::vector<std::byte>& payload);
   Event event();
@@ -28,7 +29,7 @@ class Input : public FuzzedDataProvider {
 class Victim : Outbox {
  public:
   static constexpr SegmentId kSegment{1};
-  static constexpr std::uint32_t kSegmentBytes = 1000, kOps = 8, kStagingPerOp = 2 * KiB;
+  static constexpr std::uint32_t kSegmentBytes = 40, kOps = 8, kStagingPerOp = 2 * KiB;
 
   Victim();
   ~Victim() override;  // Checks that nothing was written outside its place.
