@@ -1,0 +1,68 @@
+# The independent check
+
+**The problem.** Tests written beside the code share its blind spots. So `check/` was written from `ferry.h` and the
+documents alone, most of it before the library existed. `check/PROMISES.md` says what it covers and what it does not.
+
+## Choices
+
+- **Cells with one writer, not a search for a linearisation.** ferry promises less than linearisability (atomicity per
+  element, completion at a flush), and a search would not finish on half a million calls. With one writer for each cell,
+  every rule is a comparison of a version with a floor.
+- **Telescoping identities.** A table of contributions, or a count with a checksum beside it, cannot be judged when a get
+  sees half of a write. Accumulate v adds word(v) - word(v - 1), so each word alone proves that it received 1 to v once
+  each, and puts and accumulates share one checker. All writers add to the same range, so their writes can merge.
+- **One `write` for each line of the record,** before and after each call. It survives SIGKILL, at the price of a paced
+  load: a few thousand calls a second in a job. This check finds faults in recovery, not races that need full speed.
+- **Resets by borrowing the socket** (`pidfd_getfd`, then `connect` to `AF_UNSPEC`). `ss -K` needs root, and nftables
+  needs a namespace; this works in both modes.
+- **Short settings:** a lease of 0.5 or 1 s, a timeout of 0.75 to 6 s, and 12 s to expel. Calls then really time out, and
+  a job gets through a dozen faults in about a minute. The defaults were not run with faults.
+- **`LOST` needs a reason:** two crashes, with neither a finished repair nor a confirmed write to that shard between them.
+
+## Results
+
+All on one machine of 32 cores that other work kept at a load of 50 to 150. A restart counts as a fault, about one in
+ten. "Machines" are network namespaces with three etcd members; "local" is one launcher.
+
+| Library | Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| as first built | machines, 100-119 | 244 | 3.3 million | clean; no overlapping faults yet |
+| as first built | machines, 200-207 and 500-519 | 430 | 4.0 million | clean |
+| as first built | local, 400-419 | 227 | 2.2 million | **3 jobs with violations** |
+| db79fb5 | machines, 600-624 | 302 | 3.7 million | **1 job with violations** |
+| 4a73a13 | local, 410-414, resets only | 75 | 0.9 million | clean |
+| 4a73a13 | local, 400-419 | 248 | 2.4 million | clean |
+| 4a73a13 | machines, 600-624 | 308 | 3.7 million | clean |
+
+**The one bug found.** In all four jobs an agent died of SIGSEGV while its connections were being reset, which
+`needless-failure` reported. A socket was closed without being taken out of its poller. While the nemesis held a second
+reference to it, it stayed there and fired a freed handler. So the way of resetting provoked it; any second reference,
+such as a forked child's, would do the same. 4a73a13 fixes it, and the check was not changed. With resets only, two of three
+jobs had crashed within two faults; after the fix five jobs ran 15 each.
+
+**Planted bugs** (`scripts/check plants`; seed 300 as first built, and seeds 1 and 2 at 4a73a13). Each was caught at the
+first attempt, by wrong data and not only by a hang, without any change to the load.
+
+| Bug | Rules that caught it |
+|---|---|
+| `no_duplicate_filter` | `exactly-once`, `ticket`, `swap` |
+| `flush_without_mirror` | `flushed`, `ticket`, `swap` |
+| `no_direct_lease_check` | `flushed`, `order`, `taken-back` |
+| `repair_without_filter` | `exactly-once`, `flushed`, `order`, `own-writes`, `swap` |
+
+**Records from elsewhere.** As a rehearsal, one clean job's records were stripped of the list of faults and of the six
+failed ranks' files, and one node's clock was moved by 40 ms. `judge --skew-ms 50` found nothing, and without the option it
+found 2,740 violations. These results include no real machines.
+
+## Wrong guesses, and changes to the check
+
+- I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
+- I took the crash for two events of one `epoll` batch. It was the second reference.
+- `unprotected` at first counted a crashed node as gone for ever. It was made stricter, to count restarted nodes, before
+  the local run and the runs from seed 600 on. No rule was weakened.
+
+## What the documents leave open
+
+- "One rank's writes to one target apply in the order issued", but unmirrored memory waits for a paused node while mirrored
+  memory carries on. The check orders each kind by itself. One job judged without that exception was clean too.
+- They do not say whether a group's collective, or one that is refused, reports failed ranks.
