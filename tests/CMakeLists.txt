@@ -3,6 +3,7 @@ include(GoogleTest)
 
 add_subdirectory(store)
 add_subdirectory(launcher)
+add_subdirectory(inspect)
 add_subdirectory(install)
 add_subdirectory(halcyon)
 add_subdirectory(sim)

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "agent/notices.h"
 #include "store/embedded.h"
 
 namespace ferry {
@@ -40,6 +41,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
       reception_(poller_, Fd(kRankListenerFd), file.memory(), view.layout(),
                  std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)) {
   poller_.add(lifeline_.fd(), on_lifeline_);
+  put_up_nameplate(file.memory(), config.job, secret, settings.lease);
 }
 
 // A rank that outlives its agent must not wait for it.
@@ -60,6 +62,7 @@ int Agent::run() {
   read_lifeline();
   for (;;) {
     const Instant now = Clock::now();
+    file_.memory().header().nameplate.heartbeat.store(now, std::memory_order_relaxed);
     conductor_.poll(now);
     links_.flush();
     acceptor_.tidy(now);
@@ -73,6 +76,7 @@ int Agent::run() {
 void Agent::on_events(const std::vector<Event>& events) {
   conductor_.on_events(events);
   const View& view = conductor_.view();
+  post_view(file_.memory(), view);
   if (!conductor_.is_member() || std::exchange(shown_version_, view.version()) == view.version()) return;
   spdlog::debug("view {}: {} failures, {} shards at risk", view.version(), view.failures(),
                 file_.memory().header().shards_at_risk.get());

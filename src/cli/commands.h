@@ -10,6 +10,9 @@ namespace ferry::cli {
 // throws std::invalid_argument for a mistake of the user's, or any other std::exception.
 using Action = std::function<int()>;
 Action define_run(CLI::App& command);
+Action define_status(CLI::App& command);
+Action define_top(CLI::App& command);
+Action define_metrics(CLI::App& command);
 Action define_info(CLI::App& command);
 Action define_bench(CLI::App& command);
 

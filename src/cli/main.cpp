@@ -17,6 +17,9 @@ const struct {
   Action (*define)(CLI::App&);
 } kCommands[] = {
     {"run", "Start a job, or this machine's part of one", define_run},
+    {"status", "Say how a running job stands, and who is waiting for whom", define_status},
+    {"top", "Watch a running job's rates, latencies and hottest blocks", define_top},
+    {"metrics", "Print or serve the counters of running jobs, for Prometheus", define_metrics},
     {"info", "List every setting, with its value and its meaning", define_info},
     {"bench", "Measure ferry on this machine", define_bench},
 };

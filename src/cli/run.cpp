@@ -1,10 +1,9 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <fstream>
-#include <sstream>
 
 #include "cli/commands.h"
+#include "cli/etcd_options.h"
 #include "launcher/launcher.h"
 
 namespace ferry::cli {
@@ -13,23 +12,14 @@ namespace {
 // What the command line gives in another form than the plan needs.
 struct Options {
   Plan plan;
-  EtcdAccess etcd;
-  std::string secret_file, password_file, start_timeout = "2min";
+  EtcdOptions etcd;
+  std::string secret_file, start_timeout = "2min";
   std::optional<std::uint32_t> machine, machines, port;
   std::optional<std::string> interface;
 };
 
 void require(bool condition, const std::string& complaint) {
   if (!condition) throw std::invalid_argument(complaint);
-}
-
-std::string read_secret(const std::string& path) {
-  std::ostringstream contents;
-  require(bool(contents << std::ifstream(path, std::ios::binary).rdbuf()), path + " is empty or cannot be read");
-  std::string text = contents.str();
-  while (text.ends_with('\n')) text.pop_back();
-  require(!text.empty(), path + " is empty");
-  return text;
 }
 
 std::optional<std::uint32_t> from_slurm(std::initializer_list<const char*> names) {
@@ -57,11 +47,7 @@ void complete_for_etcd(Options& options) {
 
   // The file may hold any bytes, but they travel to the agents as JSON.
   for (unsigned char byte : read_secret(options.secret_file)) plan.secret += fmt::format("{:02x}", byte);
-  if (!options.password_file.empty()) options.etcd.password = read_secret(options.password_file);
-  for (const std::string& url : options.etcd.urls)
-    require(!url.empty() && url.find('@') == url.npos,
-            "--etcd takes plain URLs; credentials go in --etcd-user and --etcd-password-file");
-  plan.etcd = options.etcd;
+  plan.etcd = options.etcd.access();
 }
 
 int run(Options options) {
@@ -74,7 +60,7 @@ int run(Options options) {
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("--start-timeout {}: {}", options.start_timeout, error.what()));
   }
-  if (!options.etcd.urls.empty()) complete_for_etcd(options);
+  if (options.etcd.is_given()) complete_for_etcd(options);
   require(plan.rejoin || !plan.program.empty(), "which program? For example: ferry run --nodes 2 -- halcyon");
   require(1.0 * plan.machines * plan.nodes * plan.ranks_per_node <= kMaxRanks,
           fmt::format("a job has at most {} ranks", kMaxRanks));
@@ -85,8 +71,7 @@ int run(Options options) {
 
 void define_machines(CLI::App& command, Options& options, CLI::Option* survive) {
   command.option_defaults()->group("Several machines (run the same command on each)");
-  auto* etcd = command.add_option("--etcd", options.etcd.urls, "The members of etcd, through which machines meet");
-  etcd->delimiter(',')->allow_extra_args(false)->type_name("URL,...");
+  auto* etcd = options.etcd.define_members(command, "The members of etcd, through which machines meet");
   const auto add = [&](const char* name, auto& value, const char* type, const char* meaning) {
     return command.add_option(name, value, meaning)->type_name(type)->needs(etcd);
   };
@@ -100,13 +85,7 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
       ->check(CLI::Range(0, 65535).description(""));
   command.add_flag("--rejoin", options.plan.rejoin, "Start only empty agents, for a machine whose launcher has died")
       ->needs(etcd, survive);
-
-  const auto exists = CLI::Validator(CLI::ExistingFile).description("");
-  add("--etcd-ca", options.etcd.ca_file, "FILE", "The certificate that etcd's is signed with")->check(exists);
-  add("--etcd-cert", options.etcd.cert_file, "FILE", "Our certificate")->check(exists);
-  add("--etcd-key", options.etcd.key_file, "FILE", "Its private key")->check(exists);
-  auto* user = add("--etcd-user", options.etcd.user, "NAME", "The user to log in to etcd as");
-  user->needs(add("--etcd-password-file", options.password_file, "FILE", "Holds that user's password")->needs(user));
+  options.etcd.define_credentials(command);
 }
 
 }  // namespace

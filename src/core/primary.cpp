@@ -52,7 +52,8 @@ void Primary::start() {
   retry_lock_at_ = kNever;
   lock_backoff_.reset();
   state_ = State::filling;
-  if (placement_.phase == Phase::repairing && is_logged()) repair_.emplace(replica_, log_, context_.limits);
+  if (placement_.phase == Phase::repairing && is_logged())
+    repair_.emplace(replica_, log_, context_.limits, context_.memory.entry(owner_of(shard_)).repair);
   on_view();
 }
 

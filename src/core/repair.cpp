@@ -4,6 +4,13 @@
 
 namespace ferry {
 
+Repair::Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, RepairProgress& progress)
+    : replica_(replica), log_(log), limits_(limits), progress_(progress), segment_(replica.segments().begin()) {
+  std::uint64_t total = 0;
+  for (const auto& [segment, size] : replica.segments()) total += size;
+  progress_.total_kib = total / KiB;
+}
+
 void Repair::advance() {
   while (!ended_ && log_.weight() < limits_.repair_window)
     segment_ != replica_.segments().end() ? append_image() : append_end();
@@ -20,6 +27,7 @@ void Repair::append_image() {
   const Bytes image(replica_.find(segment, size) + offset_, std::min(size - offset_, limits_.image_bytes));
   append(Verb::put, offset_, image.size(), image);
   offset_ += image.size();
+  progress_.sent_kib = (sent_ += image.size()) / KiB;
   if (offset_ == size) ++segment_, offset_ = 0;
 }
 

@@ -9,8 +9,8 @@ namespace ferry {
 
 class Repair {
  public:
-  Repair(Replica& replica, ShardLog& log, const LaneLimits& limits)
-      : replica_(replica), log_(log), limits_(limits), segment_(replica.segments().begin()) {}
+  Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, RepairProgress& progress);
+  ~Repair() { progress_.sent_kib = progress_.total_kib = 0; }
 
   // Appends as much as the window allows.
   void advance();
@@ -22,8 +22,9 @@ class Repair {
   Replica& replica_;
   ShardLog& log_;
   const LaneLimits& limits_;
+  RepairProgress& progress_;
   std::map<SegmentId, std::uint64_t>::const_iterator segment_;
-  std::uint64_t offset_ = 0;
+  std::uint64_t offset_ = 0, sent_ = 0;
   bool ended_ = false;
 };
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "core/backoff.h"
-#include "core/lane_context.h"
+#include "core/lag_meter.h"
 
 namespace ferry {
 
@@ -30,6 +30,7 @@ class ShardLog {
     entry.message.index = end() + 1;
     entry.payload = std::move(entry.payload).keep();
     weight_ += weight_of(entry.payload.bytes().size());
+    lag_.on_append(entry.message.index, entry.payload.bytes().size());
     transmit(entries_.emplace_back(std::move(entry)));
   }
 
@@ -39,6 +40,7 @@ class ShardLog {
     heard_ = true;
     for (; durable_ < index && !entries_.empty(); ++durable_, entries_.pop_front()) {
       weight_ -= weight_of(entries_.front().payload.bytes().size());
+      lag_.on_durable(durable_ + 1, entries_.front().payload.bytes().size());
       settle(entries_.front());
       backoff_.reset();
     }
@@ -81,6 +83,7 @@ class ShardLog {
   Instant resume_at_ = kNever;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;
+  LagMeter lag_{context_};
 };
 
 }  // namespace ferry

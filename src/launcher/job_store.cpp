@@ -29,6 +29,7 @@ JobStore::JobStore(const Plan& plan, std::function<bool()> is_interrupted) : pla
                           shape,      secret,   plan.start_timeout, std::move(is_interrupted)};
     const Admission admission = plan.rejoin ? find_running_job(meeting) : meet(meeting);
     run_ = admission.run;
+    respondent_.emplace(*plan.etcd, run_, plan.machine);
     if (interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
   server_ = std::make_unique<LogServer>(Endpoint{kLoopback, 0}, secret, [this](EventLog::Listener server) {

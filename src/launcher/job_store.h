@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/wakeup.h"
+#include "inspect/through_etcd.h"
 #include "launcher/launcher.h"
 #include "store/embedded.h"
 #include "store/etcd_log.h"
@@ -39,6 +40,7 @@ class JobStore {
   const Plan& plan_;
   std::uint32_t agents_address_;
   EtcdRun run_;
+  std::optional<inspect::Respondent> respondent_;
   std::deque<Event> unlanded_;
 
   std::mutex mutex_;

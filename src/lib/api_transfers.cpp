@@ -6,11 +6,14 @@ namespace {
 
 thread_local RequestId interrupted_atomic;
 
-Status get(Client& client, ferry_address from, const Patch& patch, ferry_request* request) {
+// Inlined into each caller, where the form of the patch is known.
+[[gnu::always_inline]] inline Status get(Client& client, ferry_address from, const Patch& patch,
+                                         ferry_request* request) {
   if (request) request->id = 0;
   Target target;
   if (const Status status = client.find(from, FERRY_READ, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
+  const Metered metered(CallKind::get, &from, patch.bytes());
   RequestId id{};
   const Status status = client.transfers.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);
@@ -27,6 +30,7 @@ Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* 
   Target target;
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
+  const Metered metered(CallKind::put, &to, patch.bytes());
   return accepted(client.transfers.put(target, patch), request);
 }
 
@@ -37,6 +41,7 @@ Status accumulate(Client& client, ferry_address to, const Patch& patch, const fe
   if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
+  const Metered metered(CallKind::accumulate, &to, patch.bytes());
   return accepted(client.transfers.accumulate(target, patch, type, scale), request);
 }
 
@@ -59,6 +64,7 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   if (const Status status = require(is_known(type, FERRY_INT64), "atomics are on FERRY_INT32 or FERRY_INT64"))
     return status;
   if (const Status status = find_word(client, at, size_of(type), target)) return status;
+  const Metered metered(CallKind::atomic, &at, size_of(type));
   const Action action{.segment = target.segment->id,
                       .offset = at.offset,
                       .bytes = std::uint32_t(size_of(type)),
@@ -192,6 +198,7 @@ ferry_status ferry_unlock(ferry_address mutex) {
 
 ferry_status ferry_wait(ferry_request* request) {
   return with_request(__func__, request, [](Client& client, Lock& lock, RequestId id) {
+    const Metered metered(CallKind::wait);
     return client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
   });
 }
@@ -223,6 +230,7 @@ ferry_status ferry_resume(ferry_request* request) {
 ferry_status ferry_flush(int rank) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = client.check_rank(rank)) return status;
+    const Metered metered(CallKind::flush);
     const Status status = client.transfers.flush(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
     return client.attachment.is_lost(shard) ? explain(FERRY_ERR_LOST, client.attachment.describe(shard)) : status;
@@ -230,7 +238,10 @@ ferry_status ferry_flush(int rank) {
 }
 
 ferry_status ferry_fence() {
-  return in_job(__func__, [](Client& client) { return client.transfers.flush(std::nullopt); });
+  return in_job(__func__, [](Client& client) {
+    const Metered metered(CallKind::flush);
+    return client.transfers.flush(std::nullopt);
+  });
 }
 
 // ---- Memory ----

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lib/accesses.h"
+#include "lib/meters.h"
 #include "lib/mutexes.h"
 #include "lib/rounds.h"
 
@@ -11,6 +12,7 @@ struct Client {
   Client(const Ticket& ticket, const Settings& settings) : attachment(ticket, settings) {}
 
   Attachment attachment;
+  Meters meters{attachment.memory(), attachment.seat()};
   Buffers buffers{attachment};
   SegmentTable segments;
   Cache cache{attachment.memory(), [this](SegmentId id, std::uint64_t sealing) {
@@ -48,6 +50,7 @@ extern Client* the_client;  // Null outside a job.
 template <class Body>
 Status guarded(const char* call, Body body) noexcept {
   Status status;
+  Meters::enter(call);
   try {
     status = body();
   } catch (const std::bad_alloc&) {
@@ -57,6 +60,7 @@ Status guarded(const char* call, Body body) noexcept {
   } catch (const std::exception& error) {
     status = explain(FERRY_ERR_STATE, error.what());
   }
+  Meters::leave(status);
   if (status != FERRY_OK) [[unlikely]]
     report(call, status);
   return status;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/futex.h"
+#include "lib/meters.h"
 
 namespace ferry {
 
@@ -123,8 +124,10 @@ void Ledger::sleep_on(Lock& lock, const Flight& flight, Duration limit) {
   Op& op = this->op(flight);
   if (flight.shortcut != nullptr && flight.shortcut->await(lock, op, limit)) return;
   thread_local Spinner spinner;
+  const ShardId shard = op.shard;
   lock.unlock();
   if (!spinner.spin(std::min(limit, attachment_.settings().spin), [&] { return op.is_done(); })) {
+    Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
       sleep_while(op.state, Op::watched, limit);

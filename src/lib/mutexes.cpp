@@ -1,5 +1,7 @@
 #include "lib/mutexes.h"
 
+#include "lib/meters.h"
+
 namespace ferry {
 
 Status Mutexes::lock(const Target& target, std::size_t offset) {
@@ -21,6 +23,7 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
     expected = orphaned ? mine.old : 0;
     if (orphaned) continue;
     if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
+    Meters::sleeping_on_mutex(target.shard, Rank(mine.old - 1));
     // At random, so that waiters do not keep arriving in the same order.
     std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));
     nap = std::min<Duration>(2 * nap, 2ms);

@@ -103,6 +103,13 @@ Status Patch::check(std::uint64_t size, std::size_t element, std::size_t alignme
   return FERRY_OK;
 }
 
+std::uint64_t Patch::bytes_in_rows() const {
+  std::uint64_t bytes = shape_ != nullptr;
+  for (int d = 0; shape_ != nullptr && d < shape_->dimensions; ++d) bytes *= shape_->count[d];
+  for (const ferry_piece& piece : pieces_) bytes += piece.bytes;
+  return bytes;
+}
+
 void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
   Cutter cutter(emit);
   for (const ferry_piece& piece : pieces_)

@@ -76,6 +76,9 @@ class Patch {
   // Checks the whole patch against the size of the target, and against the size and alignment of its elements.
   Status check(std::uint64_t size, std::size_t element, std::size_t alignment) const;
 
+  // Only for a patch that passed the check.
+  std::uint64_t bytes() const { return shape_ != nullptr || is_vector_ ? bytes_in_rows() : bytes_; }
+
   // Calls emit(const Piece&) until it returns false. Only for a patch that passed the check.
   template <class Emit>
   void cut(Emit emit) const {
@@ -88,6 +91,7 @@ class Patch {
 
  private:
   static std::byte* writable(const void* local) { return static_cast<std::byte*>(const_cast<void*>(local)); }
+  std::uint64_t bytes_in_rows() const;
   void cut_rows(const std::function<bool(const Piece&)>& emit) const;
 
   std::byte* local_ = nullptr;

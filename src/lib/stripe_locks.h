@@ -5,6 +5,7 @@
 
 #include "base/spinner.h"
 #include "lib/attachment.h"
+#include "lib/meters.h"
 #include "memory/direct.h"
 
 namespace ferry {
@@ -28,6 +29,7 @@ inline Status lock_patiently(const Attachment& attachment, DirectPath& path, Sha
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)
       return explain(FERRY_ERR_UNREACHABLE, "a stopped process holds a lock on " + attachment.describe(shard));
+    Meters::sleeping_on_stripes(shard, stripes);
     std::this_thread::sleep_for(nap);
     nap = std::min<Duration>(nap + nap / 4, 2ms);
   }

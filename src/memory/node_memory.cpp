@@ -13,6 +13,7 @@ NodeMemory::Regions::Regions(const NodeShape& shape) {
   ranks = next(shape.ranks * sizeof(RankEntry), 64);
   nodes = next(shape.nodes * sizeof(NodeEntry), 64);
   seats = next(shape.seats * sizeof(Seat), 64);
+  logbooks = next(shape.seats * sizeof(Logbook), kPageBytes);
   ops = next(std::uint64_t{shape.seats} * shape.ops_per_seat * sizeof(Op), kPageBytes);
   staging = next(shape.seats * shape.staging_bytes, kHugePageBytes);
   buffers = next(shape.seats * shape.buffer_bytes, kHugePageBytes);

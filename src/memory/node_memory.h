@@ -1,6 +1,6 @@
 // Everything that the processes of one node share: one sparse file, mapped whole and once by each of them.
 //
-//   header | tables by rank and by node | seats | ops | bounce buffers | registered buffers | cache | heap
+//   header | tables by rank and by node | seats | logbooks | ops | bounce buffers | registered buffers | cache | heap
 //
 // Tables exist once per node. All of it starts as zeros, which is a valid state of every structure here.
 #pragma once
@@ -10,21 +10,12 @@
 #include "base/clock.h"
 #include "base/layout.h"
 #include "memory/gate.h"
+#include "memory/telemetry.h"
+#include "memory/welcome.h"
 
 namespace ferry {
 
 inline constexpr std::size_t kHugePageBytes = 2 * MiB;
-
-// Has one writer, and may be read from outside at any time.
-class Counter {
- public:
-  void operator+=(std::uint64_t n) { set(get() + n); }
-  void set(std::uint64_t n) { value_.store(n, std::memory_order_relaxed); }
-  std::uint64_t get() const { return value_.load(std::memory_order_relaxed); }
-
- private:
-  std::atomic<std::uint64_t> value_;
-};
 
 // The door to one thread of the agent.
 struct Inbox {
@@ -32,6 +23,7 @@ struct Inbox {
   std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
   Counter requests_served, bytes_sent, merges, retries;
+  MirrorLag mirror_lag;
 };
 
 // What the agent must know about one local rank, even after its death.
@@ -50,14 +42,17 @@ struct RankEntry {
   NodeId home;
   std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
   std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
+  std::atomic<std::uint8_t> phase;       // A Phase, for observers.
   std::atomic<bool> lost[2];             // These three are indexed by is_pinned.
   std::atomic<std::uint32_t> epoch[2];
   std::atomic<Place> gate[2];
+  RepairProgress repair;
 };
 
 struct NodeEntry {
   std::atomic<Instant> lease;  // Until then, that node will not take over any shard from this one.
   std::atomic<bool> same_machine;
+  std::atomic<std::uint8_t> state;  // A NodeState, for observers.
 };
 
 struct NodeShape {
@@ -70,7 +65,8 @@ struct NodeShape {
 struct NodeHeader {
   static constexpr std::uint32_t kConductor = kMaxLanes;  // The inbox for collectives.
 
-  NodeShape shape;
+  Nameplate nameplate;
+  alignas(64) NodeShape shape;
   std::uint32_t lanes;
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
@@ -88,6 +84,10 @@ struct NodeHeader {
 // A cheap handle. It owns nothing.
 class NodeMemory {
  public:
+  // Differs between builds that cannot read each other's memory.
+  static constexpr std::uint64_t kLayout = scramble(
+      kProtocolVersion + scramble(sizeof(NodeHeader) + scramble(sizeof(Seat) + sizeof(Desk) * sizeof(RankEntry))));
+
   static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
   // `base` must be zeroed.
   static NodeMemory format(std::byte* base, const NodeShape& shape, const Layout& layout);
@@ -104,6 +104,7 @@ class NodeMemory {
   RankEntry& entry(Rank rank) const { return at<RankEntry>(Place{regions_.ranks})[raw(rank)]; }
   NodeEntry& entry(NodeId node) const { return at<NodeEntry>(Place{regions_.nodes})[raw(node)]; }
   Seat& seat(std::uint32_t seat) const { return at<Seat>(Place{regions_.seats})[seat]; }
+  Logbook& logbook(std::uint32_t seat) const { return at<Logbook>(Place{regions_.logbooks})[seat]; }
   Op* ops(std::uint32_t seat) const { return at<Op>(Place{regions_.ops}) + std::size_t{seat} * shape().ops_per_seat; }
   Place staging(std::uint32_t seat) const { return Place{regions_.staging + seat * shape().staging_bytes}; }
   Place buffers(std::uint32_t seat) const { return Place{regions_.buffers + seat * shape().buffer_bytes}; }
@@ -130,7 +131,7 @@ class NodeMemory {
  private:
   struct Regions {
     explicit Regions(const NodeShape& shape);
-    std::uint64_t ranks, nodes, seats, ops, staging, buffers, cache, heap;
+    std::uint64_t ranks, nodes, seats, logbooks, ops, staging, buffers, cache, heap;
   };
   Op* reverse(Place newest) const;
 

@@ -10,6 +10,7 @@
 namespace ferry {
 namespace {
 
+const std::string kRoot = "/ferry/";
 constexpr Duration kPollEvery = 100ms, kSayWaitingAfter = 10s, kRenewEvery = 30s;
 constexpr Duration kRefusalStays = 2s, kTidyLimit = 5s;
 
@@ -32,6 +33,10 @@ Record decode(const EtcdClient::Entry& entry) try {
   return nlohmann::json::parse(entry.value).get<Record>();
 } catch (const nlohmann::json::exception&) {
   throw std::runtime_error(fmt::format("the etcd key {} was not written by this version of ferry", entry.key));
+}
+
+std::string run_prefix(const std::string& job, std::int64_t lease) {
+  return fmt::format("{}{}/{:016x}/", kRoot, job, lease);
 }
 
 class Attendee {
@@ -93,7 +98,7 @@ class Attendee {
   }
 
  private:
-  std::string prefix_of(std::int64_t lease) const { return fmt::format("{}{:016x}/", job_prefix_, lease); }
+  std::string prefix_of(std::int64_t lease) const { return run_prefix(meeting_.job, lease); }
   void open(std::int64_t lease, std::int64_t revision) { run_ = {prefix_of(lease), lease, revision}; }
   std::string shape() const { return fmt::format("--machines {} {}", meeting_.machines, meeting_.shape); }
   std::string signature() const {
@@ -201,7 +206,7 @@ class Attendee {
   bool should_say_waiting() { return Clock::now() - began_ > kSayWaitingAfter && !std::exchange(said_waiting_, true); }
 
   const Meeting& meeting_;
-  const std::string job_prefix_ = "/ferry/" + meeting_.job + "/";
+  const std::string job_prefix_ = kRoot + meeting_.job + "/";
   const std::string ticket_ = Secret::random_text().substr(0, 16);
   const Instant began_ = Clock::now();
   EtcdClient etcd_;
@@ -217,6 +222,17 @@ Admission meet(const Meeting& meeting) {
 }
 
 Admission find_running_job(const Meeting& meeting) { return Attendee(meeting).rejoin(); }
+
+std::map<std::string, EtcdRun> announced_runs(EtcdClient& etcd, const std::string& job) {
+  std::map<std::string, EtcdRun> runs;
+  for (const auto& entry : (job.empty() ? etcd.list(kRoot) : etcd.get(kRoot + job + "/run")).entries) {
+    const std::string name = entry.key.substr(kRoot.size(), entry.key.find('/', kRoot.size()) - kRoot.size());
+    if (entry.key != kRoot + name + "/run") continue;
+    const auto announcement = decode<Announcement>(entry);
+    runs[name] = {run_prefix(name, announcement.lease), announcement.lease, announcement.revision};
+  }
+  return runs;
+}
 
 bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit) {
   EtcdClient etcd(access, 0);

@@ -6,6 +6,8 @@
 // the same name left behind is ever believed.
 #pragma once
 
+#include <map>
+
 #include "net/secret.h"
 #include "store/etcd_log.h"
 
@@ -29,6 +31,9 @@ struct Admission {
 // Both throw std::runtime_error with a message for the user.
 Admission meet(const Meeting& meeting);
 Admission find_running_job(const Meeting& meeting);
+
+// By the names of their jobs; only that of `job`, unless it is empty. Tries once, and throws EtcdError.
+std::map<std::string, EtcdRun> announced_runs(EtcdClient& etcd, const std::string& job);
 
 // Removes all keys of the run. False if etcd did not answer in time; they then expire by themselves.
 bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit);

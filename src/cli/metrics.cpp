@@ -1,0 +1,52 @@
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include "cli/commands.h"
+#include "inspect/prometheus.h"
+#include "inspect/survey.h"
+
+namespace ferry::cli {
+namespace {
+
+struct Options {
+  std::string job, address = "127.0.0.1";
+  std::optional<int> port;
+
+  std::string metrics() const { return inspect::prometheus_text(inspect::survey({job}).jobs); }
+};
+
+int serve(const Options& options) {
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(4); };
+  server.set_payload_max_length(0);
+  // The library's default would let two servers share one port, and each answer half of the scrapes.
+  server.set_socket_options([](int socket) {
+    const int on = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
+  server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(options.metrics(), "text/plain; version=0.0.4");
+  });
+  const int port = *options.port == 0                                    ? server.bind_to_any_port(options.address)
+                   : server.bind_to_port(options.address, *options.port) ? *options.port
+                                                                         : -1;
+  if (port < 0) throw std::runtime_error(fmt::format("cannot listen on {}:{}", options.address, *options.port));
+  fmt::print("serving http://{}:{}/metrics\n", options.address, port);
+  std::fflush(stdout);
+  return server.listen_after_bind() ? 0 : 1;
+}
+
+}  // namespace
+
+Action define_metrics(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  command.add_option("job", options->job, "Only this job (default: all of yours on this machine)")->type_name("NAME");
+  auto* port = command.add_option("--port", options->port, "Serve them over HTTP, instead of printing them once");
+  port->type_name("P")->check(CLI::Range(0, 65535).description(""));
+  command.add_option("--address", options->address, "Where to listen (default: 127.0.0.1)")
+      ->type_name("IP")
+      ->needs(port);
+  return [options] { return options->port ? serve(*options) : (fmt::print("{}", options->metrics()), 0); };
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,190 @@
+#include "inspect/node_reader.h"
+
+#include "inspect/processes.h"
+#include "memory/collective_call.h"
+
+namespace ferry::inspect {
+namespace {
+
+constexpr Duration kRecent = 2s;  // Older samples say nothing about what is hot.
+constexpr Duration kLeastStall = 1s;
+constexpr std::size_t kHotPerNode = 32;
+
+void add(Latencies& sum, const Histogram& histogram) {
+  for (std::uint32_t bucket = 0; bucket < Histogram::kBuckets; ++bucket)
+    if (const std::uint64_t count = histogram.buckets[bucket].get()) sum.buckets[bucket] += count;
+  sum.total_ns += histogram.total_ns.get();
+}
+
+class NodeReader {
+ public:
+  explicit NodeReader(const NodeMemory& memory) : memory_(memory), shape_(memory.shape()) {}
+
+  NodeReport read_all(bool agent_is_stopped) && {
+    read_agent(agent_is_stopped);
+    for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank) {
+      const RankEntry& entry = memory_.entry(Rank{rank});
+      if (entry.home == shape_.node) report_.ranks.push_back({rank});
+      if (const std::uint64_t total = entry.repair.total_kib)
+        report_.repairs[rank] = {entry.repair.sent_kib * KiB, total * KiB};
+    }
+    report_.ranks.resize(shape_.seats);
+    for (std::uint32_t seat = 0; seat < shape_.seats; ++seat) read_seat(seat);
+    report_.hot = hottest(report_.hot, kHotPerNode);
+    return std::move(report_);
+  }
+
+ private:
+  double age_of(Instant then) const { return std::max(now_ - then, Duration{}) / 1.0s; }
+
+  void read_agent(bool is_stopped) {
+    using enum NodeReport::Agent;
+    const NodeHeader& header = memory_.header();
+    report_.pid = header.agent_pid;
+    report_.age = age_of(header.nameplate.started);
+    report_.silent = age_of(header.nameplate.heartbeat);
+    const bool is_late = report_.silent > std::max(header.nameplate.lease / 2, kLeastStall) / 1.0s;
+    report_.agent = header.expelled ? expelled : is_stopped ? stopped : is_late ? stalled : running;
+    Counts& counts = report_.counts;
+    counts.agent_cpu_ns = cpu_ns_of(header.agent_pid);
+    for (const Inbox& inbox : header.inboxes) {
+      if (inbox.view_version == 0 && inbox.bytes_sent.get() == 0) continue;  // No thread has it.
+      counts.requests_served += inbox.requests_served.get();
+      counts.bytes_sent += inbox.bytes_sent.get();
+      counts.merges += inbox.merges.get();
+      counts.retries += inbox.retries.get();
+      add(counts.mirror_delay, inbox.mirror_lag.delay);
+      report_.mirror_backlog += inbox.mirror_lag.bytes.get();
+    }
+  }
+
+  void read_seat(std::uint32_t index) {
+    using enum RankReport::State;
+    const Seat& seat = memory_.seat(index);
+    const Logbook& book = memory_.logbook(index);
+    RankReport& rank = report_.ranks[index];
+    rank.pid = book.pid;
+    const auto process = find_process(rank.pid);
+    rank.state = seat.finalised     ? finalised
+                 : seat.exited      ? exited
+                 : rank.pid == 0    ? starting
+                 : !process         ? exited
+                 : process->stopped ? stopped
+                                    : running;
+    if (rank.state == stopped) find_held_stripes(index);
+    report_.counts.cache_hits += seat.cache_hits;
+    report_.counts.cache_misses += seat.cache_misses;
+    for (const Desk& desk : std::span(book.desks).first(std::min(book.desks_used.load(), Logbook::kDesks))) {
+      for (std::size_t kind = 0; kind < kCallKinds; ++kind) {
+        Calls& calls = report_.counts.calls[kind];
+        calls.count += desk.calls[kind].count.get();
+        calls.bytes += desk.calls[kind].bytes.get();
+        add(calls.latency, desk.latency[kind]);
+      }
+      read_touches(desk);
+      if (rank.state == running || rank.state == stopped) read_wait(rank.rank, desk.wait);
+    }
+  }
+
+  // The ring covers the time since its oldest sample, or all of kRecent if that one is older still.
+  void read_touches(const Desk& desk) {
+    Instant oldest = now_ - 1ms;
+    for (const Touch& touch : desk.touches) oldest = std::min(oldest, touch.when.load());
+    oldest = std::max(oldest, now_ - kRecent);
+    for (const Touch& touch : desk.touches)
+      if (touch.when.load() >= oldest && raw(touch.kind.load()) < kCallKinds)
+        report_.hot.push_back({slot_of(touch.segment), raw(touch.rank.load()), touch.offset, touch.kind,
+                               touch.weight / age_of(oldest), 1});
+  }
+
+  void read_wait(std::uint32_t rank, const Wait& wait) {
+    using enum Waiter::For;
+    const Instant since = wait.since;
+    if (since == Instant{}) return;
+    Waiter waiter{rank, wait.call.get(), age_of(since)};
+    const ShardId shard = wait.shard;
+    if (raw(owner_of(shard)) >= shape_.ranks) return;
+    if (const std::uint32_t holder = wait.mutex_holder) {
+      waiter.what = mutex;
+      waiter.holders = {holder - 1};
+    } else if (wait.cause == Wait::Cause::stripes) {
+      waiter.what = stripes;
+      for (std::uint32_t seat = 0; seat < shape_.seats; ++seat)
+        if ((held_by(seat, shard) & wait.stripes) != 0) waiter.holders.insert(report_.ranks[seat].rank);
+    } else {
+      const Op* op = memory_.checked_op(wait.op);
+      if (op == nullptr || op->is_done()) return;
+      waiter.what = op->action.segment == SegmentId{} ? collective : op->action.verb == Verb::get ? read : write;
+      if (waiter.what == collective) read_team(*op, waiter);
+    }
+    if (waiter.what != collective) place(shard, waiter);
+    if (wait.since.load() == since) report_.waiters.push_back(std::move(waiter));
+  }
+
+  void read_team(const Op& op, Waiter& waiter) const {
+    const Bytes payload = memory_.checked_bytes(op.payload, op.action.bytes);
+    if (payload.size() < sizeof(CollectiveCall)) return;
+    const Bytes runs = payload.subspan(sizeof(CollectiveCall));
+    const std::size_t count = load<CollectiveCall>(payload.data()).runs;
+    for (std::size_t i = 0; i < std::min(count, runs.size() / sizeof(RankRun)); ++i) {
+      const auto run = load<RankRun>(&runs[i * sizeof(RankRun)]);
+      waiter.team.push_back({run.first, run.count});
+    }
+  }
+
+  void place(ShardId shard, Waiter& waiter) const {
+    const RankEntry& entry = memory_.entry(owner_of(shard));
+    waiter.target = raw(owner_of(shard));
+    waiter.primary = raw(is_pinned(shard) ? entry.home : entry.primary.load());
+    if (is_pinned(shard)) return;
+    waiter.mirror = raw(entry.mirror.load());
+    waiter.phase = Phase{entry.phase.load()};
+  }
+
+  StripeSet held_by(std::uint32_t seat, ShardId shard) const {
+    const Place place = memory_.gate_of(shard);
+    const bool valid = place >= memory_.heap() && raw(place) <= NodeMemory::bytes_needed(shape_) - sizeof(Gate);
+    if (!valid || memory_.at<Gate>(place)->shard != shard) return 0;
+    return memory_.at<Gate>(place)->held_by(holder_in(seat));
+  }
+
+  void find_held_stripes(std::uint32_t seat) {
+    for (std::uint32_t target = 0; target < shape_.ranks; ++target) {
+      std::uint32_t count = 0;
+      for (const bool pinned : {false, true}) count += std::popcount(held_by(seat, shard_of(Rank{target}, pinned)));
+      if (count > 0) report_.held_stripes.push_back({report_.ranks[seat].rank, target, count});
+    }
+  }
+
+  const NodeMemory& memory_;
+  const NodeShape shape_;
+  const Instant now_ = Clock::now();
+  NodeReport report_;
+};
+
+}  // namespace
+
+NodeReport read_node(const NodeMemory& memory, bool agent_is_stopped) {
+  return NodeReader(memory).read_all(agent_is_stopped);
+}
+
+ViewReport read_view(const NodeMemory& memory) {
+  const NodeHeader& header = memory.header();
+  ViewReport view{header.nameplate.view_version.get(), header.failovers.get(), header.shape.nodes, header.shape.ranks};
+  for (std::uint32_t node = 0; node < view.nodes; ++node) {
+    const NodeState state{memory.entry(NodeId{node}).state.load()};
+    if (state != NodeState::live) (state == NodeState::absent ? view.absent_nodes : view.failed_nodes).insert(node);
+  }
+  if (header.lanes == 0) return view;  // Nothing has been placed yet.
+  for (std::uint32_t rank = 0; rank < view.ranks; ++rank) {
+    const RankEntry& entry = memory.entry(Rank{rank});
+    if (entry.failed_at != 0) view.failed_ranks.insert(rank);
+    const ShardReport shard{raw(entry.home), raw(entry.primary.load()), raw(entry.mirror.load()),
+                            Phase{entry.phase.load()}};
+    if (shard.phase != Phase::serving || shard.primary != shard.home || shard.mirror == kNobody)
+      view.shards[rank] = shard;
+  }
+  return view;
+}
+
+}  // namespace ferry::inspect

@@ -1,0 +1,26 @@
+// What the kernel says about other processes of this user.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace ferry::inspect {
+
+struct Process {
+  pid_t pid, parent;
+  std::string name;
+  bool stopped;  // By a signal or a debugger.
+};
+
+std::optional<Process> find_process(pid_t pid);
+std::vector<Process> own_processes();
+std::uint64_t cpu_ns_of(pid_t pid);
+
+// The process's anonymous memory file of that name, for reading only. Empty if it has none.
+Fd open_memory_file(pid_t pid, const std::string& name);
+
+}  // namespace ferry::inspect

@@ -1,0 +1,141 @@
+// What an observer saw of a job. Plain values, which can travel between machines: times are seconds, and ages.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/view.h"
+#include "memory/telemetry.h"
+
+namespace ferry::inspect {
+
+using Ranks = std::set<std::uint32_t>;
+inline constexpr std::uint32_t kNobody = UINT32_MAX;  // In place of a rank or a node.
+
+// A Histogram, without its empty buckets.
+struct Latencies {
+  std::map<std::uint32_t, std::uint64_t> buckets;
+  std::uint64_t total_ns = 0;
+
+  void operator+=(const Latencies& other);
+  void operator-=(const Latencies& earlier);
+  std::uint64_t count() const;
+  double quantile(double share) const;  // 0 if there are none.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Latencies, buckets, total_ns)
+
+struct Calls {
+  std::uint64_t count = 0, bytes = 0;
+  Latencies latency;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Calls, count, bytes, latency)
+
+// Totals since the agent started.
+struct Counts {
+  std::array<Calls, kCallKinds> calls;
+  std::uint64_t agent_cpu_ns = 0, requests_served = 0, bytes_sent = 0, merges = 0, retries = 0;
+  std::uint64_t cache_hits = 0, cache_misses = 0;
+  Latencies mirror_delay;
+
+  void operator+=(const Counts& other);
+  void operator-=(const Counts& earlier);
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, calls, agent_cpu_ns, requests_served, bytes_sent, merges, retries,
+                                   cache_hits, cache_misses, mirror_delay)
+
+// An address at which recent calls began, as estimated from samples.
+struct Block {
+  std::uint32_t segment_slot = 0, rank = 0;
+  std::uint64_t offset = 0;
+  CallKind kind{};
+  double per_second = 0;
+  std::uint32_t samples = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Block, segment_slot, rank, offset, kind, per_second, samples)
+// Adds up equal addresses, and gives the hottest first.
+std::vector<Block> hottest(const std::vector<Block>& blocks, std::size_t most);
+
+struct Waiter {
+  enum class For { read, write, stripes, mutex, collective };
+
+  std::uint32_t rank = 0;
+  std::string call;
+  double seconds = 0;
+  For what{};
+  // The shard, placed as the waiter's own node believes. A collective has none.
+  std::uint32_t target = kNobody, primary = kNobody, mirror = kNobody;
+  Phase phase{};
+  Ranks holders;                                   // Of the stripes or the mutex.
+  std::vector<std::array<std::uint32_t, 2>> team;  // Of a collective: the first rank and the length of each run.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waiter, rank, call, seconds, what, target, primary, mirror, phase, holders, team)
+
+struct RankReport {
+  enum class State { starting, running, stopped, finalised, exited };
+  std::uint32_t rank = 0;
+  std::int32_t pid = 0;
+  State state{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankReport, rank, pid, state)
+
+// Locks on the memory of `target` that a stopped rank holds.
+struct HeldStripes {
+  std::uint32_t holder = 0, target = 0, stripes = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldStripes, holder, target, stripes)
+
+struct RepairReport {
+  std::uint64_t sent_bytes = 0, total_bytes = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairReport, sent_bytes, total_bytes)
+
+struct NodeReport {
+  enum class Agent { running, stopped, stalled, expelled };
+
+  std::string host;
+  std::int32_t pid = 0;
+  Agent agent{};
+  double age = 0, silent = 0;  // Since the agent started, and since its main thread last ran.
+  std::vector<RankReport> ranks;
+  std::vector<Waiter> waiters;
+  std::vector<HeldStripes> held_stripes;
+  std::map<std::uint32_t, RepairReport> repairs;  // By rank, of the shards that it is copying out.
+  Counts counts;
+  std::uint64_t mirror_backlog = 0;  // Bytes.
+  std::vector<Block> hot;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ranks, waiters, held_stripes, repairs,
+                                   counts, mirror_backlog, hot)
+
+struct ShardReport {
+  std::uint32_t home = 0, primary = kNobody, mirror = kNobody;
+  Phase phase{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReport, home, primary, mirror, phase)
+
+// Only what is out of the ordinary, so that it is small for a large job.
+struct ViewReport {
+  std::uint64_t version = 0, failovers = 0;
+  std::uint32_t nodes = 0, ranks = 0;
+  Ranks absent_nodes, failed_nodes, failed_ranks;
+  std::map<std::uint32_t, ShardReport> shards;  // By rank: those that are not serving at home with a mirror.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks, absent_nodes, failed_nodes,
+                                   failed_ranks, shards)
+
+struct Snapshot {
+  std::string job;
+  std::uint64_t fingerprint = 0;
+  ViewReport view;                            // The newest that any of these nodes has.
+  std::map<std::uint32_t, NodeReport> nodes;  // Those that could be seen.
+
+  // Adds another part of the same job. Of two agents of one node, the younger counts.
+  void merge(Snapshot other);
+  double age() const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Snapshot, job, fingerprint, view, nodes)
+
+}  // namespace ferry::inspect

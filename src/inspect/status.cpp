@@ -1,0 +1,158 @@
+#include "inspect/status.h"
+
+#include <fmt/format.h>
+
+#include "inspect/diagnosis.h"
+#include "inspect/words.h"
+
+namespace ferry::inspect {
+namespace {
+
+using Lines = std::vector<std::string>;
+using Json = nlohmann::ordered_json;
+
+constexpr std::array kRankStateNames{"starting", "running", "stopped", "finalised", "exited"};
+constexpr std::array kWaitNames{"read", "write", "stripes", "mutex", "collective"};
+
+Lines node_lines(const Snapshot& job) {
+  std::map<Health, Ranks> groups;
+  for (std::uint32_t node = 0; node < job.view.nodes; ++node) groups[health_of(job, node)].insert(node);
+  Lines lines;
+  for (const auto& [health, nodes] : groups) {
+    if (health != Health::stopped && health != Health::stalled) {
+      lines.push_back(fmt::format("{} {}: {}{}", nodes.size(), kHealthNames[raw(health)], list_of(nodes),
+                                  health == Health::unseen ? " (members of the job, but with no report here)" : ""));
+      continue;
+    }
+    for (std::uint32_t id : nodes) {
+      const NodeReport& node = job.nodes.at(id);
+      lines.push_back(fmt::format("node {}: its agent (pid {} on {}) is {}, and last ran {} ago", id, node.pid,
+                                  node.host, kHealthNames[raw(health)], time_of(node.silent)));
+    }
+  }
+  return lines;
+}
+
+Lines rank_lines(const Snapshot& job) {
+  std::map<RankReport::State, Ranks> groups;
+  Lines lines;
+  for (const auto& [id, node] : job.nodes)
+    for (const RankReport& rank : node.ranks)
+      if (!job.view.failed_ranks.contains(rank.rank)) groups[rank.state].insert(rank.rank);
+  for (const auto& [state, ranks] : groups)
+    lines.push_back(fmt::format("{} {}: {}", ranks.size(), kRankStateNames.at(raw(state)), list_of(ranks)));
+  if (const Ranks& failed = job.view.failed_ranks; !failed.empty())
+    lines.push_back(fmt::format("{} failed: {}", failed.size(), list_of(failed)));
+  for (const auto& [id, node] : job.nodes)
+    for (const HeldStripes& held : node.held_stripes)
+      lines.push_back(fmt::format("rank {} is stopped while it holds {} of rank {}'s memory", held.holder,
+                                  counted(held.stripes, "stripe"), held.target));
+  return lines;
+}
+
+std::string fate_of(const ShardReport& shard) {
+  const std::string moved = fmt::format("moved from node {} to node {}", shard.home, shard.primary);
+  switch (state_of(shard)) {
+    case ShardState::moved:
+      return moved;
+    case ShardState::unprotected:
+      return "unprotected, " + (shard.primary != shard.home ? moved : fmt::format("on node {}", shard.primary));
+    case ShardState::repairing:
+      return shard.mirror == kNobody ? fmt::format("in repair, node {} is choosing a mirror", shard.primary)
+                                     : fmt::format("in repair from node {} to node {}", shard.primary, shard.mirror);
+    case ShardState::orphaned:
+      return fmt::format("orphaned by node {}, until the mirror takes over", shard.primary);
+    default:
+      return "lost";
+  }
+}
+
+Lines shard_lines(const Snapshot& job) {
+  if (!job.view.absent_nodes.empty()) return {"none are placed until every node has joined"};
+  std::map<std::string, std::pair<Ranks, RepairReport>> groups;
+  for (const auto& [rank, shard] : job.view.shards) {
+    auto& [ranks, progress] = groups[fate_of(shard)];
+    ranks.insert(rank);
+    const RepairReport repair = repair_of(job, rank).value_or(RepairReport{});
+    progress.sent_bytes += repair.sent_bytes;
+    progress.total_bytes += repair.total_bytes;
+  }
+  Lines lines;
+  if (const std::size_t usual = job.view.ranks - job.view.shards.size())
+    lines.push_back(fmt::format("{} at home and mirrored", usual));
+  for (const auto& [fate, group] : groups) {
+    const auto& [ranks, progress] = group;
+    lines.push_back(named("rank", ranks) + ": " + fate);
+    if (progress.total_bytes > 0)
+      lines.back() += fmt::format(", {}% of {} sent", 100 * progress.sent_bytes / progress.total_bytes,
+                                  volume_of(progress.total_bytes));
+  }
+  return lines;
+}
+
+Json or_null(std::uint32_t id) { return id == kNobody ? Json() : Json(id); }
+
+}  // namespace
+
+std::string headline(const Snapshot& job) {
+  return fmt::format("job {}: {}, {}, running for {}{}", job.job, counted(job.view.nodes, "node"),
+                     counted(job.view.ranks, "rank"), time_of(job.age()),
+                     job.view.failovers > 0 ? ", " + counted(job.view.failovers, "failover") : "");
+}
+
+std::string status_text(const Snapshot& job, double least_wait) {
+  Lines waits;
+  for (const Holdup& holdup : holdups(job, least_wait)) waits.push_back(describe(holdup));
+  if (waits.empty()) waits.push_back("nobody has waited for over " + time_of(least_wait));
+  std::string text = headline(job) + "\n\n";
+  for (auto [title, lines] : {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)),
+                              std::pair("Shards", shard_lines(job)), std::pair("Waiting", waits)})
+    for (const std::string& line : lines) text += fmt::format("{:9}{}\n", std::exchange(title, ""), line);
+  return text;
+}
+
+Json status_json(const Snapshot& job, double least_wait) {
+  Json nodes = Json::array(), ranks = Json::array(), shards = Json::array(), waits = Json::array();
+  Json held_stripes = Json::array();
+  for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
+    nodes.push_back({{"node", id}, {"state", kHealthNames[raw(health_of(job, id))]}});
+    if (!job.nodes.contains(id)) continue;
+    const NodeReport& node = job.nodes.at(id);
+    nodes.back().update({{"host", node.host}, {"pid", node.pid}, {"silent_seconds", node.silent}});
+    for (const RankReport& rank : node.ranks)
+      if (!job.view.failed_ranks.contains(rank.rank))
+        ranks.push_back(
+            {{"rank", rank.rank}, {"node", id}, {"pid", rank.pid}, {"state", kRankStateNames.at(raw(rank.state))}});
+    for (const HeldStripes& held : node.held_stripes)
+      held_stripes.push_back({{"holder", held.holder}, {"target", held.target}, {"stripes", held.stripes}});
+  }
+  for (const auto& [rank, shard] : job.view.shards) {
+    shards.push_back({{"rank", rank},
+                      {"state", kShardStateNames[raw(state_of(shard))]},
+                      {"home", shard.home},
+                      {"primary", or_null(shard.primary)},
+                      {"mirror", or_null(shard.mirror)}});
+    if (const auto repair = repair_of(job, rank))
+      shards.back().update({{"sent_bytes", repair->sent_bytes}, {"total_bytes", repair->total_bytes}});
+  }
+  for (const Holdup& holdup : holdups(job, least_wait))
+    waits.push_back({{"ranks", holdup.ranks},
+                     {"call", holdup.call},
+                     {"kind", kWaitNames.at(raw(holdup.what))},
+                     {"seconds", holdup.seconds},
+                     {"targets", holdup.targets},
+                     {"awaited_ranks", holdup.awaited_ranks},
+                     {"awaited_nodes", holdup.awaited_nodes},
+                     {"reason", holdup.reason}});
+  return {{"job", job.job},
+          {"seconds", job.age()},
+          {"failovers", job.view.failovers},
+          {"nodes", nodes},
+          {"ranks", ranks},
+          {"failed_ranks", job.view.failed_ranks},
+          {"shards", shards},
+          {"held_stripes", held_stripes},
+          {"waits", waits}};
+}
+
+}  // namespace ferry::inspect

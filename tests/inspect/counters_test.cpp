@@ -1,0 +1,79 @@
+// The counters, as `ferry top` and `ferry metrics` show them.
+#include "inspect/stage.h"
+#include "inspect/survey.h"
+
+namespace ferry::test {
+namespace {
+
+using testing::ContainsRegex;
+
+TEST(Histogram, PutsEveryTimeBetweenTheEndsOfItsBucket) {
+  for (Duration time = 32ns; time < 30s; time += time / 37 + 1ns) {
+    EXPECT_LE(Histogram::start_of(Histogram::bucket_of(time)), time);
+    EXPECT_GT(Histogram::start_of(Histogram::bucket_of(time) + 1), time);
+  }
+  EXPECT_EQ(Histogram::bucket_of(-1ns), 0);
+  EXPECT_EQ(Histogram::bucket_of(1h), Histogram::kBuckets - 1);
+}
+
+TEST(Histogram, GivesQuantilesToWithinABucket) {
+  inspect::Latencies latencies;
+  for (int us = 1; us <= 1000; ++us) ++latencies.buckets[Histogram::bucket_of(us * 1us)];
+  EXPECT_NEAR(latencies.quantile(0.5), 500e-6, 50e-6);
+  EXPECT_NEAR(latencies.quantile(0.99), 990e-6, 99e-6);
+}
+
+TEST(Counters, AreExactAcrossThreadsAndSamplesStandForAllCalls) {
+  Stage stage(2, 1, "count");
+  stage.launcher.await_output("rank 1 has counted");
+  const inspect::Calls gets = inspect::survey({stage.job}).jobs.at(0).nodes.at(1).counts.calls[raw(CallKind::get)];
+  EXPECT_EQ(gets.count, 80'000);
+  EXPECT_EQ(gets.bytes, 640'000);
+  EXPECT_LE(gets.latency.count(), gets.count);
+  EXPECT_GE(gets.latency.count(), gets.count - 4 * 1024);  // Each desk may be in the middle of a gap.
+  stage.finish();
+}
+
+TEST(Metrics, AreServedOverHttp) {
+  Stage stage(2, 1, "count");
+  stage.launcher.await_output("rank 1 has counted");
+  Child server(FERRY_PROGRAM " metrics --port 0 " + stage.job);
+  server.await_output("/metrics\n");
+  const std::string scrape = "curl --silent --fail --noproxy '*' " + server.output().substr(std::strlen("serving "));
+  const std::string metrics = shell(scrape);
+  EXPECT_THAT(metrics, HasSubstr("ferry_calls_total{ferry_job=\"" + stage.job + "\",node=\"1\",call=\"get\"} 80000\n"));
+  EXPECT_THAT(metrics, HasSubstr("# TYPE ferry_call_seconds histogram\n"));
+  stage.finish();
+  EXPECT_EQ(shell(scrape), "");
+}
+
+TEST(Top, ShowsTheHottestBlock) {
+  Stage stage(2, 2, "read");
+  await("the block", [&] {
+    return testing::Value(ferry_says("top --interval 200ms " + stage.job), ContainsRegex("get +[0-9]+ +1 +4096 "));
+  });
+  stage.finish();
+}
+
+TEST(Top, FollowsAJobInATerminalUntilItEnds) {
+  Stage stage(2, 2, "late");
+  const Scratch scratch;
+  const std::string tmux = "tmux -S " + scratch / "socket" + " ";
+  shell(fmt::format("{} new-session -d -x 80 -y 24 '" FERRY_PROGRAM " top --interval 100ms {}; sleep 10'", tmux,
+                    stage.job));
+  const auto await_screen = [&](const std::string& text) {
+    await(text, [&] { return shell(tmux + "capture-pane -p").find(text) != std::string::npos; });
+  };
+  await_screen("for rank 2 (node 1, busy) to enter");
+  shell(tmux + "send-keys s");
+  await_screen("(by calls)");
+  shell(tmux + "resize-window -x 10 -y 3");
+  await_screen("q: quit");
+  shell(tmux + "resize-window -x 80 -y 24");
+  stage.finish();
+  await_screen("has ended");
+  shell(tmux + "kill-server");
+}
+
+}  // namespace
+}  // namespace ferry::test
