@@ -66,7 +66,7 @@ Wide capped(Wide value) { return std::min<Wide>(value, UINT64_MAX); }
 
 }  // namespace
 
-Status Patch::check(std::uint64_t size, std::size_t element, std::size_t alignment) const {
+Status Patch::check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const {
   Wide reach = offset_;
   std::size_t lengths = 0, offsets = offset_;  // Or-ed together.
   bool null = false;

@@ -74,15 +74,19 @@ class Patch {
   Patch(std::size_t offset, std::span<const ferry_piece> pieces) : offset_(offset), pieces_(pieces), is_vector_(true) {}
 
   // Checks the whole patch against the size of the target, and against the size and alignment of its elements.
-  Status check(std::uint64_t size, std::size_t element, std::size_t alignment) const;
+  Status check(std::uint64_t size, std::size_t element, std::size_t alignment) const {
+    const bool is_plainly_good = is_one_row() && local_ != nullptr && offset_ <= size && bytes_ <= size - offset_ &&
+                                 (bytes_ & (element - 1)) == 0 && (offset_ & (alignment - 1)) == 0;
+    return is_plainly_good ? FERRY_OK : check_rows(size, element, alignment);
+  }
 
   // Only for a patch that passed the check.
-  std::uint64_t bytes() const { return shape_ != nullptr || is_vector_ ? bytes_in_rows() : bytes_; }
+  std::uint64_t bytes() const { return is_one_row() ? bytes_ : bytes_in_rows(); }
 
   // Calls emit(const Piece&) until it returns false. Only for a patch that passed the check.
   template <class Emit>
   void cut(Emit emit) const {
-    if (shape_ != nullptr || is_vector_) return cut_rows(std::ref(emit));
+    if (!is_one_row()) return cut_rows(std::ref(emit));
     for (std::size_t at = 0; at < bytes_; at += kMaxPayload) {
       const Rows row{{offset_ + at, 0, std::uint32_t(std::min(bytes_ - at, kMaxPayload)), 1}, local_ + at, 0};
       if (!emit(Piece{{&row, 1}, row.remote.bytes})) return;
@@ -91,6 +95,8 @@ class Patch {
 
  private:
   static std::byte* writable(const void* local) { return static_cast<std::byte*>(const_cast<void*>(local)); }
+  bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
+  Status check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const;
   std::uint64_t bytes_in_rows() const;
   void cut_rows(const std::function<bool(const Piece&)>& emit) const;
 
