@@ -21,7 +21,7 @@ documents alone, most of it before the library existed. `check/PROMISES.md` says
 
 ## Results
 
-All on one machine of 32 cores that other work kept at a load of 50 to 150. A restart counts as a fault, about one in
+All on one machine of 32 cores that other work kept at a load of 50 to 150, and at times far more. A restart counts as a fault, about one in
 ten. "Machines" are network namespaces with three etcd members; "local" is one launcher.
 
 | Library | Mode, seeds | Faults | Calls | Result |
@@ -33,6 +33,7 @@ ten. "Machines" are network namespaces with three etcd members; "local" is one l
 | 4a73a13 | local, 410-414, resets only | 75 | 0.9 million | clean |
 | 4a73a13 | local, 400-419 | 248 | 2.4 million | clean |
 | 4a73a13 | machines, 600-624 | 308 | 3.7 million | clean |
+| f64ea81 | machines, 700-717 | 221 | 2.7 million | clean |
 
 **The one bug found.** In all four jobs an agent died of SIGSEGV while its connections were being reset, which
 `needless-failure` reported. A socket was closed without being taken out of its poller. While the nemesis held a second
