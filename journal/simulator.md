@@ -1,0 +1,84 @@
+# The simulator, the Spin model and the fuzzers
+
+## The problem
+
+The bugs that matter in a failover protocol need three or four things to go wrong within microseconds. Real processes
+meet such moments rarely and never twice. The core does no I/O so that a whole job can be run in one thread instead.
+
+## What the simulator covers
+
+`tests/sim` runs the shipped `Conductor`, `Lane`, `View`, `DirectPath` and `Cache` on 2 to 6 nodes, and on 10 to 12 in one
+run of 40, since only then has a collective's tree three levels. Windows and quotas go down to one byte.
+
+- **Ranks** accumulate (merged, strided, across two stripes), put, get, run all three atomics, store through direct
+  accesses, allocate, free, seal and reduce, in groups too. They can be paused or killed at ten points of the direct path.
+- **Faults:** resets that lose any suffix and that one end may not notice; slow links; one-way and two-way cuts; pauses of
+  nodes, threads and ranks; deaths of ranks, agents and machines, reported or not; empty restarts; 5% clock drift; a log
+  that lags, is down and appends twice; mirrors without room. Each run draws about a third of these kinds, and most faults
+  wait for a moment such as a change of view.
+- **Checks:** every write has an identity in the bytes, so each read says which writes it holds and how often. Exactly
+  once; nothing confirmed or seen is missing later; each rank's order; atomics form one chain; nothing appears from a
+  reported rank; survivors agree on every collective; `LOST` only when all holders have failed; short faults expel
+  nobody; a fault on one node costs no mirrored memory and no other node. Then everything heals, and the job must finish
+  with every shard home, mirrored, and equal to its mirror.
+
+A thread runs only when it asked to or was woken, so a lost wake-up shows as a hang.
+
+**Not covered:** libferry and the agent's shell, whose rules the rig repeats by hand; a thread that stops in the middle
+of a call into the core; the ordering of memory between processors; floating-point sums; tables of sizes. Faults that
+never heal are covered only by scenarios, which is how bug 10 got past the random runs.
+
+400,000 seeds passed in 333 s on 8 processes of a heavily loaded machine: 43 million writes, 80 million reads and 2.6
+million failovers. When the machine was quiet, one core ran about 400 seeds a second. Each test run takes 5,000.
+
+## What it found
+
+Each has a scenario in `regressions_test.cpp`, except the last.
+
+| | Bug | Found by |
+|---|---|---|
+| 1 | An agent that was restarted before the job began was given shards that it never filled, and aborted. | The first 2,000 seeds |
+| 2 | If node 0 failed before anybody had joined, the job ran with default rules: a 2 s lease and one lane. | The first 60,000 |
+| 3 | Survivors disagreed about a collective. A root whose only rank had died still handed out its outcome, after the others had decided afresh. | One of the first 60,000 |
+| 4 | A paused rank locked a gate that was no longer in use, and died. Nobody freed the lock, and the gate's next shard never served. | The first 60,000 |
+| 5 | A stale read. A restarted mirror did not know that its predecessor had taken a shard, and granted a lease to a node whose lane had not heard either. | Reading, then a scenario |
+| 6 | A stale read. On an expelled node, a get joined a fetch from before the others unsealed the segment. | Reading, then a scenario |
+| 7 | A restarted agent's lease was not waited out if its predecessor had never joined. | Reading, then a scenario |
+| 8 | Two nodes that lost touch each kept some shards alone. Expelling either then lost mirrored memory, with no crash at all. Now the first to go on alone gets them all. | Reading, then 24 of 6,000 seeds once single faults were checked |
+| 9 | A copy that a dead rank had damaged during a repair answered gets until the lane's next poll. | Reading, then a scenario |
+| 10 | A healthy shard was sent home to a node that could not reach the log, and served nothing until it could. | A scenario written for something else |
+| 11 | A definition refused for lack of room dropped the slot's old segment on the primary only. | Reading |
+
+We expected random runs to find nearly everything. Bugs 5 and 6 survived 30,000 seeds. A fault that stalls a node's
+lanes, and ranks that only read, then reached bug 5 at seed 12,635.
+
+## Whether it would notice
+
+`scripts/sim-plants` builds in each planted bug. The first seeds that failed:
+
+| Planted bug | Seed | What was reported |
+|---|---|---|
+| `no_duplicate_filter` | 1 | A write was applied twice. |
+| `flush_without_mirror` | 6 | A confirmed write is missing. |
+| `no_direct_lease_check` | 36 | A confirmed write is missing. |
+| `repair_without_filter` | 1 | No progress: a get never finishes. |
+
+We also removed 27 safeguards by hand, one at a time. Random runs caught 18 within 20,000 seeds, and scenarios catch the
+other 9; five of those scenarios were written because nothing had. They include the lazy cut-off of failed nodes and
+withholding leases during a takeover, so the scenarios are no mere illustration. Two traps have no safeguard to remove:
+mirrors keep no queue, and leases have a thread of their own.
+
+## The Spin model
+
+`model/failover.pml` has one shard, three nodes, one write, one failure with a restart, and views that lag by any amount.
+It holds in 1,490,558 states with three changes of view, which is what the tests run, and in 17,008,903 with four. Each of
+ten switches leaves out a safeguard and fails; one of them is bug 5. A first version let every lane lag behind its
+conductor and did not finish in 100 s, so only the lane whose reads are checked does. The model checks safety only, and
+leaves out the rule that mends bug 8.
+
+## The fuzzers
+
+`tests/fuzz` feeds a real lane and conductor with bytes through the decoder, with ops and collective calls in shared
+memory, and with events, under AddressSanitizer and UBSan. They have found nothing, in minutes so far; `scripts/fuzz`
+runs for an hour. The first version also found nothing in 30 s with the bounds check removed, because hardly any input
+was well formed. Now most fields take a usual value three times in four, and all three targets find that within 20 s.
