@@ -77,10 +77,10 @@ bool run(Options options) {
       trace(options, "work");
       done = worker.run(problem);
       trace(options, "wait");
-      return patient::allreduce({&done, 1}, FERRY_SUM);
+      return options.seconds > 0 ? patient::allreduce({&done, 1}, FERRY_SUM) : patient::barrier();
     };
     meter.start();
-    // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once the sum has
+    // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once a collective has
     // reported that rank nothing more from it will arrive, so the survivors can start afresh.
     while (!pass()) {
       say("ranks have failed; the {} survivors redo the iteration", Survivors().count());
@@ -91,7 +91,8 @@ bool run(Options options) {
     meter.stop();
 
     trace(options, "check");
-    if (options.seconds > 0) problem.stop_after(done);
+    if (options.seconds == 0) done = options.tasks;
+    problem.stop_after(done);
     tasks_done += done;
     wrong = arrays.count_wrong(problem);
   }

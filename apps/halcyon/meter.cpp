@@ -1,6 +1,7 @@
 #include "halcyon/meter.h"
 
 #include <optional>
+#include <vector>
 
 #include "common/patient.h"
 
@@ -8,6 +9,19 @@ namespace halcyon {
 
 namespace patient = apps::patient;
 using apps::Clock;
+
+namespace {
+
+void add_up(std::span<apps::Histogram> histograms) {
+  std::vector<std::int64_t> counts;
+  for (apps::Histogram& histogram : histograms) std::ranges::copy(histogram.counts(), std::back_inserter(counts));
+  patient::allreduce(counts, FERRY_SUM);
+  auto sum = counts.begin();
+  for (apps::Histogram& histogram : histograms)
+    for (std::int64_t& count : histogram.counts()) count = *sum++;
+}
+
+}  // namespace
 
 // Repairs hold up the ranks, so a thread has to watch them. Every node counts the whole job's repairs: three watchers
 // far apart are enough to outlive a crash or two.
@@ -54,8 +68,8 @@ std::string Meter::summarise(double operations) {
                            static_cast<std::int64_t>(patient::node_counters().failovers)};
   patient::allreduce(sums, FERRY_SUM);
   patient::allreduce(maxima, FERRY_MAX);
-  for (apps::Histogram* waits : {&gets_[0], &gets_[1], &fences_[0], &fences_[1]})
-    patient::allreduce(waits->counts(), FERRY_SUM);
+  add_up(gets_);
+  add_up(fences_);
 
   const auto [cpu_ns, hits, misses, merges] = sums;
   const auto [wall_ns, stall_ns, repair_ns, failovers] = maxima;

@@ -55,7 +55,8 @@ using HalcyonOptions = testing::TestWithParam<const char*>;
 TEST_P(HalcyonOptions, Verify) { expect_verified(run(GetParam())); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonOptions,
                          testing::Values("--iterations 3", "--zipf 0 --seed 9", "--no-mirror", "--no-cache",
-                                         "--prefetch 16", "--prefetch 2 --gets-per-task 5"),
+                                         "--prefetch 16", "--prefetch 2 --gets-per-task 5",
+                                         "--seconds 0.02 --iterations 2"),
                          name_of);
 
 using HalcyonWrongAnswer = testing::TestWithParam<const char*>;
@@ -81,6 +82,10 @@ INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
                                          "0 allreduce 3 kill-node", "0 allreduce 6 kill-rank", "0 barrier 5 kill-node",
                                          "0 finalize 1 kill-node"),
                          name_of);
+
+TEST(Halcyon, NoticesALostAccumulateInATimedRun) {
+  EXPECT_THAT(run("--seconds 0.02", "1 accumulate 3 lose").output, HasSubstr("verified=no"));
+}
 
 TEST(Halcyon, SaysWhenUnmirroredMemoryIsLost) {
   const Outcome outcome = run("--no-mirror 2>&1", "2 accumulate 5 kill-node", "--survive");
