@@ -198,10 +198,13 @@ bool View::serves_alone(NodeId id) const {
 NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const {
   const std::uint32_t count = nodes_.size();
   const std::uint32_t width = std::clamp(count + 1 - 2 * packing_, 1u, std::max(rules_.mirror_width, 1u));
-  const std::uint32_t first = raw(layout_->home(rank)) + packing_ + layout_->seat(rank) % width;
+  const std::uint32_t spread = layout_->seat(rank) % width, first = raw(layout_->home(rank)) + packing_ + spread;
+  // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
+  // would have to take in all their copies; and they lie beyond the nodes that repair the lost node's own shards.
+  const std::uint32_t leap = primary == layout_->home(rank) ? width + 1 + spread : 0;
   NodeId same_machine = kNoNode;
-  for (std::uint32_t step = 0; step < count; ++step) {
-    const NodeId candidate{(first + step) % count};
+  for (std::uint32_t step = 0; step <= count; ++step) {
+    const NodeId candidate{(step == 0 ? first : first + leap + step) % count};
     if (candidate == primary || !is_live(candidate) || !usable(candidate)) continue;
     if (node(candidate).machine != node(primary).machine) return candidate;
     if (same_machine == kNoNode) same_machine = candidate;
