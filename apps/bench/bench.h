@@ -36,6 +36,7 @@ struct Run {
 void latency(Run& run);
 void bandwidth(Run& run);
 void footprint(Run& run);
+void tables(Run& run);
 void agent_small(Run& run);
 void agent_large(Run& run);
 void idle(Run& run);

@@ -1,4 +1,6 @@
 // What a job costs before it moves any data.
+#include <unistd.h>
+
 #include <fstream>
 
 #include "bench/bench.h"
@@ -17,11 +19,11 @@ double median_us(auto&& call) {
   return times.percentile_us(50);
 }
 
-std::int64_t status_kib(std::string_view field) {
-  std::ifstream status("/proc/self/status");
+std::int64_t status_kib(std::string_view field, pid_t process = getpid()) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
   for (std::string word; status >> word;)
     if (std::int64_t kib; word == field && status >> kib) return kib;
-  throw std::runtime_error(fmt::format("/proc/self/status has no {}", field));
+  throw std::runtime_error(fmt::format("/proc/{}/status has no {}", process, field));
 }
 
 }  // namespace
@@ -52,6 +54,34 @@ void footprint(Run& run) {
   run.add("private_kib", reduced(status_kib("RssAnon:"), FERRY_MAX),
           "a rank's private memory after 64 allocations, at most");
   run.add("page_tables_kib", reduced(status_kib("VmPTE:"), FERRY_MAX), "a rank's page tables, at most");
+}
+
+// All that could grow with the job: neighbours' sizes differ in every segment, and every node writes to every rank.
+// A node's own data is the same in any job, so the difference between two jobs is tables.
+void tables(Run& run) {
+  const int me = ferry_rank(), size = ferry_size(), per_node = ranks_per_node(2, 1);
+  ferry_segment segment;
+  for (int i = 0; i < kRepeats; ++i) segment = patient::alloc(sizeof(double) * (1 + (me + i) % 7));
+  const double one = 1;
+  for (int step = 0; step < size; step += per_node) patient::accumulate({segment, (me + step) % size, 0}, {&one, 1});
+  barrier();
+  double sum = 0;
+  ferry_request request = patient::start_get({&sum, 1}, {segment, me, 0});
+  patient::wait(request);
+  run.wrong += sum != size / per_node;
+
+  const pid_t agent = getpgrp();  // Under `ferry run`, it leads its node's process group.
+  run.add("private_kib", reduced(status_kib("RssAnon:"), FERRY_MAX), "a rank's private memory, at most");
+  run.add("agent_private_kib", reduced(status_kib("RssAnon:", agent), FERRY_MAX), "an agent's, at most");
+  run.add("agent_shared_kib", reduced(status_kib("RssShmem:", agent), FERRY_MAX), "the shared memory that it uses");
+
+  // Values so long that headers and pings hardly count.
+  constexpr int kRounds = 8;
+  std::vector<std::int64_t> values(2048);
+  const std::int64_t before = patient::node_counters().bytes_sent;
+  for (int i = 0; i < kRounds; ++i) allreduce(values, FERRY_SUM);
+  const double most = reduced(patient::node_counters().bytes_sent - before, FERRY_MAX);
+  run.add("messages_per_collective", most / kRounds / std::span(values).size_bytes(), "sent by the busiest node");
 }
 
 }  // namespace bench

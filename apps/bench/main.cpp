@@ -14,7 +14,8 @@ int main(int argc, char** argv) try {
                                                             {"idle", idle},
                                                             {"hot", hot},
                                                             {"hot-neighbours", hot_neighbours},
-                                                            {"footprint", footprint}};
+                                                            {"footprint", footprint},
+                                                            {"tables", tables}};
 
   std::string name;
   double seconds = 3;
