@@ -25,7 +25,7 @@ std::uint32_t kernel_id() {
 
 Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view,
              NodeFile& file, Lifeline& lifeline)
-    : Worker(file.memory(), secret, {NodeId{config.node}, NodeHeader::kConductor, Incarnation{config.incarnation}}),
+    : Worker(file, secret, {NodeId{config.node}, NodeHeader::kConductor, Incarnation{config.incarnation}}),
       config_(config),
       settings_(settings),
       secret_(secret),
@@ -89,9 +89,8 @@ void Agent::on_events(const std::vector<Event>& events) {
 void Agent::start_lanes(const std::shared_ptr<const View>& view) {
   std::vector<int> descriptors{file_.fd(), doorbell()};
   for (std::uint32_t lane = 0; lane < view->rules().lanes; ++lane) {
-    lanes_.push_back(std::make_unique<LaneThread>(file_.memory(), file_.heap(), secret_,
-                                                  AgentName{name_.node, lane, name_.incarnation}, *log_, view,
-                                                  settings_.spin));
+    lanes_.push_back(std::make_unique<LaneThread>(file_, secret_, AgentName{name_.node, lane, name_.incarnation}, *log_,
+                                                  view, settings_.spin));
     descriptors.push_back(lanes_.back()->doorbell());
   }
   acceptor_.start(name_.node, name_.incarnation);

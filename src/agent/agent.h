@@ -4,9 +4,9 @@
 #include "agent/config.h"
 #include "agent/lane_thread.h"
 #include "agent/lifeline.h"
-#include "agent/node_file.h"
 #include "agent/reception.h"
 #include "core/conductor.h"
+#include "memory/node_file.h"
 #include "net/acceptor.h"
 #include "net/dialler.h"
 

@@ -6,9 +6,13 @@
 
 namespace ferry {
 
-LaneThread::LaneThread(const NodeMemory& memory, Heap& heap, const Secret& secret, AgentName name, EventLog& log,
+LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log,
                        std::shared_ptr<const View> view, Duration spin)
-    : Worker(memory, secret, name), log_(log), spin_(spin), lane_(memory, heap, *this, name.channel) {
+    : Worker(file, secret, name),
+      log_(log),
+      spin_(spin),
+      ample_cores_(file.memory().header().ample_cores),
+      lane_(file.memory(), file.heap(), *this, name.channel) {
   links_.on_view(*view);
   guests_.on_view(*view);
   lane_.on_view(std::move(view));
@@ -58,7 +62,7 @@ void LaneThread::run() {
     }
     const Instant due = lane_.next_poll();
     const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
-    if (!spinner.spin(limit, [&] { return has_work() || look(); })) sleep_until(due, has_work);
+    if (!spinner.spin(limit, ample_cores_, [&] { return has_work() || look(); })) sleep_until(due, has_work);
     usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
   }
 }

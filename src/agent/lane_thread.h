@@ -11,8 +11,8 @@ namespace ferry {
 
 class LaneThread final : public Worker {
  public:
-  LaneThread(const NodeMemory& memory, Heap& heap, const Secret& secret, AgentName name, EventLog& log,
-             std::shared_ptr<const View> view, Duration spin);
+  LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log, std::shared_ptr<const View> view,
+             Duration spin);
   ~LaneThread() override;
 
   // From any thread.
@@ -31,6 +31,7 @@ class LaneThread final : public Worker {
 
   EventLog& log_;
   const Duration spin_;
+  const unsigned ample_cores_;
   Guests guests_{poller_, *this};
   Lane lane_;
   bool stopping_ = false;

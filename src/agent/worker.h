@@ -41,8 +41,8 @@ class Worker : public Outbox, protected Links::Listener {
   void confirm(Instant asked) final { event_log().confirm(asked); }
 
  protected:
-  Worker(const NodeMemory& memory, const Secret& secret, AgentName name)
-      : name_(name), inbox_(memory.header().inboxes[name.channel]), links_(poller_, secret, name, *this) {
+  Worker(NodeFile& file, const Secret& secret, AgentName name)
+      : name_(name), inbox_(file.memory().header().inboxes[name.channel]), links_(poller_, secret, name, file, *this) {
     poller_.add(doorbell_.get(), on_doorbell_, EPOLLIN | EPOLLET);
   }
   virtual EventLog& event_log() = 0;

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sched.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "base/clock.h"
+#include "base/fd.h"
 
 namespace ferry {
 
@@ -14,13 +17,17 @@ inline void relax_cpu() {
 #endif
 }
 
-// Polls for a while before its thread goes to sleep, but only on a core that nobody else wants. It finds that out by
+// Polls for a while before its thread goes to sleep, but only on a core that nobody else needs. It finds that out by
 // yielding: if the yield takes long, another thread ran, and polling is given up for a time that grows.
+//
+// Two threads may also share a core just because one woke the other, while other cores idle. Sleeping would keep them
+// together, and staying runnable makes the kernel part them. So where the job has a core for each of its threads, and
+// the machine is not overloaded by others, a displaced thread polls on.
 class Spinner {
  public:
-  // Returns whether `ready` came true.
+  // Returns whether `ready` came true. `cores` is the machine's if the job's threads fit on them, and otherwise 0.
   template <class Ready>
-  bool spin(Duration limit, Ready ready) {
+  bool spin(Duration limit, unsigned cores, Ready ready) {
     Instant now = Clock::now();
     if (now < resume_at_) return false;
     for (const Instant end = now + limit; now < end;) {
@@ -28,7 +35,7 @@ class Spinner {
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();
-      if (now - before < kDisplaced) continue;
+      if (now - before < kDisplaced || (cores > 0 && runnable_threads(now) <= cores + cores / 8)) continue;
       resume_at_ = now + pause_;
       pause_ = std::min(2 * pause_, kLongestPause);
       break;
@@ -38,8 +45,20 @@ class Spinner {
 
  private:
   static constexpr Duration kDisplaced = 20us, kShortestPause = 200us, kLongestPause = 500ms;
-  Instant resume_at_;
+
+  unsigned runnable_threads(Instant now) {
+    if (now - counted_at_ < 5ms) return runnable_;
+    counted_at_ = now;
+    char text[64] = {};
+    const Fd file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+    if (read(file.get(), text, sizeof text - 1) <= 0 || std::sscanf(text, "%*s %*s %*s %u", &runnable_) != 1)
+      runnable_ = UINT32_MAX;
+    return runnable_;
+  }
+
+  Instant resume_at_, counted_at_;
   Duration pause_ = kShortestPause;
+  unsigned runnable_ = 0;
 };
 
 }  // namespace ferry

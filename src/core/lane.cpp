@@ -29,6 +29,10 @@ void Lane::on_view(std::shared_ptr<const View> view) {
       const ShardId shard = shard_of(Rank{rank}, pinned);
       take_part(shard, context_.view->placement(shard), first_view);
     }
+  loans_.remove_if([this](const Loan& loan) {
+    const Phase phase = context_.view->placement(loan.shard).phase;
+    return phase == Phase::serving || phase == Phase::lost;
+  });
   // Deposed primaries have handed their local writes to the streams by now.
   for (auto& [shard, stream] : streams_) stream.on_view();
   context_.inbox.view_version = context_.view->version();
@@ -46,6 +50,7 @@ void Lane::take_part(ShardId shard, const Placement& placement, bool first_view)
     if (holding.primary) holding.primary->on_view();
     if (counts || mirrors) return;
   }
+  if (holding.primary) loans_.push_back({shard, holding.primary->log().take_entries()});
   holding.primary.reset();
   holding.mirror.reset();
   if (!counts) retire(std::move(holding.replica));

@@ -56,6 +56,13 @@ class Lane {
   std::map<ShardId, Holding> holdings_;
   std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.
 
+  // The log of an epoch that has ended. Its mirror may yet receive what was lent from it, and be promoted.
+  struct Loan {
+    ShardId shard;
+    std::deque<ShardLog::Entry> entries;
+  };
+  std::list<Loan> loans_;
+
   enum class Exit : std::uint8_t { none, delivering, cleared };
   std::vector<Exit> exits_;  // By seat.
   std::uint32_t exits_seen_ = 0, exits_cleared_ = 0;

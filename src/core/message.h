@@ -1,8 +1,7 @@
 // What agents say to each other: a fixed header, then a payload. Any message may be lost with its connection.
 #pragma once
 
-#include <memory>
-
+#include "core/payload.h"
 #include "memory/action.h"
 
 namespace ferry {
@@ -40,6 +39,10 @@ struct Message {
   NodeId origin = kNoNode;
   std::uint32_t guest = 0;  // The shell's name for a rank's own connection, if a get came on one. Replies repeat it.
   std::uint64_t sequence = 0, acked = 0, index = 0;
+  // The payload may be lent to the kernel instead of copied; in a get, that of the reply may. A lent write or log entry
+  // does not change until it has been acknowledged or a later epoch is serving, and after either nobody uses a late
+  // copy.
+  std::uint64_t lent = false;
   Result result;
   Action action;
 };
@@ -67,42 +70,6 @@ constexpr std::size_t max_payload(Kind kind) {
 struct SavedResult {
   std::uint64_t sequence;
   Result result;
-};
-
-// The bytes that came with a message. Unless it owns them or they are `lasting`, they are valid only during the call
-// that delivers them; `keep` makes them last.
-class Payload {
- public:
-  Payload() = default;
-  explicit Payload(Bytes fleeting) : bytes_(fleeting) {}
-  static Payload lasting(Bytes bytes) {
-    Payload payload(bytes);
-    payload.lasts_ = true;
-    return payload;
-  }
-  static Payload allocate(std::size_t bytes) {
-    Payload payload;
-    const std::size_t slack = bytes >= kPageBytes ? 63 : 0;  // Room to align what vector loops will read.
-    payload.storage_ = std::make_unique_for_overwrite<std::byte[]>(bytes + slack);
-    payload.bytes_ = {payload.storage_.get() + (-reinterpret_cast<std::uintptr_t>(payload.storage_.get()) & slack),
-                      bytes};
-    payload.lasts_ = true;
-    return payload;
-  }
-
-  Bytes bytes() const { return bytes_; }
-  std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
-  Payload keep() && {
-    if (lasts_ || bytes_.empty()) return std::move(*this);
-    Payload copy = allocate(bytes_.size());
-    std::memcpy(copy.storage(), bytes_.data(), bytes_.size());
-    return copy;
-  }
-
- private:
-  std::unique_ptr<std::byte[]> storage_;
-  Bytes bytes_;
-  bool lasts_ = false;
 };
 
 }  // namespace ferry

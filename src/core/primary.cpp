@@ -187,6 +187,9 @@ bool Primary::try_get(const Envelope& request) {
     context_.send(request.from, reply);
   } else {
     context_.inbox.requests_served += 1;
+    // When this copy is given up, whole huge pages are unlinked and keep their bytes. A shared one would be zeroed.
+    reply.lent =
+        get.lent && stable && replica_.find(action.segment, round_up(action.offset + action.bytes, kHugePageBytes));
     Payload data = action.runs == 0 ? Payload({base + action.offset, action.bytes}) : Payload::allocate(action.bytes);
     if (action.runs != 0) gather(action, runs, base, data.storage());
     if (!is_logged() || gate_.is_settled(stripes)) {
@@ -211,6 +214,7 @@ void Primary::commit(NodeId origin, const Message& write, Result result, Payload
                 .origin = origin,
                 .sequence = write.sequence,
                 .acked = write.acked,
+                .lent = true,
                 .result = result,
                 .action = write.action},
                std::move(payload),

@@ -46,6 +46,9 @@ class ShardLog {
     }
   }
 
+  // What was never acknowledged, at the end of the epoch.
+  std::deque<Entry> take_entries() { return std::exchange(entries_, {}); }
+
   void on_retry(std::uint32_t attempt) {
     if (attempt == attempt_) on_reset(mirror_);
   }

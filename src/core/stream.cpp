@@ -114,6 +114,7 @@ void Stream::transmit(Request& request) {
                  .sequence = request.sequence,
                  .acked = acked_,
                  .index = request.tag,
+                 .lent = !is_get || (action.has(Action::sealed) && is_member()),
                  .action = action},
                 action.runs == 0 ? Payload::lasting(payload) : Payload(payload));
 }
@@ -196,6 +197,7 @@ void Stream::on_data(const Message& reply, Bytes payload) {
   if (get == gets_.end()) return;
   if (reply.result.status == FERRY_OK) {
     if (payload.size() != get->work.landing.size()) return;
+    if (reply.lent && !is_member()) return transmit(*get);
     for (const Work& rider : get->riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());

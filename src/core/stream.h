@@ -60,6 +60,9 @@ class Stream {
   void on_durable(std::uint64_t sequence, Bytes results);
   void on_data(const Message& reply, Bytes payload);
   void finish(Requests& list, Requests::iterator request, Result result);
+  // Lent bytes of a sealed segment are read as they arrive. Only a member knows that it cannot have been unsealed by
+  // then.
+  bool is_member() const { return context_.outbox.now() < context_.memory.header().member_until.load(); }
   bool can_send() const { return placement_.phase == Phase::serving && resume_at_ == kNever; }
   bool is_current(NodeId from, const Message& reply) const {
     return from == placement_.primary && reply.epoch == placement_.epoch;

@@ -126,7 +126,8 @@ void Ledger::sleep_on(Lock& lock, const Flight& flight, Duration limit) {
   thread_local Spinner spinner;
   const ShardId shard = op.shard;
   lock.unlock();
-  if (!spinner.spin(std::min(limit, attachment_.settings().spin), [&] { return op.is_done(); })) {
+  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().ample_cores,
+                    [&] { return op.is_done(); })) {
     Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)

@@ -134,7 +134,8 @@ void Shortcut::sleep(std::unique_lock<std::mutex>& lock, Duration limit) {
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
   watched_ = true;
   lock.unlock();
-  if (!spinner.spin(std::min(limit, attachment_.settings().spin), is_ready)) {
+  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().ample_cores,
+                    is_ready)) {
     const timespec timeout{limit / 1s, (limit % 1s).count()};
     ppoll(&socket, 1, &timeout, nullptr);
   }

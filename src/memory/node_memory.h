@@ -68,6 +68,7 @@ struct NodeHeader {
   Nameplate nameplate;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
+  std::uint32_t ample_cores;  // The machine's cores, if the job has one for each of its ranks and lanes there. Else 0.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
   std::atomic<std::uint32_t> exits;     // Seats that have `exited` set.

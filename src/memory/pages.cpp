@@ -5,6 +5,7 @@
 #include <fstream>
 #include <string>
 
+#include "base/check.h"
 #include "base/fd.h"
 #include "memory/node_memory.h"
 
@@ -80,7 +81,8 @@ bool reserve_pages(std::byte* start, std::size_t bytes) {
 }
 
 void discard_pages(std::byte* start, std::size_t bytes) {
-  if (madvise(start, bytes, MADV_REMOVE) != 0) std::memset(start, 0, bytes);
+  munlock(start, bytes);  // The program may have locked all its memory.
+  FERRY_CHECK(madvise(start, bytes, MADV_REMOVE) == 0);
 }
 
 std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }

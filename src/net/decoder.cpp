@@ -35,7 +35,7 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  if (message_.kind != Kind::data) payload_ = Payload::allocate(size);
+  if (message_.kind != Kind::data) payload_ = sink.allocate(message_);
   return true;
 }
 

@@ -11,6 +11,7 @@ class Decoder {
   class Sink {
    public:
     virtual MutableBytes landing(const Message& message) = 0;  // As Lane::landing.
+    virtual Payload allocate(const Message& message) { return Payload::allocate(message.payload_bytes); }
     virtual void deliver(const Message& message, Payload payload) = 0;
 
    protected:

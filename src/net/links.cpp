@@ -13,6 +13,7 @@ constexpr std::size_t kScratchBytes = 128 * KiB;
 constexpr std::size_t kBulkyLookAhead = 1 * KiB;
 constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
+constexpr std::size_t kLendFrom = 32 * KiB;     // And from here on, a second one is.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 }  // namespace
@@ -20,13 +21,18 @@ constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 struct Links::Connection final : Decoder::Sink {
   enum class State { shaking_hands, open, dropped };
 
-  Connection(Listener& listener, NodeId node) : listener(listener), node(node) {}
+  Connection(Listener& listener, Spool& spool, NodeId node) : listener(listener), spool(spool), node(node) {}
   MutableBytes landing(const Message& message) override { return listener.landing(node, message); }
+  Payload allocate(const Message& message) override {
+    const bool goes_on = message.kind == Kind::write && message.payload_bytes >= kLendFrom;
+    return goes_on ? Payload::allocate(spool, message.payload_bytes) : Sink::allocate(message);
+  }
   void deliver(const Message& message, Payload payload) override {
     if (state == State::open) listener.on_message(node, message, std::move(payload));
   }
 
   Listener& listener;
+  Spool& spool;
   const NodeId node;
   Incarnation incarnation{};
   std::uint64_t dial = 0;
@@ -41,10 +47,12 @@ struct Links::Connection final : Decoder::Sink {
   bool full = false;    // Waiting for the socket to take more.
 };
 
-Links::Links(Poller& poller, const Secret& secret, AgentName self, Listener& listener)
+Links::Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener)
     : poller_(poller),
       secret_(secret),
       self_(self),
+      file_(file),
+      spool_(file.memory(), file.heap()),
       listener_(listener),
       scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
 
@@ -58,7 +66,7 @@ void Links::on_view(const View& view) {
 }
 
 std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
-  auto connection = std::make_unique<Connection>(listener_, node);
+  auto connection = std::make_unique<Connection>(listener_, spool_, node);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
@@ -111,13 +119,15 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
   connection->queue.append(bytes_of(header));
   if (!at_once) connection->queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
-  if (at_once) return transmit(*connection, payload);
+  if (at_once) return transmit(*connection, payload, message.lent);
   if (writable && !std::exchange(connection->listed, true)) unflushed_.push_back(connection);
 }
 
-void Links::transmit(Connection& connection, Bytes tail) {
+void Links::transmit(Connection& connection, Bytes tail, bool lent) {
   backlog_ -= connection.queue.size();
-  const bool alive = connection.queue.flush(connection.socket.get(), tail);
+  const int fd = connection.socket.get();
+  const auto offset = lent && tail.size() >= kLendFrom ? file_.offset_of(tail.data()) : std::nullopt;
+  const bool alive = offset ? connection.queue.lend(fd, tail, file_.fd(), *offset) : connection.queue.flush(fd, tail);
   backlog_ += connection.queue.size();
   if (!alive) return drop(connection);
   const bool full = connection.queue.size() > 0;

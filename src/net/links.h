@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/view.h"
+#include "memory/node_file.h"
 #include "net/decoder.h"
 #include "net/handshake.h"
 #include "net/poller.h"
@@ -26,7 +27,7 @@ class Links {
     ~Listener() = default;
   };
 
-  Links(Poller& poller, const Secret& secret, AgentName self, Listener& listener);
+  Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener);
   ~Links();
 
   // Drops the connections of agents that have failed. The view must stay valid until the next call.
@@ -50,12 +51,14 @@ class Links {
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
-  void transmit(Connection& connection, Bytes tail = {});
+  void transmit(Connection& connection, Bytes tail = {}, bool lent = false);
   void drop(Connection& connection);
 
   Poller& poller_;
   const Secret& secret_;
   const AgentName self_;
+  const NodeFile& file_;
+  Spool spool_;
   Listener& listener_;
   const View* view_ = nullptr;
   std::unordered_map<NodeId, Peer> peers_;

@@ -1,5 +1,6 @@
 #include "net/send_queue.h"
 
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -14,7 +15,16 @@ void SendQueue::append(Bytes bytes) {
   size_ += bytes.size();
 }
 
-bool SendQueue::flush(int fd, Bytes tail) {
+bool SendQueue::flush(int fd, Bytes tail) { return send(fd, tail, 0); }
+
+bool SendQueue::lend(int fd, Bytes tail, int file, off_t offset) {
+  if (!send(fd, {}, MSG_MORE)) return false;
+  const ssize_t taken = size_ == 0 ? sendfile(fd, file, &offset, tail.size()) : 0;
+  // Whatever stopped it, a plain send will meet again.
+  return flush(fd, tail.subspan(std::max<ssize_t>(taken, 0)));
+}
+
+bool SendQueue::send(int fd, Bytes tail, int flags) {
   for (bool room = true; room && size_ + tail.size() > 0;) {
     iovec parts[32];
     std::size_t count = 0, offered = 0, skip = sent_;
@@ -27,7 +37,7 @@ bool SendQueue::flush(int fd, Bytes tail) {
     if (offered == size_ && !tail.empty()) offer(tail);
 
     const msghdr message{.msg_iov = parts, .msg_iovlen = count};
-    const ssize_t taken = sendmsg(fd, &message, MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t taken = sendmsg(fd, &message, flags | MSG_NOSIGNAL | MSG_DONTWAIT);
     if (taken < 0 && errno != EAGAIN && errno != EINTR) return false;
     if (taken < 0) break;
     room = std::size_t(taken) == offered;

@@ -1,6 +1,7 @@
 // Preloaded into a job. While the board says so, it cuts a send on a TCP socket at a random byte and resets the
 // connection, which also discards whatever either kernel still holds of it.
 #include <dlfcn.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -16,8 +17,9 @@ namespace {
 
 using ferry::test::Board;
 
-ssize_t send_or_reset(int socket, const msghdr* message, int flags) {
-  static const auto real = reinterpret_cast<decltype(&sendmsg)>(dlsym(RTLD_NEXT, "sendmsg"));
+// Calls send(limit), which sends at most that many of the `bytes`.
+template <class Send>
+ssize_t send_or_reset(int socket, size_t bytes, Send send) {
   static Board* const board = Board::map(std::getenv(ferry::test::kDirectoryVariable));
   thread_local std::minstd_rand random(gettid());
 
@@ -26,21 +28,27 @@ ssize_t send_or_reset(int socket, const msghdr* message, int flags) {
   socklen_t length = sizeof domain;
   if (one_in == 0 || random() % one_in != 0 || getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &length) != 0 ||
       domain != AF_INET)
-    return real(socket, message, flags);
+    return send(bytes);
 
-  std::vector<iovec> parts(message->msg_iov, message->msg_iov + message->msg_iovlen);
-  size_t keep = 0;
-  for (const iovec& part : parts) keep += part.iov_len;
-  keep = random() % (keep + 1);
-  for (iovec& part : parts) keep -= part.iov_len = std::min(part.iov_len, keep);
-  const msghdr cut = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t sent = real(socket, &cut, flags | MSG_NOSIGNAL);
-
+  const ssize_t sent = send(random() % (bytes + 1));
   const sockaddr nowhere = {AF_UNSPEC};  // Connecting to this aborts a connection, and keeps the descriptor.
   connect(socket, &nowhere, sizeof nowhere);
   ++board->resets;
   errno = ECONNRESET;
   return sent > 0 ? sent : -1;
+}
+
+ssize_t send_or_reset(int socket, const msghdr* message, int flags) {
+  static const auto real = reinterpret_cast<decltype(&sendmsg)>(dlsym(RTLD_NEXT, "sendmsg"));
+  size_t bytes = 0;
+  for (size_t i = 0; i < message->msg_iovlen; ++i) bytes += message->msg_iov[i].iov_len;
+  return send_or_reset(socket, bytes, [&](size_t keep) {
+    if (keep == bytes) return real(socket, message, flags);
+    std::vector<iovec> parts(message->msg_iov, message->msg_iov + message->msg_iovlen);
+    for (iovec& part : parts) keep -= part.iov_len = std::min(part.iov_len, keep);
+    const msghdr cut = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    return real(socket, &cut, flags | MSG_NOSIGNAL);
+  });
 }
 
 }  // namespace
@@ -53,4 +61,9 @@ extern "C" [[gnu::visibility("default")]] ssize_t send(int socket, const void* d
   iovec part = {const_cast<void*>(data), bytes};
   const msghdr message = {.msg_iov = &part, .msg_iovlen = 1};
   return send_or_reset(socket, &message, flags);
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t sendfile(int socket, int file, off_t* offset, size_t bytes) noexcept {
+  static const auto real = reinterpret_cast<decltype(&sendfile)>(dlsym(RTLD_NEXT, "sendfile"));
+  return send_or_reset(socket, bytes, [&](size_t keep) { return real(socket, file, offset, keep); });
 }

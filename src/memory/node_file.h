@@ -33,6 +33,11 @@ class NodeFile {
   int fd() const { return file_.get(); }
   const NodeMemory& memory() const { return memory_; }
   Heap& heap() { return heap_; }
+  std::optional<off_t> offset_of(const std::byte* pointer) const {
+    const std::uint64_t offset =
+        reinterpret_cast<std::uintptr_t>(pointer) - reinterpret_cast<std::uintptr_t>(mapping_.base());
+    return offset < raw(memory_.heap()) + shape_.heap_bytes ? std::optional<off_t>(offset) : std::nullopt;
+  }
 
  private:
   static Fd create(std::uint64_t bytes) {
