@@ -13,7 +13,7 @@
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
- * no call may overlap ferry_init or ferry_finalize, nor the freeing or sealing of a segment that it names. */
+ * no call may overlap ferry_init or ferry_finalize, nor a collective on a segment that it names. */
 #ifndef FERRY_H
 #define FERRY_H
 
@@ -33,7 +33,7 @@ typedef enum ferry_status {
   /* Refused: nothing was applied, and nothing ever will be. */
   FERRY_ERR_ARGUMENT, /* null, misaligned, unknown rank or type, freed segment, mistyped setting */
   FERRY_ERR_BOUNDS,   /* outside the target's part of the segment, or sizes that overflow */
-  FERRY_ERR_STATE,    /* not initialised, or a write to a sealed segment */
+  FERRY_ERR_STATE,    /* not initialised, or barred by sealing or an accumulate-only phase */
   FERRY_ERR_NO_MEMORY,
   FERRY_ERR_UNREACHABLE, /* timed out before it was accepted, or a blocking get timed out: safe to issue again */
   /* Accepted but not confirmed in time. The library still owns it and applies it at most once.
@@ -49,28 +49,47 @@ typedef enum ferry_status {
 } ferry_status;
 
 /* The enumerator's name, such as "FERRY_ERR_BOUNDS". */
-const char *ferry_status_name(ferry_status status);
+const char* ferry_status_name(ferry_status status);
 /* This thread's last failure: which call, target and node, and what to do. Valid until the thread's next failure. */
-const char *ferry_last_error(void);
+const char* ferry_last_error(void);
 
 /* ---- Types ---- */
 
 typedef enum ferry_type {
-  FERRY_INT32, FERRY_INT64, FERRY_FLOAT, FERRY_DOUBLE, FERRY_COMPLEX_FLOAT, FERRY_COMPLEX_DOUBLE
+  FERRY_INT32,
+  FERRY_INT64,
+  FERRY_FLOAT,
+  FERRY_DOUBLE,
+  FERRY_COMPLEX_FLOAT,
+  FERRY_COMPLEX_DOUBLE
 } ferry_type;
 typedef enum ferry_reduction { FERRY_SUM, FERRY_MIN, FERRY_MAX } ferry_reduction;
 typedef enum ferry_access { FERRY_READ, FERRY_WRITE } ferry_access;
 
-typedef struct ferry_segment { uint64_t id; } ferry_segment; /* the same value on every rank, and never reused */
-typedef struct ferry_request { uint64_t id; } ferry_request; /* an id of 0 is a request that has completed */
-typedef struct ferry_address { ferry_segment segment; int rank; size_t offset; /* bytes */ } ferry_address;
+typedef struct ferry_segment {
+  uint64_t id;
+} ferry_segment; /* the same value on every rank, and never reused */
+typedef struct ferry_request {
+  uint64_t id;
+} ferry_request; /* an id of 0 is a request that has completed */
+typedef struct ferry_address {
+  ferry_segment segment;
+  int rank;
+  size_t offset; /* bytes */
+} ferry_address;
 
 /* A patch of up to 8 dimensions. count[0] is the length of a contiguous row in bytes; for d >= 1 there
  * are count[d] repetitions, stride[d] bytes apart. stride[0] is not used, nor a stride whose count is 1. */
-typedef struct ferry_shape { int dimensions; size_t count[8], local_stride[8], remote_stride[8]; } ferry_shape;
+typedef struct ferry_shape {
+  int dimensions;
+  size_t count[8], local_stride[8], remote_stride[8];
+} ferry_shape;
 
 /* One piece of a vector transfer. offset is added to the offset of the call's address. */
-typedef struct ferry_piece { void *local; size_t offset, bytes; } ferry_piece;
+typedef struct ferry_piece {
+  void* local;
+  size_t offset, bytes;
+} ferry_piece;
 
 /* ---- The job ---- */
 
@@ -82,13 +101,13 @@ ferry_status ferry_init(void);
 typedef struct ferry_bootstrap {
   size_t size; /* sizeof(ferry_bootstrap) */
   int rank, ranks;
-  void *context;
+  void* context;
   /* Collective; both return 0 on success. allgather fills `all` with `bytes` from each rank, in rank order. */
-  int (*allgather)(void *context, const void *mine, void *all, size_t bytes);
-  int (*broadcast)(void *context, void *data, size_t bytes, int root);
+  int (*allgather)(void* context, const void* mine, void* all, size_t bytes);
+  int (*broadcast)(void* context, void* data, size_t bytes, int root);
 } ferry_bootstrap;
 /* Collective. Finds the nodes and starts one agent on each. */
-ferry_status ferry_init_with(const ferry_bootstrap *bootstrap);
+ferry_status ferry_init_with(const ferry_bootstrap* bootstrap);
 
 /* Collective, and a barrier. Frees every segment. A rank that exits without it has failed. */
 ferry_status ferry_finalize(void);
@@ -116,23 +135,31 @@ typedef struct ferry_alloc_options {
 
 /* Collective. Sizes may differ between ranks and may be 0; options may be NULL, and must agree. Memory is zeroed,
  * aligned to 4096 bytes and reserved, the mirror's too. If any rank's part is refused, every rank gets that error. */
-ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options *options, ferry_segment *segment);
+ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry_segment* segment);
 /* The same among `count` distinct ranks, the caller included, who all pass the same set. Only they take part in it and
  * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time. */
-ferry_status ferry_alloc_group(const int *ranks, int count, size_t bytes, const ferry_alloc_options *options,
-                               ferry_segment *segment);
+ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
+                               ferry_segment* segment);
 /* Collective, and a barrier. Here and in sealing, a handle that names no segment is refused without entering. */
 ferry_status ferry_free(ferry_segment segment);
 /* Collective, and a barrier. A sealed segment refuses writes, so each node may cache what it reads. */
 ferry_status ferry_seal(ferry_segment segment);
 ferry_status ferry_unseal(ferry_segment segment);
+/* Collective, and a barrier: the twin of sealing, for sums that many nodes add to. In between, the segment takes only
+ * accumulates, so each node may add up those to hot blocks in mirrored memory of its own. That applies to integer,
+ * exact and relaxed sums; no element may be added to as two different types. Flushes make accumulates as safe as ever,
+ * and the end makes them visible: each exactly once, those of failed ranks included. The end warns of an exact sum that
+ * has left its range. If every copy of some partial sums is gone, it gives FERRY_ERR_LOST, and so does the whole
+ * segment. */
+ferry_status ferry_accumulate_begin(ferry_segment segment);
+ferry_status ferry_accumulate_end(ferry_segment segment);
 /* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */
-ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t *bytes);
+ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
 
 /* Optional local buffers that the agent can reach. They are aligned to 4096 bytes, and a get into whole pages of one
  * saves the copy through a bounce buffer. */
-ferry_status ferry_buffer_alloc(size_t bytes, void **buffer);
-ferry_status ferry_buffer_free(void *buffer);
+ferry_status ferry_buffer_alloc(size_t bytes, void** buffer);
+ferry_status ferry_buffer_free(void* buffer);
 
 /* ---- Transfers ----
  *
@@ -142,32 +169,32 @@ ferry_status ferry_buffer_free(void *buffer);
  *
  * An accumulate adds *scale times each element; scale points to one element, and NULL means 1. Its lengths are whole
  * elements, and its remote offsets and strides are aligned like the type (like one component, if it is complex). */
-ferry_status ferry_put(ferry_address to, const void *from, size_t bytes, ferry_request *request);
-ferry_status ferry_get(void *to, ferry_address from, size_t bytes, ferry_request *request);
-ferry_status ferry_accumulate(ferry_address to, const void *from, size_t bytes, ferry_type type,
-                              const void *scale, ferry_request *request);
-ferry_status ferry_put_strided(ferry_address to, const void *from, const ferry_shape *shape, ferry_request *request);
-ferry_status ferry_get_strided(void *to, ferry_address from, const ferry_shape *shape, ferry_request *request);
-ferry_status ferry_accumulate_strided(ferry_address to, const void *from, const ferry_shape *shape, ferry_type type,
-                                      const void *scale, ferry_request *request);
+ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request);
+ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request);
+ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type, const void* scale,
+                              ferry_request* request);
+ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request);
+ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request);
+ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
+                                      const void* scale, ferry_request* request);
 /* Pieces apply in order, and may overlap. The array itself is not needed after the call. */
-ferry_status ferry_put_vector(ferry_address to, const ferry_piece *pieces, size_t count, ferry_request *request);
-ferry_status ferry_get_vector(ferry_address from, const ferry_piece *pieces, size_t count, ferry_request *request);
-ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece *pieces, size_t count, ferry_type type,
-                                     const void *scale, ferry_request *request);
+ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_request* request);
+ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request);
+ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
+                                     const void* scale, ferry_request* request);
 
 /* FERRY_INT32 or FERRY_INT64, aligned. The old value is handed out only once the update is mirrored; old may be NULL.
  * If a blocking call returns FERRY_ERR_TIMEOUT, *old must stay valid until ferry_resume's request is waited for. */
-ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t *old, ferry_request *request);
-ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t *old, ferry_request *request);
-ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t *old,
-                                ferry_request *request);
+ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request);
+ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request);
+ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
+                                ferry_request* request);
 
 /* A request that completes, or is abandoned, gets the id 0. */
-ferry_status ferry_wait(ferry_request *request); /* after FERRY_ERR_TIMEOUT the request is still live */
-ferry_status ferry_test(ferry_request *request, int *done);
-ferry_status ferry_abandon(ferry_request *request); /* gives the buffer back; a write still goes ahead */
-ferry_status ferry_resume(ferry_request *request);  /* the request of this thread's blocking atomic that timed out */
+ferry_status ferry_wait(ferry_request* request); /* after FERRY_ERR_TIMEOUT the request is still live */
+ferry_status ferry_test(ferry_request* request, int* done);
+ferry_status ferry_abandon(ferry_request* request); /* gives the buffer back; a write still goes ahead */
+ferry_status ferry_resume(ferry_request* request);  /* the request of this thread's blocking atomic that timed out */
 
 /* ---- Completion ---- */
 
@@ -182,7 +209,7 @@ ferry_status ferry_fence(void); /* every target */
  * reported as failed, nothing more that it wrote will appear. Ranks whose calls differ all get FERRY_ERR_ARGUMENT. */
 ferry_status ferry_barrier(void);
 /* Combines the values of the ranks not reported as failed. Complex values have no minimum or maximum. */
-ferry_status ferry_allreduce(void *values, size_t count, ferry_type type, ferry_reduction reduction);
+ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction);
 int ferry_rank_failed(int rank); /* as of the last collective */
 
 /* ---- Direct access ---- */
@@ -191,12 +218,12 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
  * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
  * If ending returns FERRY_ERR_UNREACHABLE the access is still open: end it again. */
-ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void **pointer);
-ferry_status ferry_access_end(void *pointer);
+ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer);
+ferry_status ferry_access_end(void* pointer);
 
 /* A pointer that lasts until the segment is freed. The segment must be unmirrored, since no mirror would hear of the
  * stores, and the rank must be on the caller's node. Order loads and stores with collectives. */
-ferry_status ferry_pointer(ferry_address at, void **pointer);
+ferry_status ferry_pointer(ferry_address at, void** pointer);
 
 /* ---- Mutexes ---- */
 
@@ -219,8 +246,9 @@ typedef struct ferry_counters {
   uint64_t retries;                  /* times that unconfirmed operations were sent again */
   uint64_t failovers;                /* shards, in the whole job, that were taken over or lost their mirror */
   uint64_t shards_at_risk;           /* shards, in the whole job, that are waiting for a mirror right now */
+  uint64_t bytes_received;           /* by the agent, mirroring included */
 } ferry_counters;
-ferry_status ferry_node_counters(ferry_counters *counters);
+ferry_status ferry_node_counters(ferry_counters* counters);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -15,7 +15,8 @@ Arrays::Arrays(const Options& options)
       output_(patient::alloc(blocks_per_rank_ * kBlockBytes,
                              {.unmirrored = options.no_mirror, .sums = FERRY_SUMS_EXACT, .quantum = kQuantum})),
       words_(patient::alloc(2 * sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
-      scratch_(patient::buffer(kBlockLength)) {}
+      scratch_(patient::buffer(kBlockLength)),
+      in_phases_(options.hot != Hot::none) {}
 
 ferry_address Arrays::address(ferry_segment segment, Block block) const {
   const auto number = static_cast<std::uint64_t>(block);
@@ -47,6 +48,14 @@ void Arrays::fill_input(const Problem& problem) {
 
 void Arrays::seal_input() {
   patient::collective([&] { return ferry_seal(input_); });
+}
+
+void Arrays::begin_sums() {
+  if (in_phases_) patient::collective([&] { return ferry_accumulate_begin(output_); });
+}
+
+void Arrays::end_sums() {
+  if (in_phases_) patient::collective([&] { return ferry_accumulate_end(output_); });
 }
 
 void Arrays::clear_output() {

@@ -20,6 +20,8 @@ class Arrays {
   explicit Arrays(const Options& options);
   void fill_input(const Problem& problem);
   void seal_input();
+  void begin_sums();  // Between these two, the output takes only accumulates.
+  void end_sums();
   void clear_output();  // And sets the task counter back to 0.
   std::int64_t count_wrong(const Problem& problem);
 
@@ -37,6 +39,7 @@ class Arrays {
   ferry_segment input_, output_, words_;
   Survivors holders_;  // Taken after the allocations: a rank that failed before they ended holds no blocks.
   std::span<double> scratch_;
+  bool in_phases_;
 };
 
 }  // namespace halcyon

@@ -7,6 +7,7 @@
 
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
 #include <string>
 
 #include "common/patient.h"
@@ -74,10 +75,14 @@ bool run(Options options) {
     // Every task that is claimed gets done, so when the time is up those that are done are the first so many.
     std::int64_t done = 0;
     const auto pass = [&] {
+      arrays.begin_sums();
       trace(options, "work");
       done = worker.run(problem);
       trace(options, "wait");
-      return options.seconds > 0 ? patient::allreduce({&done, 1}, FERRY_SUM) : patient::barrier();
+      const bool whole = options.seconds > 0 ? patient::allreduce({&done, 1}, FERRY_SUM) : patient::barrier();
+      trace(options, "fold");
+      arrays.end_sums();  // Whoever fails from here on has fenced all its tasks.
+      return whole;
     };
     meter.start();
     // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once a collective has
@@ -110,6 +115,7 @@ bool run(Options options) {
 
 int main(int argc, char** argv) try {
   const halcyon::Options options = halcyon::parse_options(argc, argv);
+  if (options.hot == halcyon::Hot::tree) setenv("FERRY_PHASE_POOL", std::to_string(options.tree_group).c_str(), 1);
   apps::patient::require(ferry_init());
   const bool verified = halcyon::run(options);
   apps::patient::collective(ferry_finalize);

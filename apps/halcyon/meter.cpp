@@ -56,29 +56,42 @@ void Meter::add_readings(int sign) {
   add(totals_.cache_hits, node.cache_hits);
   add(totals_.cache_misses, node.cache_misses);
   add(totals_.merges, node.merges);
+  add(totals_.sent, node.bytes_sent);
+  add(totals_.received, node.bytes_received);
 }
 
 std::string Meter::summarise(double operations) {
   watcher_ = {};
 
   const std::int64_t once = patient::leads_node();  // What belongs to the node counts once.
-  std::int64_t sums[] = {totals_.rank_cpu_ns + once * totals_.agent_cpu_ns, once * totals_.cache_hits,
-                         once * totals_.cache_misses, once * totals_.merges};
-  std::int64_t maxima[] = {totals_.wall_ns, longest_stall_.count(), longest_repair_.count(),
-                           static_cast<std::int64_t>(patient::node_counters().failovers)};
+  std::int64_t sums[] = {totals_.rank_cpu_ns + once * totals_.agent_cpu_ns,
+                         once * totals_.cache_hits,
+                         once * totals_.cache_misses,
+                         once * totals_.merges,
+                         once * totals_.sent,
+                         once};
+  std::int64_t maxima[] = {totals_.wall_ns,
+                           longest_stall_.count(),
+                           longest_repair_.count(),
+                           static_cast<std::int64_t>(patient::node_counters().failovers),
+                           totals_.sent,
+                           totals_.received};
   patient::allreduce(sums, FERRY_SUM);
   patient::allreduce(maxima, FERRY_MAX);
   add_up(gets_);
   add_up(fences_);
 
-  const auto [cpu_ns, hits, misses, merges] = sums;
-  const auto [wall_ns, stall_ns, repair_ns, failovers] = maxima;
+  const auto [cpu_ns, hits, misses, merges, sent, nodes] = sums;
+  const auto [wall_ns, stall_ns, repair_ns, failovers, most_sent, most_received] = maxima;
   std::string line = fmt::format(
       "ops_per_s={:.0f} seconds={:.3f} cpu_us_per_op={:.1f} get_p99_us={:.1f} fence_p99_us={:.1f} "
       "longest_stall_ms={:.1f} cache_hit_rate={:.3f} merged={} failovers={} repair_ms={:.0f}",
       operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, (gets_[0] + gets_[1]).percentile_us(99),
       (fences_[0] + fences_[1]).percentile_us(99), stall_ns / 1e6, hits / std::max<double>(hits + misses, 1), merges,
       failovers, repair_ns / 1e6);
+  const double mean = std::max<double>(sent, 1) / nodes;  // The busiest nodes' bytes are given as multiples of it.
+  line += fmt::format(" wire_kib_per_op={:.1f} busiest_in={:.2f} busiest_out={:.2f}", sent / 1024.0 / operations,
+                      most_received / mean, most_sent / mean);
   if (failovers > 0)
     line += fmt::format(
         " get_p99_before_us={:.1f} get_p99_after_us={:.1f} fence_p99_before_us={:.1f} fence_p99_after_us={:.1f}",

@@ -35,7 +35,7 @@ class Meter {
 
  private:
   struct Totals {
-    std::int64_t wall_ns, rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges;
+    std::int64_t wall_ns, rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges, sent, received;
   };
   static constexpr std::chrono::milliseconds kSuspicious{10};
 

@@ -6,6 +6,8 @@ namespace halcyon {
 
 inline constexpr int kTasksPerClaim = 16;
 
+enum class Hot { none, phase, tree };  // What is done about hot output blocks, besides merging on each node.
+
 struct Options {
   std::uint64_t seed = 1;
   double mib_per_rank = 64;
@@ -16,6 +18,8 @@ struct Options {
   int gets_per_task = 2;
   double compute_us = 0;
   int prefetch = 0;
+  Hot hot = Hot::phase;
+  int tree_group = 16;
   bool no_mirror = false;
   bool no_cache = false;
   bool trace = false;

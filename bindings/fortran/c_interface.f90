@@ -42,7 +42,7 @@ module ferry_c_interface
   type, bind(c) :: ferry_counters
     integer(c_size_t) :: size
     integer(c_int64_t) :: agent_cpu_ns, requests_served, bytes_sent, cache_hits, cache_misses, merges, retries, &
-      failovers, shards_at_risk
+      failovers, shards_at_risk, bytes_received
   end type
   type, bind(c) :: alloc_options
     integer(c_size_t) :: size = 0
@@ -105,6 +105,14 @@ module ferry_c_interface
       type(ferry_segment), value :: segment
     end function
     integer(c_int) function c_unseal(segment) bind(c, name='ferry_unseal')
+      import
+      type(ferry_segment), value :: segment
+    end function
+    integer(c_int) function c_accumulate_begin(segment) bind(c, name='ferry_accumulate_begin')
+      import
+      type(ferry_segment), value :: segment
+    end function
+    integer(c_int) function c_accumulate_end(segment) bind(c, name='ferry_accumulate_end')
       import
       type(ferry_segment), value :: segment
     end function

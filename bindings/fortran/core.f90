@@ -150,6 +150,18 @@ contains
     call report(c_unseal(segment), stat)
   end subroutine
 
+  subroutine ferry_accumulate_begin(segment, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_accumulate_begin(segment), stat)
+  end subroutine
+
+  subroutine ferry_accumulate_end(segment, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_accumulate_end(segment), stat)
+  end subroutine
+
   subroutine ferry_segment_size(segment, rank, bytes, stat)
     type(ferry_segment), intent(in) :: segment
     integer, intent(in) :: rank

@@ -15,6 +15,7 @@ module ferry
     FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED, &
     ferry_status_name, ferry_last_error, ferry_init, ferry_init_with, ferry_finalize, ferry_rank, ferry_size, &
     ferry_node_of, ferry_alloc, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, &
+    ferry_accumulate_begin, ferry_accumulate_end, &
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters

@@ -24,6 +24,7 @@ class LaneThread final : public Worker {
   void send(NodeId to, const Message& message, Bytes payload) override;
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
+    inbox_.bytes_received += sizeof message + payload.bytes().size();
     lane_.on_message(from, message, std::move(payload));
   }
   MutableBytes landing(NodeId from, const Message& message) override { return lane_.landing(from, message); }

@@ -52,6 +52,8 @@ Status Accesses::end(void* pointer) {
     status = explain(FERRY_ERR_ARGUMENT, "the segment was freed during the access");
   else if (access.mode == FERRY_WRITE && segment.sealing != 0)
     status = explain(FERRY_ERR_STATE, "the segment was sealed during the access");
+  else if (access.mode == FERRY_WRITE && segment.accumulating)
+    status = explain(FERRY_ERR_STATE, "an accumulate-only phase began during the access");
   else if (access.mode == FERRY_WRITE && (access.copy || access.hold))
     status = transfers_.put(access.target, Patch(pointer, access.offset, access.bytes));
 

@@ -14,20 +14,21 @@ std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, 
 
 // Small parts are simply taken, and one round settles it. If any part is large, every machine first adds up what it
 // would have to hold, so that a segment that cannot fit is refused before it has filled the memory.
-Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
+Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed) {
   const NodeMemory& memory = attachment_.memory();
   const ShardId shard = shard_of(attachment_.rank(), segment.pinned);
   if (bytes > kMaxSegmentBytes)
     rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes")), bytes = 0;
-  const bool small = bytes <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
-  if (small) rounds_.refuse(reserve(id, shard, bytes));
+  backed = std::min(backed, bytes);
+  const bool small = backed <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
+  if (small) rounds_.refuse(reserve(id, shard, bytes, backed));
   rounds_.flags = small ? 0 : kNeedsAdmission;
   Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
 
   if (status == FERRY_OK && rounds_.flags != 0) {
     rounds_.refuse(admit(segment));
     status = rounds_.release_sizes(id);
-    if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, shard, bytes));
+    if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, shard, bytes, backed));
     // Gathered again, since a rank that has failed meanwhile may have only some of its part.
     if (status == FERRY_OK) status = rounds_.gather_sizes(id, bytes, segment.sizes);
   }
@@ -64,14 +65,14 @@ Status Allocation::admit(const Segment& segment) const {
 }
 
 // A few steps at a time, so that the lanes get on with other work in between.
-Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes) {
-  for (std::uint64_t at = 0; at < bytes;) {
+Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed) {
+  for (std::uint64_t at = 0; at < backed;) {
     Lock lock = ledger_.lock();
     const RequestId request = ledger_.open_request();
     lock.unlock();
     if (at == 0) transfers_.errand(shard, {.segment = id, .offset = bytes, .verb = Verb::define}, request);
-    for (int step = 0; step < 2 && at < bytes; ++step, at += kMaxReserve) {
-      const std::uint32_t part = std::min(bytes - at, kMaxReserve);
+    for (int step = 0; step < 2 && at < backed; ++step, at += kMaxReserve) {
+      const std::uint32_t part = std::min(backed - at, kMaxReserve);
       transfers_.errand(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve}, request);
     }
     lock.lock();

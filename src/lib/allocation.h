@@ -11,12 +11,13 @@ class Allocation {
       : attachment_(attachment), ledger_(ledger), transfers_(transfers), rounds_(rounds) {}
 
   // Fills in segment.sizes, or fails on every rank and leaves nothing behind.
-  Status create(SegmentId id, Segment& segment, std::uint64_t bytes);
+  // Only the first `backed` bytes of each part are reserved.
+  Status create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed);
   Status destroy(SegmentId id, const Segment& segment);
 
  private:
   Status admit(const Segment& segment) const;
-  Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes);
+  Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
   const Attachment& attachment_;
   Ledger& ledger_;

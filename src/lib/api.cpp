@@ -89,6 +89,7 @@ ferry_status ferry_node_counters(ferry_counters* counters) {
     for (const Inbox& inbox : header.inboxes) {
       all.requests_served += inbox.requests_served.get();
       all.bytes_sent += inbox.bytes_sent.get();
+      all.bytes_received += inbox.bytes_received.get();
       all.merges += inbox.merges.get();
       all.retries += inbox.retries.get();
     }

@@ -5,6 +5,7 @@
 
 #include "lib/allocation.h"
 #include "lib/client.h"
+#include "lib/fold.h"
 
 namespace ferry {
 namespace {
@@ -60,6 +61,40 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   return status;
 }
 
+struct Kind {
+  bool pinned;
+  ferry_sums sums;
+  int quantum_exponent;
+  std::uint64_t backed = kMaxSegmentBytes;  // As in Allocation::create.
+};
+
+Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::size_t bytes, Segment*& segment) {
+  SegmentId id{};
+  if (const Status status = choose_id(client, team, rounds, id)) return status;
+  if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
+  segment = &client.segments.entry(slot_of(id));
+  segment->pinned = kind.pinned;
+  segment->sums = kind.sums;
+  segment->quantum_exponent = kind.quantum_exponent;
+  segment->sealing = 0;
+  segment->accumulating = segment->lost = false;
+  segment->team = team;
+  const Status status =
+      Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, *segment, bytes, kind.backed);
+  if (status == FERRY_OK) segment->id = id;
+  return status;
+}
+
+// The partial sums of an open phase go with their segment.
+Status destroy(Client& client, Rounds& rounds, Segment& segment) {
+  if (const Status status =
+          Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment.id, segment))
+    return status;
+  segment.id = SegmentId{};
+  const auto partials = std::exchange(segment.partials, {});
+  return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
+}
+
 Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
                 ferry_segment* handle) {
   ferry_alloc_options options;
@@ -68,21 +103,12 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
   return collective(
       client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
         rounds.refuse(refusal);
-        SegmentId id{};
-        if (const Status status = choose_id(client, team, rounds, id)) return status;
-        if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
-        Segment& segment = client.segments.entry(slot_of(id));
-        segment.pinned = options.unmirrored != 0;
-        segment.sums = options.sums;
-        segment.quantum_exponent = exponent;
-        segment.sealing = 0;
-        segment.team = team;
+        Segment* segment;
         if (const Status status =
-                Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, segment, bytes))
+                create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
           return status;
         client.attachment.memory().header().exposed += bytes;
-        segment.id = id;
-        handle->id = raw(id);
+        handle->id = raw(segment->id.load());
         return FERRY_OK;
       });
 }
@@ -92,11 +118,49 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = client.find(handle, segment)) return status;
   return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
+    if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
     if (sealed && client.attachment.memory().shape().nodes > 1) client.cache.grow();
     const Status status = rounds.run();
     if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
     return status;
   });
+}
+
+// Partial sums only save traffic, so where there is no room for them the phase goes ahead without.
+Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
+  if (segment.sealing != 0) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is sealed"));
+  if (const Status status = rounds.run()) return status;
+  if (std::exchange(segment.accumulating, true)) return FERRY_OK;
+  PartialPlan plan(client.attachment, segment, rounds.failures());
+  if (plan.sets == 0) return FERRY_OK;
+  Segment* scratch;
+  const Status status =
+      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
+             plan.bytes, scratch);
+  if (status != FERRY_OK) return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
+  segment.partials =
+      std::make_shared<Partials>(client.attachment, client.ledger, client.transfers, std::move(plan), *scratch);
+  return FERRY_OK;
+}
+
+Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
+  const Status status =
+      segment.partials ? Fold(client.attachment, client.ledger, client.transfers, rounds, segment).run() : rounds.run();
+  if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
+  segment.accumulating = false;
+  segment.lost |= status == FERRY_ERR_LOST;
+  if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
+  const auto partials = std::exchange(segment.partials, {});
+  return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
+}
+
+Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
+  Segment* segment;
+  if (const Status status = client.find(handle, segment)) return status;
+  const Settings& settings = client.attachment.settings();
+  const std::uint64_t signature = signature_of("phase", handle.id, begin, settings.phase_nodes, settings.phase_pool);
+  return collective(client, segment->team, signature,
+                    [&](Rounds& rounds) { return (begin ? begin_phase : end_phase)(client, rounds, *segment); });
 }
 
 // A long vector takes several rounds. If ranks fail between them it starts again, so that all of it is of the same
@@ -153,11 +217,8 @@ ferry_status ferry_free(ferry_segment handle) {
     if (const Status status = client.find(handle, segment)) return status;
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
-      const Status status =
-          Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment->id, *segment);
-      if (status != FERRY_OK) return status;
-      client.attachment.memory().header().exposed -= mine;
-      segment->id = SegmentId{};
+      const Status status = destroy(client, rounds, *segment);
+      if (status == FERRY_OK) client.attachment.memory().header().exposed -= mine;
       return status;
     });
   });
@@ -169,6 +230,14 @@ ferry_status ferry_seal(ferry_segment segment) {
 
 ferry_status ferry_unseal(ferry_segment segment) {
   return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, false); });
+}
+
+ferry_status ferry_accumulate_begin(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_accumulating(client, segment, true); });
+}
+
+ferry_status ferry_accumulate_end(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_accumulating(client, segment, false); });
 }
 
 ferry_status ferry_barrier() {

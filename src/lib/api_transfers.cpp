@@ -39,7 +39,7 @@ Status accumulate(Client& client, ferry_address to, const Patch& patch, const fe
   if (request) request->id = 0;
   Target target;
   if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
-  if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
+  if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
   if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
   return accepted(client.transfers.accumulate(target, patch, type, scale), request);
@@ -250,7 +250,7 @@ ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) 
   return in_job(__func__, [&](Client& client) {
     Target target;
     if (const Status status = require(bytes, "bytes is null")) return status;
-    if (const Status status = client.find({segment, rank, 0}, FERRY_READ, target)) return status;
+    if (const Status status = client.locate({segment, rank, 0}, target)) return status;
     *bytes = target.size;
     return FERRY_OK;
   });

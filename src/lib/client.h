@@ -34,13 +34,20 @@ struct Client {
     segment = segments.find(SegmentId{handle.id});
     return segment ? FERRY_OK : explain(FERRY_ERR_ARGUMENT, "the segment was freed, or never allocated by this rank");
   }
-  Status find(const ferry_address& address, ferry_access access, Target& target) const {
+  Status locate(const ferry_address& address, Target& target) const {
     Segment* segment;
     if (const Status status = find(address.segment, segment)) return status;
     if (const Status status = check_rank(address.rank)) return status;
-    if (access == FERRY_WRITE && segment->sealing != 0) return explain(FERRY_ERR_STATE, "the segment is sealed");
     target = {segment, shard_of(Rank(address.rank), segment->pinned), segment->sizes.of(Rank(address.rank))};
     return FERRY_OK;
+  }
+  // Locates it, and checks that the segment's state allows the access.
+  Status find(const ferry_address& address, ferry_access access, Target& target, bool is_accumulate = false) const {
+    if (const Status status = locate(address, target)) return status;
+    const Segment& segment = *target.segment;
+    if (access == FERRY_WRITE && segment.sealing != 0) return explain(FERRY_ERR_STATE, "the segment is sealed");
+    if (segment.accumulating && !is_accumulate) return explain(FERRY_ERR_STATE, "the segment takes only accumulates");
+    return segment.lost ? explain(FERRY_ERR_LOST, "partial sums of the segment") : FERRY_OK;
   }
 };
 

@@ -28,6 +28,7 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   if (slot->index >= flights_.size()) flights_.resize(slot->index + 1);
   flight = &flights_[slot->index];
   flight->slot = *slot;
+  flight->owed = shard;
   flight->old = nullptr;
   flight->rows.clear();
   flight->line.reset();
@@ -89,7 +90,7 @@ void Ledger::land(Flight& flight) {
     const auto writes = writes_.find(shard);
     writes->second.relayed -= flight.use != Flight::Use::direct_write;
     if (--writes->second.all == 0) writes_.erase(writes);
-    if (flight.use != Flight::Use::errand) note(shard, status);
+    if (flight.use != Flight::Use::errand) note(flight.owed, status);
   }
   if (flight.request != RequestId::none) {
     Request& owner = request(flight.request);
@@ -215,7 +216,7 @@ Status Ledger::flush(Lock& lock, std::optional<Rank> target) {
   Status worst = FERRY_OK;
   if (!writes_.empty())
     worst = await(lock, Patience(attachment_.settings().timeout), [&, until = serial_](const Flight& flight) {
-      return flight.is_write() && covers(flight.slot.shard) && flight.serial <= until;
+      return flight.is_write() && covers(flight.owed) && flight.serial <= until;
     });
   if (worst != FERRY_OK) return worst;
   std::erase_if(notes_, [&](const auto& note) {

@@ -28,6 +28,7 @@ struct Flight {
     collective,    // Its outcome is copied to `rows`.
   };
   Slot slot;
+  ShardId owed;  // Whose flush covers it: the slot's shard, unless it is a partial sum for another.
   Use use;
   RequestId request;
   std::int64_t* old;  // For an atomic.

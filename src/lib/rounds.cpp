@@ -9,6 +9,13 @@ Status Rounds::begin(Transfers& transfers) {
   return FERRY_OK;
 }
 
+Status Rounds::fence(Transfers& transfers) {
+  Status status;
+  do status = transfers.flush(std::nullopt);
+  while (status == FERRY_ERR_TIMEOUT);
+  return status == FERRY_ERR_EXPELLED ? status : (warn(status), FERRY_OK);
+}
+
 Status Rounds::run(Combine combine, MutableBytes values, ferry_type type) {
   return run({.tally = {.combine = combine, .type = type}}, values);
 }

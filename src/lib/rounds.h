@@ -21,6 +21,9 @@ class Rounds {
 
   // The fence that a collective begins with. Unless this gives FERRY_OK, the collective has not been entered.
   Status begin(Transfers& transfers);
+  // A fence between rounds, which waits for as long as it takes.
+  Status fence(Transfers& transfers);
+  void warn(Status status) { warning_ = std::max(warning_, status); }  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.
   void refuse(Status status) { refusal_ = std::max(refusal_, status); }
 
@@ -32,6 +35,7 @@ class Rounds {
   std::uint64_t flags = 0;  // Or-ed among the ranks in each round.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
   std::uint32_t survivors() const { return last_.tally.survivors; }
+  std::uint32_t failures() const { return last_.tally.failures; }
   std::uint64_t number() const { return last_.round; }
   Status warning() const { return warning_; }
 

@@ -32,12 +32,17 @@ struct Sizes {
   }
 };
 
+class Partials;
+
 struct Segment {
   std::atomic<SegmentId> id{};  // Set last.
   bool pinned = false;
   ferry_sums sums{};
   int quantum_exponent = 0;
   std::atomic<std::uint64_t> sealing{};  // 0 while it is unsealed, and never the same twice.
+  bool accumulating = false;             // In an accumulate-only phase.
+  std::shared_ptr<Partials> partials;    // During one, unless the job is too small.
+  bool lost = false;                     // Partial sums were, so no part of it can be trusted.
   Sizes sizes;
   Team team;
 };

@@ -27,8 +27,8 @@ class Transfers {
   Status accumulate(const Target& target, const Patch& patch, ferry_type type, const void* scale);
   // Never waits for the old value: that is the caller's to do, with `request`.
   Status atomic(const Target& target, Action action, AtomicOperands operands, std::int64_t* old, RequestId& request);
-  // A define, reserve or drop. It waits for room for as long as that takes.
-  Status errand(ShardId shard, const Action& action, RequestId request);
+  // A define, reserve or drop. `patience` is for finding room.
+  Status errand(ShardId shard, const Action& action, RequestId request, Patience patience = Patience::endless());
 
   Status flush(std::optional<Rank> target);
 
@@ -41,6 +41,7 @@ class Transfers {
     ShardId shard;
     Action model;
     std::optional<std::array<std::byte, 16>> scale;
+    ShardId owed = shard;  // As Flight::owed.
   };
   // The rest of a write that timed out after its first piece was accepted, with a copy of its bytes.
   struct Deferred {
@@ -57,7 +58,9 @@ class Transfers {
   Status fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request,
                const CacheKey* line = nullptr);
 
-  Status write(const Write& write, const Patch& patch);
+  using Emit = std::function<bool(const Write&, const Piece&)>;
+  Status write(const Write& write, const Patch& patch, Partials* partials = nullptr);
+  static bool divert(const Write& write, const Piece& piece, Partials& partials, const Emit& emit);
   Status write_piece(const Write& write, const Piece& piece);
   Status keep_order(Lock& lock, ShardId shard);
   void write_unlogged(DirectPath& path, const Write& write, const Piece& piece);

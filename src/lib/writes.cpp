@@ -25,10 +25,10 @@ Status Transfers::accumulate(const Target& target, const Patch& patch, ferry_typ
     sum.model.flags |= Action::exact;
     sum.model.quantum_exponent = segment.quantum_exponent;
   }
-  if (attachment_.settings().merge && (type <= FERRY_INT64 || segment.sums != FERRY_SUMS_SERIAL))
-    sum.model.flags |= Action::mergeable;
+  const bool in_any_order = type <= FERRY_INT64 || segment.sums != FERRY_SUMS_SERIAL;
+  if (attachment_.settings().merge && in_any_order) sum.model.flags |= Action::mergeable;
   if (scale != nullptr && !is_one(type, scale)) std::memcpy(sum.scale.emplace().data(), scale, size_of(type));
-  return write(sum, patch);
+  return write(sum, patch, in_any_order ? segment.partials.get() : nullptr);
 }
 
 // Nothing passes a deferred write to the same target.
@@ -38,11 +38,11 @@ Status Transfers::admit(ShardId shard) {
 }
 
 // Acceptance is all or nothing: once one piece is in, the others follow, if need be from a copy.
-Status Transfers::write(const Write& write, const Patch& patch) {
-  Status status = admit(write.shard);
+Status Transfers::write(const Write& whole, const Patch& patch, Partials* partials) {
+  Status status = admit(whole.shard);
   if (status != FERRY_OK) return status;
   bool accepted = false, deferring = false;
-  patch.cut([&](const Piece& piece) {
+  const auto emit = [&](const Write& write, const Piece& piece) {
     for (;; deferring = false) {
       if (!deferring) status = write_piece(write, piece);
       deferring = accepted && status == FERRY_ERR_UNREACHABLE;
@@ -53,8 +53,11 @@ Status Transfers::write(const Write& write, const Patch& patch) {
       }
       if (status != FERRY_OK) return deferring = false;
     }
+  };
+  patch.cut([&](const Piece& piece) {
+    return partials ? divert(whole, piece, *partials, std::ref(emit)) : emit(whole, piece);
   });
-  return deferring ? explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(write.shard)) : status;
+  return deferring ? explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(whole.shard)) : status;
 }
 
 // A rank's two shards have a stream each, so a write to one waits for those to the other.
@@ -80,6 +83,7 @@ Status Transfers::write_piece(const Write& write, const Piece& piece) {
 
   Flight* flight;
   if (const Status status = ledger_.begin(lock, write.shard, action.payload_bytes(), patience(), flight)) return status;
+  flight->owed = write.owed;
   ledger_.op(*flight).action = action;
   piece.store_runs(ledger_.buffer(*flight));
   std::byte* data = ledger_.buffer(*flight) + action.data_offset();
@@ -110,7 +114,7 @@ void Transfers::write_unlogged(DirectPath& path, const Write& write, const Piece
   path.end_write();
   if (status == FERRY_OK) return;
   const Lock lock = ledger_.lock();
-  ledger_.note(write.shard, status);
+  ledger_.note(write.owed, status);
 }
 
 // Applies a staged write here and logs it, if that can be done at once. Otherwise the agent takes it from the start:
@@ -129,7 +133,7 @@ void Transfers::hand_over(Flight& flight, RequestId request) {
     const Result result = apply(action, payload, path.base());
     path.end_write();
     attachment_.ring(attachment_.channel_of(shard));
-    ledger_.note(shard, Status(result.status));
+    ledger_.note(flight.owed, Status(result.status));
     return ledger_.launched(flight, Flight::Use::direct_write, request);
   }
   attachment_.submit(op, attachment_.channel_of(shard));
@@ -168,10 +172,10 @@ Status Transfers::atomic(const Target& target, Action action, AtomicOperands ope
   return FERRY_OK;
 }
 
-Status Transfers::errand(ShardId shard, const Action& action, RequestId request) {
+Status Transfers::errand(ShardId shard, const Action& action, RequestId request, Patience patience) {
   Lock lock = ledger_.lock();
   Flight* flight;
-  if (const Status status = ledger_.begin(lock, shard, 0, Patience::endless(), flight)) return status;
+  if (const Status status = ledger_.begin(lock, shard, 0, patience, flight)) return status;
   ledger_.op(*flight).action = action;
   attachment_.submit(ledger_.op(*flight), attachment_.channel_of(shard));
   ledger_.launched(*flight, Flight::Use::errand, request);
@@ -199,7 +203,7 @@ bool Transfers::defer(const Write& write, const Piece& piece) try {
 Status Transfers::drain_backlog(std::optional<Rank> target) {
   const std::lock_guard lock(backlog_mutex_);
   for (auto rest = backlog_.begin(); rest != backlog_.end();) {
-    if (target && owner_of(rest->write.shard) != *target) {
+    if (target && owner_of(rest->write.shard) != *target && owner_of(rest->write.owed) != *target) {
       ++rest;
       continue;
     }

@@ -22,7 +22,7 @@ struct Inbox {
   alignas(64) OpStack ops;
   std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
-  Counter requests_served, bytes_sent, merges, retries;
+  Counter requests_served, bytes_sent, bytes_received, merges, retries;
   MirrorLag mirror_lag;
 };
 
@@ -79,6 +79,7 @@ struct NodeHeader {
   std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.
   std::atomic<std::uint64_t> cache_sets;
   alignas(64) std::atomic<std::uint64_t> cache_clock;
+  alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
   Inbox inboxes[kMaxLanes + 1];
 };
 

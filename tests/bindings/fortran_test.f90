@@ -166,5 +166,9 @@ contains
     call ferry_put(there, 1, stat=stat)
     call expect(stat == FERRY_ERR_STATE, 'sealing')
     call ferry_unseal(segment)
+    call ferry_accumulate_begin(segment)
+    call ferry_put(there, 1, stat=stat)
+    call expect(stat == FERRY_ERR_STATE, 'an accumulate-only phase')
+    call ferry_accumulate_end(segment)
   end subroutine
 end program

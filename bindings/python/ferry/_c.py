@@ -52,7 +52,7 @@ class AllocOptions(Structure):
 
 
 COUNTERS = ("agent_cpu_ns", "requests_served", "bytes_sent", "cache_hits", "cache_misses", "merges", "retries",
-            "failovers", "shards_at_risk")
+            "failovers", "shards_at_risk", "bytes_received")
 
 
 class Counters(Structure):
@@ -81,6 +81,8 @@ _PARAMETERS = {
     "free": [Handle],
     "seal": [Handle],
     "unseal": [Handle],
+    "accumulate_begin": [Handle],
+    "accumulate_end": [Handle],
     "segment_size": [Handle, c_int, POINTER(c_size_t)],
     "buffer_alloc": [c_size_t, _pointer],
     "buffer_free": [c_void_p],

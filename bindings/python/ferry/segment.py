@@ -41,6 +41,14 @@ class Segment:
         """Collective."""
         check(lib.ferry_unseal(self._handle))
 
+    def accumulate_begin(self):
+        """Collective. From now on only accumulates are allowed, and each node may add up those to hot blocks."""
+        check(lib.ferry_accumulate_begin(self._handle))
+
+    def accumulate_end(self):
+        """Collective. Makes the sums visible."""
+        check(lib.ferry_accumulate_end(self._handle))
+
     def free(self):
         """Collective."""
         check(lib.ferry_free(self._handle))

@@ -1,0 +1,172 @@
+// Faults during an accumulate-only phase, and during the fold that ends it. Node n starts out mirrored on node n + 1.
+#include <random>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kBlock = 64 * KiB, kPart = 2 * MiB;
+constexpr int kBlocks = 12, kTerms = 6;
+
+Shape ring(int nodes, int ranks_per_node) {
+  return {
+      nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=2"}};
+}
+
+ferry_address block(ferry_segment segment, int number) {
+  return {segment, number % ferry_size(), number / ferry_size() * kBlock};
+}
+
+// Random, so that a lost term and a doubled one cannot cancel.
+uint64_t identity(int rank, int number, uint64_t phase, int term) {
+  return std::mt19937_64(((phase * kMostRanks + rank) * kBlocks + number) * kTerms + term)();
+}
+
+// The later terms of each block go to partial sums. The board counts the phases whose terms a rank has fenced.
+void contribute(ferry_segment segment, uint64_t phase) {
+  for (int term = 0; term < kTerms; ++term)
+    for (int number = 0; number < kBlocks; ++number)
+      add_pattern(block(segment, number), kBlock, identity(ferry_rank(), number, phase, term));
+  EXPECT_OK(patiently(ferry_fence));
+  board->rounds[ferry_rank()] = phase + 1;
+}
+
+void audit(ferry_segment segment) {
+  for (int number = 0; number < kBlocks; ++number) {
+    uint64_t sum = 0;
+    for (int rank = 0; rank < ferry_size(); ++rank)
+      for (uint64_t phase = 0; phase < board->rounds[rank]; ++phase)
+        for (int term = 0; term < kTerms; ++term) sum += identity(rank, number, phase, term);
+    EXPECT_TRUE(holds_pattern(block(segment, number), kBlock, sum)) << "block " << number;
+  }
+}
+
+void begin(ferry_segment segment) {
+  EXPECT_PRED1(is_done, patiently([&] { return ferry_accumulate_begin(segment); }));
+}
+ferry_status end(ferry_segment segment) {
+  return patiently([&] { return ferry_accumulate_end(segment); });
+}
+
+TEST(Phase, KeepsAHotBlockOffItsHome) {
+  Job job(ring(4, 1));
+  const ferry_segment segment = job.allocate(kPart);
+  const uint64_t before = job.counter(0, &ferry_counters::bytes_received);
+  job.on_all([=] { begin(segment); });
+  job.on(2, [=] {
+    for (int i = 0; i < 100; ++i) add_pattern({segment, 0, 0}, kBlock, 1), flush(0);
+  });
+  job.on_all([=] { EXPECT_OK(end(segment)); });
+  EXPECT_LT(job.counter(0, &ferry_counters::bytes_received) - before, 10 * kBlock);
+  job.on(1, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, kBlock, 100)); });
+}
+
+TEST(Phase, AFlushOfTheTargetWaitsForTheMirrorOfItsPartialSum) {
+  Job job({4,
+           1,
+           {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=2"}});
+  const ferry_segment segment = job.allocate(kPart);
+  job.on_all([=] { begin(segment); });
+  job.on(2, [=] {
+    for (int i = 0; i < 8; ++i) add_pattern({segment, 0, 0}, kBlock, 1);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.pause_agent(3);
+  job.on(2, [=] {
+    add_pattern({segment, 0, 0}, kBlock, 1);
+    EXPECT_OK(ferry_flush(1));
+    expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(0); });
+  });
+  job.resume(3);
+  job.on_all([=] {
+    EXPECT_OK(end(segment));
+    EXPECT_TRUE(holds_pattern({segment, 0, 0}, kBlock, 9));
+  });
+}
+
+TEST(Phase, CountsThePartialSumsOfADeadNode) {
+  Job job(ring(4, 2));
+  const ferry_segment segment = job.allocate(kPart);
+  job.on_all([=] { begin(segment), contribute(segment, 0); });
+  job.crash_node(0);
+  job.on_all([=] {
+    contribute(segment, 1);
+    EXPECT_STATUS(end(segment), FERRY_ERR_RANKS_FAILED);
+    audit(segment);
+  });
+}
+
+TEST(Phase, LostPartialSumsSpoilTheWholeSegment) {
+  Job job(ring(5, 1));
+  const ferry_segment segment = job.allocate(kPart), other = job.allocate(8);
+  job.on_all([=] { begin(segment), contribute(segment, 0); });
+  job.pause_node(2);  // So that it cannot hand node 1's memory on.
+  job.crash_node(1);
+  job.crash_node(2);
+  job.on_all([=] {
+    uint64_t word;
+    EXPECT_STATUS(end(segment), FERRY_ERR_LOST);
+    EXPECT_STATUS(ferry_get(&word, {segment, 4, 0}, 8, nullptr), FERRY_ERR_LOST);
+    EXPECT_EQ(get({other, 4, 0}), 0u);
+    EXPECT_PRED1(is_done, patiently([&] { return ferry_free(segment); }));
+  });
+}
+
+// The victim stops as it stores the second of three totals, so the first is home already.
+class HalfwayThroughTheCommit : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(, HalfwayThroughTheCommit, testing::Bool(),
+                         [](auto info) { return info.param ? "node" : "rank"; });
+
+TEST_P(HalfwayThroughTheCommit, ACrashAddsNothingTwice) {
+  Job job(ring(4, 1));
+  const ferry_segment segment = job.allocate(3 * kBlock);  // So small that there is one set, which rank 0 folds.
+  job.on(0, [=] { stop_at_first_store({segment, 0, kBlock + kBlock / 2}); });
+  job.start_all([=] {
+    begin(segment);
+    for (int number = 0; number < 3 && ferry_rank() != 0; ++number)
+      for (int term = 0; term < kTerms; ++term)
+        add_pattern({segment, 0, number * kBlock}, kBlock, identity(ferry_rank(), number, 0, term));
+    EXPECT_STATUS(end(segment), FERRY_ERR_RANKS_FAILED);
+    for (int number = 0; number < 3; ++number) {
+      uint64_t sum = 0;
+      for (int i = 0; i < 3 * kTerms; ++i) sum += identity(1 + i % 3, number, 0, i / 3);
+      EXPECT_TRUE(holds_pattern({segment, 0, number * kBlock}, kBlock, sum));
+    }
+  });
+  job.await_paused(0);
+  GetParam() ? job.crash_node(0) : job.crash_rank(0);
+  job.finish_all();
+}
+
+// Each fault comes a little later into its fold than the one before, over the time that an undisturbed fold takes.
+TEST(Phase, SurvivesCrashesAndPausesAllThroughTheFold) {
+  Job job(ring(5, 3));
+  const ferry_segment segment = job.allocate(kPart);
+  std::chrono::steady_clock::duration length{};
+  constexpr int kFaults = 12;
+  for (int phase = 0; phase <= kFaults; ++phase) {
+    job.on_all([=] { begin(segment), contribute(segment, phase); });
+    const auto start = std::chrono::steady_clock::now();
+    job.start_all([=] { EXPECT_PRED1(is_done, end(segment)); });
+    std::this_thread::sleep_for(length * phase / (kFaults + 1));
+    const int victim = job.survivors()[0];  // Who always has a set to fold.
+    if (phase == 5 || phase == 10)
+      job.crash_node(victim / 3);
+    else if (phase % 4 == 3)
+      job.pause_node(4), std::this_thread::sleep_for(1s), job.resume(4);
+    else if (phase > 0)
+      job.crash_rank(victim);
+    job.finish_all();
+    if (phase == 0) length = std::chrono::steady_clock::now() - start;
+    job.on(job.survivors().back(), [=] { audit(segment); });
+    job.await_mirrors();
+  }
+}
+
+}  // namespace
+}  // namespace ferry::test
