@@ -57,18 +57,19 @@ void footprint(Run& run) {
 }
 
 // All that could grow with the job: neighbours' sizes differ in every segment, and every node writes to every rank.
-// A node's own data is the same in any job, so the difference between two jobs is tables.
+// A node's own data and traffic are the same in any job up to 256 nodes, so the difference between two jobs is tables.
 void tables(Run& run) {
   const int me = ferry_rank(), size = ferry_size(), per_node = ranks_per_node(2, 1);
   ferry_segment segment;
   for (int i = 0; i < kRepeats; ++i) segment = patient::alloc(sizeof(double) * (1 + (me + i) % 7));
   const double one = 1;
-  for (int step = 0; step < size; step += per_node) patient::accumulate({segment, (me + step) % size, 0}, {&one, 1});
+  const int writes = std::max(size / per_node, 256);
+  for (int i = 0; i < writes; ++i) patient::accumulate({segment, (me + i * per_node) % size, 0}, {&one, 1});
   barrier();
   double sum = 0;
   ferry_request request = patient::start_get({&sum, 1}, {segment, me, 0});
   patient::wait(request);
-  run.wrong += sum != size / per_node;
+  run.wrong += sum != writes;
 
   const pid_t agent = getpgrp();  // Under `ferry run`, it leads its node's process group.
   run.add("private_kib", reduced(status_kib("RssAnon:"), FERRY_MAX), "a rank's private memory, at most");
