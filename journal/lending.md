@@ -1,0 +1,31 @@
+# Copying payloads into sockets, or lending them
+
+**Problem.** With the cache in place, a profile of 16×16 put the kernel's copy *into* sockets first (9.1% of all samples),
+ahead of the copy out of them (7.0%), the ranks' own copies (5.9%) and the additions (4.5%). More lanes did not help (one,
+two and four gave 180, 183 and 175 thousand operations/s). A task passed over 64 KiB about eleven times, so the way to
+gain was to pass over it less.
+
+**Options.** `MSG_ZEROCOPY` copies anyway on loopback, and needs completions. `vmsplice` needs a pipe and two calls.
+`sendfile` from the node's memory file needs one call after the header's, and the kernel reads the pages when it needs
+them.
+
+**A wrong guess.** A small test on a busy machine showed no gain: `sendfile` halved the sender's CPU (27 to 14 µs a
+block), and the receiver's rose by as much (18 to 33). We nearly stopped there. Halcyon on a quiet 32-core EPYC said
+otherwise. In thousands of operations/s, with only writes from the origin and sealed replies lent:
+
+| | Copying | Lending | CPU per operation |
+|---|---|---|---|
+| 4×4 Zipf | 197, 215, 202 | 228, 233, 229 | 95 → 84 µs |
+| 16×16 Zipf, 32 MiB a rank | 180, 173, 189 | 219, 227, 223 | 121 → 99 µs |
+
+The hop to the mirror is now lent too, from a spool in the same file. The copying version is `a8a5b34^`, and still carries
+whatever cannot be lent.
+
+**What makes it safe.** Lent bytes may be read at any later time, even by a node that was paused for seconds.
+
+- A write is unchanged until it is durable. A late copy is then a duplicate, and is dropped by its number alone.
+- A log entry must outlive its epoch, because the old mirror may still apply it and then be promoted. The lane keeps
+  such entries until a later epoch is serving.
+- A sealed block is good only while its reader is still a member of the job, so the origin checks that when the reply has
+  arrived, and otherwise asks again for a copy.
+- Unsealed memory and a repair's images are never lent.
