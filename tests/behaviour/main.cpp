@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
 
 #include "support/expect.h"
 
@@ -29,5 +30,7 @@ int main(int argc, char** argv) {
   listeners.Append(new EndJobOnFailure);
   const int result = RUN_ALL_TESTS();
   if (ferry_finalize() != FERRY_OK) return std::fprintf(stderr, "%s\n", ferry_last_error()), 1;
-  return result;
+  if (std::getenv("FERRY_CONNECT") == nullptr) return result;
+  usleep(200'000);  // For the agents to end.
+  return ferry_init() == FERRY_ERR_STATE ? result : 1;
 }
