@@ -16,6 +16,15 @@ constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call i
 constexpr std::size_t kLendFrom = 32 * KiB;     // And from here on, a second one is.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
+// A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up in a
+// cut.
+void keep_alive(const Fd& socket, int on) {
+  const int seconds = 1;
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+    if (on) setsockopt(socket.get(), IPPROTO_TCP, option, &seconds, sizeof seconds);
+  setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+}
+
 }  // namespace
 
 struct Links::Connection final : Decoder::Sink {
@@ -107,7 +116,7 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
     peer.dialled->state = Connection::State::shaking_hands;
     peer.dialled->handshake = std::make_unique<Handshake>(
         Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
-    if (!peer.dialled->socket) drop(*peer.dialled);
+    peer.dialled->socket ? keep_alive(peer.dialled->socket, true) : drop(*peer.dialled);
   }
   Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
@@ -167,6 +176,7 @@ void Links::shake_hands(Connection& connection) {
   if (step == Handshake::Step::failed) drop(connection);
   if (step != Handshake::Step::done) return;
   connection.handshake.reset();
+  keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
   transmit(connection);
 }
