@@ -1,4 +1,6 @@
 // The C interface: joining and leaving the job, and what can be asked about it.
+#include <pthread.h>
+
 #include <charconv>
 
 #include "lib/client.h"
@@ -28,6 +30,8 @@ Status join(const ferry_bootstrap* bootstrap) {
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
   the_client = new Client(
       launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);
+  // A child shares the rank's ops but not its books, so any call of its own would damage them.
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { the_client = nullptr; });
   return FERRY_OK;
 }
 

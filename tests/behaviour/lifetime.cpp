@@ -1,4 +1,7 @@
 // Before ferry_init and after ferry_finalize. Each test is a process of its own, without a launcher.
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <cstdlib>
 #include <cstring>
 
@@ -27,6 +30,18 @@ TEST(Lifetime, CallsOutsideAJobAreRefused) {
   EXPECT_OK(ferry_alloc(8, nullptr, &left_to_finalize));
   EXPECT_OK(ferry_finalize());
   expect_no_job();
+}
+
+// Otherwise a child that runs its parent's exit handlers would finalize the parent's rank.
+TEST(Lifetime, AForkedChildIsOutsideTheJob) {
+  EXPECT_OK(ferry_init());
+  const pid_t child = fork();
+  if (child == 0) _exit(ferry_rank() == -1 && ferry_finalize() == FERRY_ERR_STATE ? 0 : 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  ASSERT_EQ(status, 0);
+  EXPECT_OK(ferry_barrier());
+  EXPECT_OK(ferry_finalize());
 }
 
 TEST(Lifetime, AMistypedSettingIsNamed) {
