@@ -11,6 +11,7 @@ namespace ferry {
 namespace {
 
 constexpr double kDefaultQuantum = 0x1p-30;
+constexpr std::uint64_t kGroupMark = std::uint64_t{0b0110} << 60, kMarkBits = std::uint64_t{0b1111} << 60;  // In ids.
 
 template <class... Arguments>
 std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
@@ -26,8 +27,8 @@ Status collective(Client& client, const Team& team, std::uint64_t signature, Bod
   if (const Status status = rounds.begin(client.transfers)) return status;
   client.accesses.tidy();
   const Status status = body(rounds);
-  if (status != FERRY_OK) client.history.untold = std::max(client.history.untold, rounds.warning());
-  return status != FERRY_OK ? status : std::max(rounds.warning(), std::exchange(client.history.untold, FERRY_OK));
+  if (status != FERRY_OK) client.history.untold = rounds.warning();
+  return status != FERRY_OK ? status : rounds.warning();
 }
 
 Status read_options(const ferry_alloc_options* given, ferry_alloc_options& options) {
@@ -57,7 +58,7 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
   for (std::uint32_t i = 0; i < kHalf && id == SegmentId{}; ++i)
     if ((used[i / 64] >> i % 64 & 1) == 0)
-      id = SegmentId{scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i};
+      id = SegmentId{((scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i) & ~kMarkBits) | kGroupMark};
   return status;
 }
 
@@ -113,10 +114,20 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
       });
 }
 
-// Without a valid handle there is no telling who else takes part, so that is refused at once.
+// With a handle that names no segment, this rank still meets the whole job and refuses the call there. If the handle
+// was a group's there is no telling who else takes part, so that is refused at once.
+Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
+  const Status refusal = client.find(handle, segment);
+  if (refusal == FERRY_OK || (handle.id & kMarkBits) == kGroupMark) return refusal;
+  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
+    rounds.refuse(refusal);
+    return rounds.run();
+  });
+}
+
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
-  if (const Status status = client.find(handle, segment)) return status;
+  if (const Status status = find_together(client, handle, segment)) return status;
   return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
     if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
     if (sealed && client.attachment.memory().shape().nodes > 1) client.cache.grow();
@@ -214,7 +225,7 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
 ferry_status ferry_free(ferry_segment handle) {
   return in_job(__func__, [&](Client& client) {
     Segment* segment;
-    if (const Status status = client.find(handle, segment)) return status;
+    if (const Status status = find_together(client, handle, segment)) return status;
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       const Status status = destroy(client, rounds, *segment);

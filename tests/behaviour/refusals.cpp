@@ -162,6 +162,21 @@ TEST_F(InJob, OneRanksBadArgumentRefusesTheCollectiveEverywhere) {
   double value = 0;
   EXPECT_STATUS(ferry_alloc(8, nullptr, me == 0 ? nullptr : &segment), FERRY_ERR_ARGUMENT);
   EXPECT_STATUS(ferry_allreduce(me == 0 ? nullptr : &value, 1, FERRY_DOUBLE, FERRY_SUM), FERRY_ERR_ARGUMENT);
+  ferry_segment freed;
+  EXPECT_OK(ferry_alloc(8, nullptr, &freed));
+  EXPECT_OK(ferry_free(freed));
+  segment = allocate(8);
+  for (const auto call : {ferry_free, ferry_seal, ferry_unseal})
+    for (const ferry_segment bad : {ferry_segment{0}, ferry_segment{0xdeadbeef}, ferry_segment{UINT64_MAX}, freed})
+      EXPECT_STATUS(call(me == 0 ? bad : segment), FERRY_ERR_ARGUMENT);
+}
+
+TEST_F(InJob, AGroupsStaleHandleDoesNotWaitForTheWholeJob) {
+  if (me != 0) return;
+  ferry_segment segment;
+  EXPECT_OK(ferry_alloc_group(&me, 1, 8, nullptr, &segment));
+  EXPECT_OK(ferry_free(segment));
+  EXPECT_REFUSED(ferry_free(segment), FERRY_ERR_ARGUMENT);
 }
 
 }  // namespace
