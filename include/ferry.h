@@ -94,7 +94,7 @@ typedef struct ferry_piece {
 /* ---- The job ---- */
 
 /* Joins the job that `ferry run` started. Started without a launcher, a program is a job of one rank.
- * ferry_mpi.h adds ferry_init_mpi(MPI_Comm). */
+ * ferry_mpi.h adds ferry_init_mpi(MPI_Comm). A child that a rank forks is outside the job. */
 ferry_status ferry_init(void);
 
 /* How another launcher's processes can talk to each other for the length of ferry_init_with. */
@@ -140,7 +140,8 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
  * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time. */
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment);
-/* Collective, and a barrier. Here and in sealing, a handle that names no segment is refused without entering. */
+/* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the
+ * handle of a group's segment that the caller does not have is refused without entering. */
 ferry_status ferry_free(ferry_segment segment);
 /* Collective, and a barrier. A sealed segment refuses writes, so each node may cache what it reads. */
 ferry_status ferry_seal(ferry_segment segment);
@@ -184,7 +185,7 @@ ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces
                                      const void* scale, ferry_request* request);
 
 /* FERRY_INT32 or FERRY_INT64, aligned. The old value is handed out only once the update is mirrored; old may be NULL.
- * If a blocking call returns FERRY_ERR_TIMEOUT, *old must stay valid until ferry_resume's request is waited for. */
+ * After a blocking call returns FERRY_ERR_TIMEOUT, only waiting for or testing ferry_resume's request stores *old. */
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request);
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request);
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
@@ -199,7 +200,8 @@ ferry_status ferry_resume(ferry_request* request);  /* the request of this threa
 /* ---- Completion ---- */
 
 /* On FERRY_OK every earlier write of this rank to the target is visible to everyone, and mirrored. A warning, or
- * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. */
+ * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. Flushes and
+ * fences go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again. */
 ferry_status ferry_flush(int rank);
 ferry_status ferry_fence(void); /* every target */
 

@@ -106,6 +106,7 @@ void Conductor::publish_view() {
   published_version_ = view_.version();
   header.failures = view_.failures();
   std::uint64_t at_risk = 0;
+  bool any_unprotected = false;
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     RankEntry& entry = memory_.entry(Rank{rank});
@@ -115,10 +116,14 @@ void Conductor::publish_view() {
       entry.epoch[pinned].store(view_.placement(shard_of(Rank{rank}, pinned)).epoch, std::memory_order_relaxed);
     entry.lost[false].store(shard.phase == Phase::lost, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
+    const bool unprotected = shard.phase == Phase::serving && shard.mirror == kNoNode && view_.layout().nodes() > 1;
+    entry.unprotected.store(unprotected, std::memory_order_relaxed);
+    any_unprotected |= unprotected;
     at_risk += shard.phase == Phase::repairing || shard.phase == Phase::orphaned;
   }
   for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
     memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;
+  header.unprotected = any_unprotected;
   header.shards_at_risk.set(at_risk);
   header.failovers.set(view_.failovers());
   failover_.on_view();

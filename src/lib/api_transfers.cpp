@@ -78,7 +78,7 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   // Until it is resumed, nobody may be there to take the old value.
   const Lock lock = client.ledger.lock();
   if (client.ledger.is_open(interrupted_atomic)) client.ledger.abandon(interrupted_atomic);
-  interrupted_atomic = id;
+  client.ledger.withhold_old(interrupted_atomic = id);
   return status;
 }
 
@@ -231,7 +231,7 @@ ferry_status ferry_flush(int rank) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
-    const Status status = client.transfers.flush(Rank(rank));
+    const Status status = client.transfers.flush_and_vouch(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
     return client.attachment.is_lost(shard) ? explain(FERRY_ERR_LOST, client.attachment.describe(shard)) : status;
   });
@@ -240,7 +240,7 @@ ferry_status ferry_flush(int rank) {
 ferry_status ferry_fence() {
   return in_job(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
-    return client.transfers.flush(std::nullopt);
+    return client.transfers.flush_and_vouch(std::nullopt);
   });
 }
 

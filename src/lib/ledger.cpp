@@ -94,7 +94,8 @@ void Ledger::land(Flight& flight) {
   }
   if (flight.request != RequestId::none) {
     Request& owner = request(flight.request);
-    owner.status = std::max(owner.status, status);
+    owner.status = worse(owner.status, status);
+    owner.value = done.result.value;
     --owner.flights;
     if (status == FERRY_ERR_LOST) explain(status, attachment_.describe(shard));
   }
@@ -146,7 +147,8 @@ RequestId Ledger::open_request() {
   }
   const std::uint32_t index = free_requests_.back();
   free_requests_.pop_back();
-  requests_[index] = {.generation = requests_[index].generation + 1, .open = true};
+  static std::uint32_t generations = 0;  // Outlasts a job, as a handle may. There is only one ledger at a time.
+  requests_[index] = {.generation = ++generations, .open = true};
   return RequestId{std::uint64_t{requests_[index].generation} << 32 | (index + 1)};
 }
 
@@ -172,7 +174,14 @@ Status Ledger::wait(Lock& lock, RequestId id, Patience patience) {
     if (status != FERRY_OK) return status;
   }
   close(id);
-  return request(id).status;
+  const Request& finished = request(id);
+  if (finished.old != nullptr && is_done(finished.status)) *finished.old = finished.value;
+  return finished.status;
+}
+
+void Ledger::withhold_old(RequestId id) {
+  for (Flight* flight : flying_)
+    if (flight->request == id) request(id).old = std::exchange(flight->old, nullptr);
 }
 
 void Ledger::abandon(RequestId id) {

@@ -65,6 +65,8 @@ class Ledger {
   Status wait(Lock& lock, RequestId id, Patience patience);
   bool is_complete(RequestId id);
   void abandon(RequestId id);
+  // From now on only `wait` stores the old value of this atomic, so a caller that never waits may let go of it.
+  void withhold_old(RequestId id);
 
   // ---- Writes ----
 
@@ -82,6 +84,8 @@ class Ledger {
     std::uint32_t generation = 0, flights = 0;
     Status status = FERRY_OK;
     bool open = false;
+    std::int64_t* old = nullptr;  // Where `wait` stores `value`, if that is withheld.
+    std::int64_t value = 0;
   };
   struct Writes {
     std::uint32_t all = 0, relayed = 0;

@@ -33,21 +33,24 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
   const Status fenced = transfers_.flush(std::nullopt);
-  if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
   Claim& mine = claim(key);
+  const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
+  if (fenced == FERRY_ERR_TIMEOUT && !under_way)
+    return explain(FERRY_ERR_UNREACHABLE, "the fence that unlocking begins with timed out");
+  if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
   let_go(key);  // Before the swap, after which another thread may hold it.
   Status status;
   do status = swap(target, offset, mine, {0, me()});
   while (is_done(status) && mine.swap.value != 0);  // That was a lock that had timed out.
-  if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNREACHABLE) {
-    const Lock lock = ledger_.lock();
-    ledger_.note(target.shard, fenced);  // For the next attempt to report.
-    return status;
+  if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) {
+    const bool was_mine = mine.old == me();
+    forget(key);
+    if (!is_done(status) || was_mine) return std::max(status, fenced);
+    status = explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
   }
-  const bool was_mine = mine.old == me();
-  forget(key);
-  if (is_done(status) && !was_mine) return explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
-  return std::max(status, fenced);
+  const Lock lock = ledger_.lock();
+  ledger_.note(target.shard, fenced);  // For the next fence to report.
+  return status;
 }
 
 Status Mutexes::swap(const Target& target, std::size_t offset, Claim& claim, AtomicOperands operands) {

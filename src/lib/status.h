@@ -1,6 +1,7 @@
 // Statuses inside the library, and the words that go with them.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "ferry.h"
@@ -13,6 +14,9 @@ using Status = ferry_status;
 constexpr bool is_done(Status status) {
   return status == FERRY_OK || (status >= FERRY_ERR_UNPROTECTED && status <= FERRY_ERR_RANKS_FAILED);
 }
+
+// Of two parts of one call. A part that was not carried out outranks a warning about another.
+constexpr Status worse(Status a, Status b) { return is_done(a) == is_done(b) ? std::max(a, b) : is_done(a) ? b : a; }
 
 // Says why this thread's current call is about to return `status`, where that is first understood.
 [[gnu::cold]] Status explain(Status status, std::string reason);

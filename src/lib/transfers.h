@@ -2,6 +2,7 @@
 // Thread-safe. Arguments have been checked.
 #pragma once
 
+#include <condition_variable>
 #include <list>
 
 #include "lib/ledger.h"
@@ -31,6 +32,8 @@ class Transfers {
   Status errand(ShardId shard, const Action& action, RequestId request, Patience patience = Patience::endless());
 
   Status flush(std::optional<Rank> target);
+  // The same, but it goes on warning for as long as earlier writes may have no mirror.
+  Status flush_and_vouch(std::optional<Rank> target);
 
   // The direct path, if the gate is open and this rank would overtake no write of its own by taking it.
   std::optional<DirectPath> direct_path(const Target& target, std::uint64_t reach);
@@ -48,6 +51,7 @@ class Transfers {
     Write write;
     std::vector<Rows> rows;
     std::vector<std::byte> bytes;
+    bool taken = false;  // A thread is handing it over.
   };
 
   Status get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request);
@@ -66,8 +70,10 @@ class Transfers {
   void write_unlogged(DirectPath& path, const Write& write, const Piece& piece);
   void hand_over(Flight& flight, RequestId request);
   bool defer(const Write& write, const Piece& piece);
+  Status write_deferred(const Deferred& rest);
   Status drain_backlog(std::optional<Rank> target);
   Status admit(ShardId shard);
+  Status admit_write(ShardId shard);
 
   DirectPath path_to(ShardId shard, SegmentId segment, std::uint64_t reach) const {
     return DirectPath(attachment_.memory(), shard, segment, reach, attachment_.seat());
@@ -78,9 +84,11 @@ class Transfers {
   Ledger& ledger_;
   Buffers& buffers_;
   Cache& cache_;
-  std::mutex backlog_mutex_;  // Taken before the ledger's.
+  std::mutex backlog_mutex_;  // Never held while waiting, or one stuck target would hold up all others.
+  std::condition_variable backlog_changed_;
   std::list<Deferred> backlog_;
   std::atomic<std::size_t> backlog_size_ = 0;
+  std::atomic<bool> needs_mirrors_ = false;  // This rank has written to a mirrored segment.
 };
 
 }  // namespace ferry

@@ -37,9 +37,14 @@ Status Transfers::admit(ShardId shard) {
   return has_backlog() ? drain_backlog(owner_of(shard)) : FERRY_OK;
 }
 
+Status Transfers::admit_write(ShardId shard) {
+  if (!needs_mirrors_.load(std::memory_order_relaxed) && !is_pinned(shard)) needs_mirrors_ = true;
+  return admit(shard);
+}
+
 // Acceptance is all or nothing: once one piece is in, the others follow, if need be from a copy.
 Status Transfers::write(const Write& whole, const Patch& patch, Partials* partials) {
-  Status status = admit(whole.shard);
+  Status status = admit_write(whole.shard);
   if (status != FERRY_OK) return status;
   bool accepted = false, deferring = false;
   const auto emit = [&](const Write& write, const Piece& piece) {
@@ -143,7 +148,7 @@ void Transfers::hand_over(Flight& flight, RequestId request) {
 Status Transfers::atomic(const Target& target, Action action, AtomicOperands operands, std::int64_t* old,
                          RequestId& request) {
   const ShardId shard = target.shard;
-  if (const Status status = admit(shard)) return status;
+  if (const Status status = admit_write(shard)) return status;
   Lock lock = ledger_.lock();
   if (const Status status = keep_order(lock, shard)) return status;
   if (DirectPath path = path_to(shard, action.segment, action.offset + action.bytes);
@@ -200,18 +205,42 @@ bool Transfers::defer(const Write& write, const Piece& piece) try {
   return false;
 }
 
+// Only the oldest piece for a target is ever taken, which keeps their order.
 Status Transfers::drain_backlog(std::optional<Rank> target) {
-  const std::lock_guard lock(backlog_mutex_);
-  for (auto rest = backlog_.begin(); rest != backlog_.end();) {
-    if (target && owner_of(rest->write.shard) != *target && owner_of(rest->write.owed) != *target) {
-      ++rest;
+  const auto covers = [&](const Deferred& rest) {
+    return !target || owner_of(rest.write.shard) == *target || owner_of(rest.write.owed) == *target;
+  };
+  std::unique_lock lock(backlog_mutex_);
+  std::size_t before = 0;
+  for (Patience waiting = patience();;) {
+    const auto rest = std::ranges::find_if(backlog_, covers);
+    if (rest == backlog_.end()) return FERRY_OK;
+    if (rest->taken) {
+      if (std::exchange(before, backlog_.size()) > backlog_.size()) waiting.renew();
+      if (const Status status = waiting.check(attachment_))
+        return status != FERRY_ERR_TIMEOUT
+                   ? status
+                   : explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment_.describe(rest->write.shard));
+      backlog_changed_.wait_for(lock, waiting.slice());
       continue;
     }
-    if (const Status status = write_piece(rest->write, {rest->rows, std::uint32_t(rest->bytes.size())})) return status;
-    rest = backlog_.erase(rest);
+    rest->taken = true;
+    lock.unlock();
+    const Status status = write_deferred(*rest);
+    lock.lock();
+    rest->taken = false;
+    backlog_changed_.notify_all();
+    if (status != FERRY_OK) return status;
+    backlog_.erase(rest);
     --backlog_size_;
+    waiting.renew();
   }
-  return FERRY_OK;
+}
+
+Status Transfers::write_deferred(const Deferred& rest) try {
+  return write_piece(rest.write, {rest.rows, std::uint32_t(rest.bytes.size())});
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_UNREACHABLE;  // It stays in the backlog.
 }
 
 Status Transfers::flush(std::optional<Rank> target) {
@@ -219,6 +248,13 @@ Status Transfers::flush(std::optional<Rank> target) {
     return status != FERRY_ERR_UNREACHABLE ? status : explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
   Lock lock = ledger_.lock();
   return ledger_.flush(lock, target);
+}
+
+Status Transfers::flush_and_vouch(std::optional<Rank> target) {
+  const Status status = flush(target);
+  if (status != FERRY_OK || !needs_mirrors_.load(std::memory_order_relaxed)) return status;
+  const NodeMemory& memory = attachment_.memory();
+  return (target ? memory.entry(*target).unprotected : memory.header().unprotected) ? FERRY_ERR_UNPROTECTED : FERRY_OK;
 }
 
 }  // namespace ferry

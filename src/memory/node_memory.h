@@ -43,6 +43,7 @@ struct RankEntry {
   std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
   std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
   std::atomic<std::uint8_t> phase;       // A Phase, for observers.
+  std::atomic<bool> unprotected;         // That shard is served with no mirror, in a job of several nodes.
   std::atomic<bool> lost[2];             // These three are indexed by is_pinned.
   std::atomic<std::uint32_t> epoch[2];
   std::atomic<Place> gate[2];
@@ -71,6 +72,7 @@ struct NodeHeader {
   std::uint32_t ample_cores;  // The machine's cores, if the job has one for each of its ranks and lanes there. Else 0.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
+  std::atomic<bool> unprotected;        // Some RankEntry says so.
   std::atomic<std::uint32_t> exits;     // Seats that have `exited` set.
   std::atomic<std::uint32_t> failures;  // As View::failures, before any rank can learn of one.
   std::atomic<Instant> member_until;    // Until then, no collective will complete without this node.

@@ -250,6 +250,8 @@ TEST(Crash, TheLastNodeCarriesOnUnprotected) {
     for (int target : {0, 1}) {
       add_pattern({segment, target, 0}, KiB, 2);
       EXPECT_STATUS(ferry_flush(target), FERRY_ERR_UNPROTECTED);
+      EXPECT_STATUS(ferry_flush(target), FERRY_ERR_UNPROTECTED) << "FERRY_OK would say that it is mirrored now";
+      EXPECT_STATUS(ferry_fence(), FERRY_ERR_UNPROTECTED);
       EXPECT_TRUE(holds_pattern({segment, target, 0}, KiB, 3));
     }
   });

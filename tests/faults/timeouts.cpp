@@ -1,5 +1,6 @@
 // Stopped processes that nobody takes over from: callers get errors in time, and can complete their work later.
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "faults/job.h"
@@ -135,6 +136,24 @@ TEST(StoppedAgent, AnAtomicThatTimedOutIsResumed) {
   });
 }
 
+// The caller's variable may have been on a stack that has unwound since.
+TEST(StoppedAgent, AnAtomicThatIsNotResumedLeavesItsOldValueAlone) {
+  Job job(without_failover(2, 1));
+  const ferry_address counter = {job.allocate(8), 1, 0};
+  static int64_t old;
+  job.pause_agent(1);
+  job.on(0, [=] {
+    expect_timeout(FERRY_ERR_TIMEOUT, [&] { return ferry_fetch_add(counter, FERRY_INT64, 2, &old, nullptr); });
+    old = 99;
+  });
+  job.resume(1);
+  job.on(0, [=] {
+    flush(1);
+    EXPECT_EQ(get(counter), 2u);
+    EXPECT_EQ(old, 99);
+  });
+}
+
 TEST(StoppedAgent, ALockThatTimedOutIsTakenByTheSameCall) {
   Job job(without_failover(2, 1));
   const ferry_address mutex = {job.allocate(8), 1, 0};
@@ -146,6 +165,24 @@ TEST(StoppedAgent, ALockThatTimedOutIsTakenByTheSameCall) {
     job.on(0, [=] { EXPECT_OK(patiently(lock_or_unlock)); });
   }
   job.on(1, [=] { EXPECT_EQ(get(mutex), 0u); });
+}
+
+// FERRY_ERR_TIMEOUT would say that a later flush completes the unlocking.
+TEST(StoppedAgent, AnUnlockWhoseFenceTimedOutSaysThatItWasNotAccepted) {
+  Job job(without_failover(2, 1));
+  const ferry_address mutex = {job.allocate(16), 1, 0};
+  job.on(0, [=] { EXPECT_OK(patiently([&] { return ferry_lock(mutex); })); });
+  job.pause_agent(1);
+  job.on(0, [=] {
+    put({mutex.segment, 1, 8}, 1);
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_unlock(mutex); });
+  });
+  job.resume(1);
+  job.on(0, [=] {
+    flush(1);
+    EXPECT_NE(get(mutex), 0u);
+    EXPECT_OK(patiently([&] { return ferry_unlock(mutex); }));
+  });
 }
 
 TEST(StoppedAgent, Trap8ALateReplyLeavesTheBufferAlone) {
@@ -193,6 +230,31 @@ TEST(StoppedAgent, Trap9ALargeWriteIsAcceptedWholeOrNotAtAll) {
   job.resume(1);
   job.on(0, [] { flush(1); });
   job.on(1, [=] { EXPECT_TRUE(holds_pattern(memory, 8 * MiB, accepted)); });
+}
+
+// One thread waits for the rest of a large write to be accepted, for as long as the agent is stopped.
+TEST(StoppedAgent, AThreadStuckOnALargeWriteHoldsUpNoOtherTarget) {
+  Job job(without_failover(4, 1));
+  const ferry_segment segment = job.allocate(8 * MiB);
+  const ferry_address stopped = {segment, 1, 0}, healthy = {segment, 2, 0};
+  job.pause_agent(1);
+  job.on(3, [=] {
+    const std::vector<uint64_t> words = pattern(8 * MiB, 1);
+    EXPECT_STATUS(ferry_put(stopped, words.data(), 8 * MiB, nullptr), FERRY_ERR_TIMEOUT);
+    std::atomic<int> timeouts = 0;
+    const std::jthread flusher([&](std::stop_token stop) {
+      while (!stop.stop_requested()) timeouts += ferry_flush(1) == FERRY_ERR_TIMEOUT;
+    });
+    int rounds = 0;
+    for (; timeouts < 3 && rounds < 20; ++rounds) {
+      std::this_thread::sleep_for(5ms);
+      put(healthy, rounds);
+    }
+    EXPECT_EQ(rounds, 20) << "the puts waited for the other thread's timeouts";
+  });
+  job.resume(1);
+  job.on(3, [] { flush(1); });
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern(stopped, 8 * MiB, 1)); });
 }
 
 TEST(StoppedAgent, ItsOwnRanksGetErrorsAndShareMemoryWithoutIt) {
