@@ -24,7 +24,7 @@ const SettingDefinition kDefinitions[] = {
      "crashes."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
-    {"FERRY_DIRECT_GETS", &Settings::direct_gets, "0", "0..4096",
+    {"FERRY_DIRECT_GETS", &Settings::direct_gets, "64", "0..4096",
      "Ranks send gets straight to other nodes' lanes if no agent then needs more connections than this. 0 relays all."},
     {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",
      "How long a rank or a lane polls before it sleeps, while the machine has cores to spare."},
