@@ -52,12 +52,10 @@ pid_t Node::start_rank(Rank rank, Command command) {
 
 std::optional<Rank> Node::on_exit(pid_t pid) {
   const std::optional<Rank> rank = processes_.extract(pid).mapped().rank;
-  if (rank) {
+  if (rank)
     unsent_ += nlohmann::json{{"exited", raw(*rank)}}.dump() + '\n';
-  } else {
+  else
     lifeline_ = {};
-    listener_ = {};  // Or a rank that came now would wait for ever.
-  }
   return rank;
 }
 
