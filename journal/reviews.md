@@ -1,0 +1,59 @@
+# Reviews
+
+What people found in code and tests that they had not written.
+
+## The library, the network and the agent
+
+The simulator does not run `src/lib`, `src/net` or `src/agent`, so they were read against `ferry.h`, its first version
+and `docs/model.md`.
+
+**Changed tests.**
+
+- db79fb5 is stricter. It adds a check that the fault happened, and only makes the victim claim first.
+- 98e53da is stricter. It checks the same part as before, and all the others too.
+- 16ba1b7 was weaker. It dropped the case of one rank freeing with a bad handle, which left the other ranks waiting,
+  and changed the header to fit. The library now passes that case, and it is back, with sealing and more handles. Its
+  other change stands: nothing promised that options of size 0 are refused.
+
+**Fixed, with a test.** All but the last were seen to fail first; the last is the case that 16ba1b7 had dropped.
+
+- A blocking atomic that timed out stored its old value during any later call, into a stack that might have unwound.
+  Now only the resumed request stores it.
+- With no second node left, only the first flush warned, and the next gave `FERRY_OK`, which means mirrored.
+- A thread that waited for a stuck large write held a mutex that every other thread's transfer needed, whatever its
+  target. In the test, one put to a healthy node outlasted three timeouts.
+- An unlock whose fence timed out gave `FERRY_ERR_TIMEOUT`, which says that a later flush completes it. It had not been
+  accepted, so it now gives `FERRY_ERR_UNREACHABLE`.
+- A forked child shared its parent's ops, and could finalize its parent's rank.
+- One rank's bad handle in a free, a seal or an accumulate-only phase left the others waiting.
+
+**Fixed from reading alone.** None of these was reproduced.
+
+- A dialler that awaited a step of the handshake sent nothing, probes included. If the other end gave up during a cut,
+  that link stayed silent for good. TCP keep-alives now run during the handshake.
+- Gets of other ranks could share a fetch that landed in a registered buffer. If its owner overwrote that meanwhile,
+  say with a second get, they copied wrong bytes, and could put them into the cache.
+- A request took the highest status of its parts, so `FERRY_ERR_UNPROTECTED` hid a reservation's `FERRY_ERR_NO_MEMORY`.
+- A warning left over from a refused collective was added by each rank alone. After a group's call the ranks could
+  differ, and `ferry_finalize` dropped it.
+- Unlocking a mutex that the rank did not hold swallowed its fence's warning or `FERRY_ERR_LOST`.
+- Request ids began again in a process's second job, so a stale one could name a live request.
+
+**Not fixed.**
+
+- `ferry_lock` waits for a live holder without a limit. The header and a test say so; the first design had every wait
+  on a lock end after `FERRY_TIMEOUT`.
+- A `ferry_lock` that timed out may still take the mutex. The caller must call it again: a flush does not tell, and
+  giving up may leave the mutex held.
+- The first header said that every value written to a segment of exact sums is rounded. A put or a direct store has no
+  type, and is rounded only by the first accumulate.
+- If a segment is sealed during a write access in place, ending it is refused, but the stores stay in the primary's copy
+  and never reach the mirror.
+- Without a launcher, the agent that hosts the view store ends when its own ranks have gone and one has failed. The
+  collectives of the other nodes can then wait for good. MPI ends such a job anyway.
+- A rank that has no memory for its copy of the values leaves `ferry_allreduce` without entering, and the others wait.
+- A bad handle in a group's call, or a malformed group on one member, leaves the other members waiting. Nothing says who
+  they are.
+
+**A wrong guess.** A second `ferry_init` under the launcher looked as if it would wait for ever on a socket that the
+launcher held. The launcher closes that socket once it has started. The behavioural suite now checks the refusal.
