@@ -41,6 +41,7 @@ void agent_small(Run& run);
 void agent_large(Run& run);
 void idle(Run& run);
 void hot(Run& run);
+void hot_counter(Run& run);
 void hot_neighbours(Run& run);
 
 // Adds the times of a barrier, a reduction and an allocation. The 64 segments stay allocated.

@@ -1,4 +1,5 @@
-// Everyone accumulates into one mirrored 64 KiB block of exact sums, with a fence after every 16.
+// Everyone accumulates into one mirrored 64 KiB block of exact sums, with a fence after every 16; or draws from one
+// word.
 #include <thread>
 
 #include "bench/arena.h"
@@ -34,6 +35,32 @@ void hot(Run& run) {
           "the slowest rank's rate against the mean");
   run.add("merged_ratio", 1.0 * reduced(merges, FERRY_SUM) / total, "share that merged before it travelled");
   arena.audit();
+}
+
+// Everyone draws from one mirrored counter, as fast as it can and then at the pace of Halcyon on 4,096 ranks.
+void hot_counter(Run& run) {
+  constexpr double kPace = 42'000;
+  const ferry_address counter = {patient::alloc(8), 0, 0};
+  std::int64_t drawn = 0;
+  const auto draw = [&](const std::string& name, Duration gap) {
+    barrier();
+    const std::uint64_t cpu_before = patient::node_counters().agent_cpu_ns;
+    std::int64_t claims = 0;
+    const Duration elapsed = time_of([&] {
+      const auto start = Clock::now();
+      for (; Clock::now() < start + run.duration / 2; ++claims) {
+        std::this_thread::sleep_until(start + gap * claims + gap * ferry_rank() / ferry_size());
+        patient::fetch_add(counter, 1);
+      }
+      drawn += claims = reduced(claims, FERRY_SUM);
+    });
+    run.add(name + "_claims_per_s", claims / apps::in_seconds(elapsed), "fetch-adds of all ranks on one word");
+    run.add(name + "_cpu_per_claim_us", (patient::node_counters().agent_cpu_ns - cpu_before) / 1e3 / claims,
+            "of the agent that serves it");
+  };
+  draw("flat_out", {});
+  draw("paced", apps::from_seconds(ferry_size() / kPace));
+  run.wrong += patient::fetch_add(counter, 0) != drawn;
 }
 
 // The last rank leaves the crowd and reads from the other ranks of node 0, while the hot block is on that node and

@@ -13,6 +13,7 @@ int main(int argc, char** argv) try {
                                                             {"agent-large", agent_large},
                                                             {"idle", idle},
                                                             {"hot", hot},
+                                                            {"hot-counter", hot_counter},
                                                             {"hot-neighbours", hot_neighbours},
                                                             {"footprint", footprint},
                                                             {"tables", tables}};

@@ -35,6 +35,7 @@ const Job kJobs[] = {
     {"idle", "idle", "idle", 9, 16},
     {"hot", "hot_unmerged", "hot", 16, 16, "FERRY_MERGE=off"},
     {"hot", "hot", "hot", 16, 16},
+    {"hot", "hot_counter", "hot-counter", 16, 16},
     {"hot", "hot_neighbours", "hot-neighbours", 16, 16},
     {"footprint", "footprint", "footprint", 16, 16},
 };

@@ -4,6 +4,6 @@ set -euo pipefail
 bench=("$1" bench --seconds 0.1 --nodes 3 --ranks-per-node 2)
 
 "${bench[@]}" --json | jq --exit-status '
-  length == 9 and all(.verified) and all(.[].figures[]; .value >= 0)
+  length == 10 and all(.verified) and all(.[].figures[]; .value >= 0)
   and .hot.figures.merged_to_unmerged_ratio.value > 0 and .hot_unmerged.figures.merged_ratio.value == 0'
 [[ $("${bench[@]}" footprint) == *"every answer was right"*" us "*barrier* ]]

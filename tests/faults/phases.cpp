@@ -117,6 +117,17 @@ TEST(Phase, LostPartialSumsSpoilTheWholeSegment) {
   });
 }
 
+TEST(Phase, HalcyonVerifiesThroughACrash) {
+  Cluster job(ring(5, 2),
+              {BINARY_DIRECTORY "/halcyon", "--mib-per-rank=4", "--tasks=3400", "--compute-us=1000", "--iterations=4"});
+  await("an iteration", [&] { return job.has_ended() || job.output().find("iteration 2") != std::string::npos; });
+  std::this_thread::sleep_for(150ms);
+  job.crash_node(0);
+  EXPECT_EQ(job.await_exit(), 0);
+  EXPECT_NE(job.output().find("verified=yes"), std::string::npos);
+  EXPECT_EQ(job.output().find("failovers=0"), std::string::npos);
+}
+
 // The victim stops as it stores the second of three totals, so the first is home already.
 class HalfwayThroughTheCommit : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(, HalfwayThroughTheCommit, testing::Bool(),
