@@ -30,9 +30,13 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
   const Duration lease = view_.rules().lease;
   // Silence counts only while we were listening.
   const Duration absent = last_poll_ != kNever && now - last_poll_ > lease / 4 ? now - last_poll_ : Duration{};
+  // The agents of a large job learn seconds apart that it has started, and cannot answer before.
+  if (last_poll_ == kNever)
+    starting_until_ = now + std::min<Duration>(view_.layout().nodes() / 64 * lease, view_.rules().expel / 2);
   last_poll_ = now;
   for (auto& [node, peer] : peers_) {
-    peer.heard_at = std::min(now, peer.heard_at + absent);
+    const bool may_be_starting = now < starting_until_ && peer.steady_from == kNever;
+    peer.heard_at = may_be_starting ? now : std::min(now, peer.heard_at + absent);
     auto& held = memory_.entry(node).lease;
     if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
     if (!peer.watched || now < peer.ping_at) continue;

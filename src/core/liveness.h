@@ -54,6 +54,7 @@ class Liveness {
   Outbox& outbox_;
   std::map<NodeId, Peer> peers_;
   Instant last_poll_ = kNever;
+  Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };
 
 }  // namespace ferry
