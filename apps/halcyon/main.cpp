@@ -65,6 +65,7 @@ bool run(Options options) {
   if (!options.no_cache) arrays.seal_input();
 
   int iteration = 0, redone = 0;
+  apps::Duration folding{};
   std::int64_t wrong = 0, tasks_done = 0;
   for (; iteration < options.iterations && wrong == 0; ++iteration) {
     Problem problem(shape, iteration);
@@ -81,7 +82,9 @@ bool run(Options options) {
       trace(options, "wait");
       const bool whole = options.seconds > 0 ? patient::allreduce({&done, 1}, FERRY_SUM) : patient::barrier();
       trace(options, "fold");
+      const auto fold_start = apps::Clock::now();
       arrays.end_sums();  // Whoever fails from here on has fenced all its tasks.
+      folding += apps::Clock::now() - fold_start;
       return whole;
     };
     meter.start();
@@ -105,8 +108,8 @@ bool run(Options options) {
   // Work that had to be redone takes time, and is not counted.
   trace(options, "end");
   const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);
-  print_once(arrays,
-             fmt::format("{} redone={} verified={}", meter.summarise(operations), redone, wrong == 0 ? "yes" : "no"));
+  print_once(arrays, fmt::format("{} fold_ms={:.0f} redone={} verified={}", meter.summarise(operations),
+                                 1e3 * apps::in_seconds(folding), redone, wrong == 0 ? "yes" : "no"));
   return wrong == 0;
 }
 
