@@ -27,6 +27,13 @@ and `docs/model.md`.
 - A forked child shared its parent's ops, and could finalize its parent's rank.
 - One rank's bad handle in a free, a seal or an accumulate-only phase left the others waiting.
 
+**Found by a fault test during the review.** `HalcyonCrash` "0 put 20 kill-node" once gave wrong elements. The root of a
+collective's tree released its own ranks before the outcome had left the node. As the output reads, rank 0 passed the
+check's reduction, began to clear the output and crashed; the survivors decided that reduction afresh, with a failure,
+and checked the cleared block. Now the root holds its ranks until another node has the outcome, and the scenario
+`NobodyLeavesACollectiveWhoseOutcomeIsOnOneNodeOnly` fails without that. `OutcomeOfANodeThatLeftTheTreeIsIgnored` had
+waited for two such early releases, so it now waits for a time instead. It still fails without its own remedy.
+
 **Fixed from reading alone.** None of these was reproduced.
 
 - A dialler that awaited a step of the handshake sent nothing, probes included. If the other end gave up during a cut,

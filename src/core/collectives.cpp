@@ -26,6 +26,8 @@ void Collectives::enter(Op& op) {
 void Collectives::on_message(NodeId from, const Message& message, Bytes payload) {
   Team& team = teams_[message.index];
   const std::uint64_t round = message.sequence;
+  const std::uint64_t finished_there = message.kind == Kind::outcome ? round : round - 1;
+  if (team.withheld && finished_there >= team.finished) release_all(message.index, team);
   if (message.kind != Kind::outcome && round == team.finished && round > 0)
     return send(from, Kind::outcome, message.index, round, team.outcome.encode());
   auto contribution = Contribution::decode(payload);
@@ -53,12 +55,18 @@ void Collectives::advance(std::uint64_t id, Team& team, Instant now, bool settle
     if (team.ask_at != kNever) team.ask_at = now;
   }
   const Tree& tree = team.tree;
+  if (team.withheld && tree.children.empty()) return release_all(id, team);
   if (tree.seats.empty()) return void(open_.erase(id));
 
-  // Nothing is acknowledged. Instead, whoever has waited for a while says again what it has, and asks around.
+  // Any message may be lost, so whoever has waited for a while says again what it has, and asks around.
   const std::uint64_t round = team.finished + 1;
   const bool overdue = now >= team.ask_at;
   if (overdue || team.ask_at == kNever) team.ask_at = now + view_.rules().lease / 8;
+  if (team.withheld) {
+    if (overdue)
+      for (NodeId child : tree.children) send(child, Kind::query, id, team.finished);
+    return;
+  }
   auto sum = settled && (overdue || !team.arrived) ? collect(team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
     std::uint32_t before = team.outcome.tally.survivors;
@@ -92,6 +100,7 @@ void Collectives::plant_tree(Team& team) const {
   if (!homes.contains(self)) return;
   const std::vector<NodeId> nodes(homes.begin(), homes.end());
   const std::size_t me = std::ranges::find(nodes, self) - nodes.begin();
+  team.tree.root = nodes[0];
   if (me > 0) team.tree.parent = nodes[(me - 1) / kFanOut];
   for (std::size_t child = me * kFanOut + 1; child <= (me + 1) * kFanOut && child < nodes.size(); ++child)
     team.tree.children.push_back(nodes[child]);
@@ -125,9 +134,16 @@ void Collectives::finish(std::uint64_t id, Team& team, Contribution outcome, Nod
   const std::vector<std::byte> encoded = team.outcome.encode();
   for (NodeId child : team.tree.children)
     if (child != source) send(child, Kind::outcome, id, team.finished, encoded);
+  // Asking about the next round tells the root that this one has arrived.
+  if (source == team.tree.root) send(source, Kind::query, id, team.finished + 1);
+  team.withheld = source == kNoNode && !team.tree.children.empty();
+  if (!team.withheld) release_all(id, team);
+}
+
+void Collectives::release_all(std::uint64_t id, Team& team) {
   for (const auto& [seat, entry] : team.entered) release(entry, team);
   team.entered.clear();
-  team.arrived = false;
+  team.arrived = team.withheld = false;
   team.ask_at = kNever;
   open_.erase(id);
 }

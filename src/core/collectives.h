@@ -4,6 +4,9 @@
 // failure makes a new tree, and messages count only between nodes that have seen the same failures. So in any one
 // tree, either some node finished the round earlier, and then never arrives, and its outcome spreads to those who ask;
 // or none did, and the root decides afresh. Never both.
+//
+// The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
+// a rank has acted on, even if that rank has failed since.
 #pragma once
 
 #include <map>
@@ -40,7 +43,7 @@ class Collectives {
   };
   struct Tree {
     std::uint32_t failures = UINT32_MAX;
-    NodeId parent = kNoNode;
+    NodeId root = kNoNode, parent = kNoNode;
     std::vector<NodeId> children;
     std::vector<std::uint32_t> seats;  // Of this node's surviving members.
   };
@@ -51,7 +54,8 @@ class Collectives {
     Contribution outcome;        // Of the last of them.
     std::map<std::uint32_t, Entry> entered;
     std::map<NodeId, Arrival> arrivals;
-    bool arrived = false;  // In this tree.
+    bool arrived = false;   // In this tree.
+    bool withheld = false;  // Those who have entered are of the finished round.
     Instant ask_at = kNever;
   };
 
@@ -59,6 +63,7 @@ class Collectives {
   void advance(std::uint64_t id, Team& team, Instant now, bool settled);
   std::optional<Contribution> collect(const Team& team) const;
   void finish(std::uint64_t id, Team& team, Contribution outcome, NodeId source);
+  void release_all(std::uint64_t id, Team& team);
   void release(const Entry& entry, const Team& team);
   Place keep_table(SegmentId segment, Bytes steps);
   void send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload = {});

@@ -71,10 +71,14 @@ TEST_P(Regression, OutcomeOfANodeThatLeftTheTreeIsIgnored) {
   job->network.cut(n0, n2);
   job->network.cut(n2, n0);
   pass(kLease / 4);  // Now n2 has repeated itself, and n0 will answer that late.
-  complete(r0, allreduce);
+  issue(r0, allreduce);
+  pass(kLease / 16);  // n0 has decided, and can tell nobody.
+  EXPECT_FALSE(is_idle(r0));
   job->cut(n1, n2, kLong);
   job->kill(r0);
-  await([&] { return is_idle(r1); });
+  await([&] { return job->view().failed_at(r0) != 0; });
+  pass(kLease / 4);  // So has n1, afresh.
+  EXPECT_FALSE(is_idle(r1));
   job->network.mend(n0, n2);
   job->network.mend(n2, n0);
   pass(kLease / 4);
@@ -141,6 +145,20 @@ TEST_P(Regression, CopyThatWasDamagedAfterItsImageWasSentAnswersNothing) {
   job->agent(n0).thread(0).pause_until(job->world.now() + kLease / 2);  // It will find the view and the get together.
   its_log.resume();
   complete(r4, get);
+}
+
+// Otherwise the root's ranks could act on an outcome that dies with their node, while the survivors decide another.
+TEST_P(Regression, NobodyLeavesACollectiveWhoseOutcomeIsOnOneNodeOnly) {
+  start();
+  for (NodeId child : {n1, n2}) job->network.cut(n0, child);
+  job->give_all({allreduce, segment});
+  pass(kLease / 2);
+  EXPECT_FALSE(is_idle(r0));
+  job->network.mend(n0, n2);
+  await([&] { return is_idle(r0); });
+  job->crash(n0, true);
+  await([&] { return is_idle(r2); });
+  EXPECT_EQ(job->process(r2).outcomes.begin()->second.back().warning, FERRY_OK);
 }
 
 TEST_P(Regression, ExpelledNodeSharesNoFetchFromBeforeAnUnsealing) {
