@@ -13,6 +13,6 @@ else()
   add_test(NAME sim.seeds COMMAND ferry-sim --seeds 1..5000 -j 4)
 endif()
 
-add_executable(sim_scenarios regressions_test.cpp traps_test.cpp)
+add_executable(sim_scenarios large_job_test.cpp regressions_test.cpp traps_test.cpp)
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 add_test(NAME sim.scenarios COMMAND sim_scenarios --gtest_brief=1)

@@ -1,6 +1,4 @@
 // Bugs that the core once had. journal/simulator.md tells how each was found.
-#include <set>
-
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -36,30 +34,6 @@ TEST_P(Regression, LeaseOfARestartedAgentIsWaitedOutThoughItsPredecessorIsGone) 
   job->kill_agent(n0, {});
   pass(kLease / 2);
   EXPECT_EQ(placement(r0).phase, Phase::orphaned);
-}
-
-TEST(Placement, RepairsAfterALossGoToDifferentNodes) {
-  constexpr std::uint32_t kNodes = 64, kSeats = 16;
-  constexpr NodeId kLost{60};
-  std::vector<std::uint32_t> node_of;
-  for (std::uint32_t rank = 0; rank < kNodes * kSeats; ++rank) node_of.push_back(rank / kSeats);
-  View view(node_of);
-  for (std::uint32_t node = 0; node < kNodes; ++node)
-    view.apply({.kind = EventKind::join,
-                .author = NodeId{node},
-                .incarnation = Incarnation{1},
-                .machine = node,
-                .cores = 8,
-                .rules = {1, kSeats, kLease, 10 * kLease}});
-
-  std::set<NodeId> new_mirrors;
-  for (std::uint32_t rank = 0; rank < node_of.size(); ++rank) {
-    const Placement shard = view.placement(shard_of(Rank{rank}, false));
-    if (shard.primary != kLost && shard.mirror != kLost) continue;
-    const NodeId survivor = shard.primary == kLost ? shard.mirror : shard.primary;
-    new_mirrors.insert(view.choose_mirror(Rank{rank}, survivor, [&](NodeId node) { return node != kLost; }));
-  }
-  EXPECT_EQ(new_mirrors.size(), 2 * kSeats);
 }
 
 TEST_P(Regression, OutcomeOfANodeThatLeftTheTreeIsIgnored) {

@@ -1,0 +1,75 @@
+// What shows only in a job with more nodes than the simulator runs.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "core/liveness.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint32_t kNodes = 256, kSeats = 16;
+constexpr Duration kLease = 2s;
+
+View started_job() {
+  std::vector<std::uint32_t> node_of;
+  for (std::uint32_t rank = 0; rank < kNodes * kSeats; ++rank) node_of.push_back(rank / kSeats);
+  View view(node_of);
+  for (std::uint32_t node = 0; node < kNodes; ++node)
+    view.apply({.kind = EventKind::join,
+                .author = NodeId{node},
+                .incarnation = Incarnation{1},
+                .machine = node,
+                .cores = 8,
+                .rules = {1, kSeats, kLease, 15 * kLease}});
+  return view;
+}
+
+TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {
+  constexpr NodeId kLost{250};
+  const View view = started_job();
+  std::set<NodeId> new_mirrors;
+  for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
+    const Placement shard = view.placement(shard_of(Rank{rank}, false));
+    if (shard.primary != kLost && shard.mirror != kLost) continue;
+    const NodeId survivor = shard.primary == kLost ? shard.mirror : shard.primary;
+    new_mirrors.insert(view.choose_mirror(Rank{rank}, survivor, [&](NodeId node) { return node != kLost; }));
+  }
+  EXPECT_EQ(new_mirrors.size(), 2 * kSeats);
+}
+
+// Nothing that is sent arrives.
+struct Void final : Outbox {
+  Instant time{1h};
+  Instant now() override { return time; }
+  void send(NodeId, const Message&, Bytes) override {}
+  bool congested(NodeId) override { return false; }
+  void wake(Op&) override {}
+  void propose(Event) override {}
+  void confirm(Instant) override {}
+};
+
+TEST(LargeJob, OnlyAPartnerThatHasNeverAnsweredGetsTimeToStart) {
+  constexpr NodeId kEarly{1}, kLate{2};
+  const View view = started_job();
+  const NodeShape shape{.ranks = kNodes * kSeats, .nodes = kNodes};
+  std::vector<std::byte> bytes(NodeMemory::bytes_needed(shape) + kPageBytes);
+  std::byte* base = &bytes[-reinterpret_cast<std::uintptr_t>(bytes.data()) % kPageBytes];
+  Void world;
+  Liveness liveness(NodeMemory::format(base, shape, view.layout()), view, world);
+  const auto pass = [&](Duration duration) {
+    for (const Instant end = world.time + duration; world.time < end; world.time += kLease / 16)
+      liveness.poll(world.time, view.version());
+  };
+
+  liveness.set_partners({kEarly, kLate}, world.time);
+  liveness.on_pong(kEarly, {.kind = Kind::pong});
+  pass(3 * kLease);
+  EXPECT_TRUE(liveness.is_silent(kEarly, world.time));
+  EXPECT_FALSE(liveness.is_silent(kLate, world.time));
+  pass(3 * kLease);
+  EXPECT_TRUE(liveness.is_silent(kLate, world.time));
+}
+
+}  // namespace
+}  // namespace ferry
