@@ -87,9 +87,11 @@ def check_mutexes(history: History):
         for count, section in enumerate(sections):
             # A rank that never unlocked may have been expelled long before it noticed.
             if section.status in DONE:
-                if holder and section.start + history.settings.skew < holder.left:
+                # With skewed clocks, the one that seems to have begun later may have been the earlier holder.
+                if holder and history.settings.skew < min(holder.left - section.start, section.left - holder.start):
                     yield Violation("mutex", "two ranks held it at once", (holder, section))
-                holder = section
+                if not holder or holder.left < section.left:
+                    holder = section
                 yield from _check_guarded_word(history, section, count, floor)
             if section.locked == "taken over" and not any(history.doomed(r, section.start) for r in history.ranks):
                 yield Violation("mutex", "it was taken over although no rank had failed", (section,))

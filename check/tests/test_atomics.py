@@ -54,6 +54,15 @@ class Mutexes(Story):
         self.hold(1, 2, 4, found=1)
         self.breaks("mutex")
 
+    def test_skew_may_swap_two_holders_but_hides_no_longer_overlap(self):
+        self.hold(0, 1, 3, found=1)
+        self.hold(1, 1.1, 1.2, found=0)
+        self.breaks("mutex")
+        self.skew = 0.5
+        self.breaks()
+        self.hold(2, 2, 4, found=2)
+        self.breaks("mutex")
+
     def test_unlocking_fences(self):
         self.hold(0, 1, 2, found=0)
         self.hold(1, 3, 4, found=1)
