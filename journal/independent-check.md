@@ -16,12 +16,12 @@ documents alone, most of it before the library existed. `check/PROMISES.md` says
 - **Resets by borrowing the socket** (`pidfd_getfd`, then `connect` to `AF_UNSPEC`). `ss -K` needs root, and nftables
   needs a namespace; this works in both modes.
 - **Short settings:** a lease of 0.5 or 1 s, a timeout of 0.75 to 6 s, and 12 s to expel. Calls then really time out, and
-  a job gets through a dozen faults in about a minute. The defaults were not run with faults.
+  a job gets through a dozen faults in about a minute. Only the run on 8 virtual machines used the defaults.
 - **`LOST` needs a reason:** two crashes, with neither a finished repair nor a confirmed write to that shard between them.
 
 ## Results
 
-All on one machine of 32 cores that other work kept at a load of 50 to 150, and at times far more. A restart counts as a fault, about one in
+These ran on one machine of 32 cores that other work kept at a load of 50 to 150, and at times far more. A restart counts as a fault, about one in
 ten. "Machines" are network namespaces with three etcd members; "local" is one launcher.
 
 | Library | Mode, seeds | Faults | Calls | Result |
@@ -53,7 +53,33 @@ first attempt, by wrong data and not only by a hang, without any change to the l
 
 **Records from elsewhere.** As a rehearsal, one clean job's records were stripped of the list of faults and of the six
 failed ranks' files, and one node's clock was moved by 40 ms. `judge --skew-ms 50` found nothing, and without the option it
-found 2,740 violations. These results include no real machines.
+found 2,740 violations.
+
+## 8 virtual machines
+
+One job at dca51aa, of 260 s, with the default lease, timeout and time to expel. Each machine had 4 cores and 3 ranks, and
+machines 0 to 2 each an etcd member. The clocks' measured offsets spanned 17 ms, and it was judged with `--skew-ms 25`
+and the list of faults.
+
+| Fault, in order | Outcome |
+|---|---|
+| Machine 3 paused for 10 s | no rank failed |
+| Machine 1, with its etcd member, cut off both ways for 12 s | no rank failed |
+| All that machine 4 sent lost for 10 s | no rank failed |
+| All that was sent to machine 2, with its etcd member, lost for 10 s | no rank failed |
+| Machine 6 paused for 40 s | its 3 ranks were expelled, and were told so on waking |
+| Machine 1, by then etcd's leader, destroyed | its 3 ranks were reported; their records end about 13 s earlier |
+
+The other 18 ranks finished, with no shard at risk. In 2,592,382 calls no data was wrong, and only unmirrored memory had
+a reason to be lost. **The run was not clean:** the checker reported three violations.
+
+- **`deadline`, twice; open.** Two fences that began just after the machine was destroyed timed out after 13.2 and 13.3 s,
+  where the rule allows 10 + 3. Four that began 2 s later ended at about the same moment; every other flush, read and atomic that
+  timed out in this fault took 10 s. Probably the failover, a lease and an election after the crash, counts as progress and restarts
+  the fence's clock. The header's "without progress" may allow that, and promise 5 does not mention it. The rule is unchanged.
+- **`mutex`, once; the checker was wrong.** It ordered two holders by starts 0.14 ms apart, on clocks 11 ms apart. On one
+  clock the first had left 7 ms before the second came, and they found 810 and 811. The rule now asks that neither order be
+  possible, and compares with the holder that leaves last; without skew it is no weaker. The same 7,635 sections then pass.
 
 ## Wrong guesses, and changes to the check
 
