@@ -34,6 +34,9 @@ and checked the cleared block. Now the root holds its ranks until another node h
 `NobodyLeavesACollectiveWhoseOutcomeIsOnOneNodeOnly` fails without that. `OutcomeOfANodeThatLeftTheTreeIsIgnored` had
 waited for two such early releases, so it now waits for a time instead. It still fails without its own remedy.
 
+Under MPICH, libarmci's last message was lost in 21 of 120 aborted jobs, which failed `armci.wild_pointer`. It now waits
+for the launcher to read the message, and none of 240 lost it.
+
 **Fixed from reading alone.** None of these was reproduced.
 
 - A dialler that awaited a step of the handshake sent nothing, probes included. If the other end gave up during a cut,

@@ -1,5 +1,8 @@
 #include "armci/job.h"
 
+#include <sys/ioctl.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <stdexcept>
@@ -25,6 +28,9 @@ void fail(std::string_view message, int code) {
   std::fprintf(stderr, "ferry: rank %d ends the job: %.*s\n", rank, static_cast<int>(message.size()), message.data());
   std::fflush(nullptr);
   if (code % 256 == 0) code = 1;
+  // MPICH's launcher drops whatever it has not read when the job is aborted.
+  for (int naps = 0, unread; naps < 1000 && ioctl(STDERR_FILENO, FIONREAD, &unread) == 0 && unread > 0; ++naps)
+    usleep(1000);
   if (main_thread) MPI_Abort(MPI_COMM_WORLD, code);
   std::_Exit(code);  // Other threads may not call MPI, and leave the rest to the launcher.
 }
