@@ -1,5 +1,7 @@
 #include "lib/op_pool.h"
 
+#include "memory/pages.h"
+
 namespace ferry {
 namespace {
 
@@ -31,7 +33,16 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t seat)
   for (std::uint32_t index = memory.shape().ops_per_seat; index-- > 0;) free_ops_.push_back(index);
 }
 
+// Lending from a huge page is cheaper, but only a rank that moves bulk data should pay for one. Pages can be gathered
+// only while none of them is lent.
+void OpPool::consider_huge_page(std::size_t bytes) {
+  if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || !by_shard_.empty()) return;
+  huge_ = true;
+  (void)reserve_pages(staging_, std::min(kHugePageBytes, memory_.shape().staging_bytes));
+}
+
 std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
+  consider_huge_page(bytes);
   Slot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
             .shard = shard,
             .node = memory_.entry(owner_of(shard)).home};

@@ -36,6 +36,7 @@ class OpPool {
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const Slot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
   bool take_pages(Slot& slot);
+  void consider_huge_page(std::size_t bytes);
 
   const NodeMemory& memory_;
   Op* ops_;
@@ -44,6 +45,8 @@ class OpPool {
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;
   std::size_t free_weight_, least_weight_;
+  std::size_t staged_ = 0;
+  bool huge_ = false;
   // Only targets with something in flight have an entry.
   std::pmr::unsynchronized_pool_resource entries_;
   std::pmr::unordered_map<ShardId, std::size_t> by_shard_{&entries_};

@@ -52,10 +52,23 @@ auto with_component(ferry_type type, Visit visit) {
   return alignment_of(type) == sizeof(float) ? visit(float{}) : visit(double{});
 }
 
+// Calls step(offset) for each element. The target is usually in no cache, and the processor's own prefetcher stops at
+// every page and does not run far enough ahead of a loop that computes.
+template <class T, class Step>
+[[gnu::always_inline]] inline void sweep(std::byte* to, std::size_t bytes, Step step) {
+  constexpr std::size_t kStride = 512, kAhead = 2 * KiB;
+  std::size_t at = 0;
+  for (; at + kAhead + kStride <= bytes; at += kStride) {
+    for (std::size_t line = 0; line < kStride; line += 64) __builtin_prefetch(to + at + kAhead + line, 1);
+#pragma GCC ivdep
+    for (std::size_t i = 0; i < kStride / sizeof(T); ++i) step(at + i * sizeof(T));
+  }
+  for (std::size_t i = 0; i < (bytes - at) / sizeof(T); ++i) step(at + i * sizeof(T));
+}
+
 template <class T>
 FERRY_VECTORISED void add(std::byte* to, const std::byte* from, std::size_t bytes) {
-  for (std::size_t i = 0; i < bytes / sizeof(T); ++i)
-    store<T>(to + i * sizeof(T), load<T>(to + i * sizeof(T)) + load<T>(from + i * sizeof(T)));
+  sweep<T>(to, bytes, [=](std::size_t at) { store<T>(to + at, load<T>(to + at) + load<T>(from + at)); });
 }
 
 // Adding and subtracting `coarse` rounds to the quantum. At `coarse` and above, every value is a multiple already.
@@ -66,11 +79,11 @@ FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::siz
     return (x + shift) - shift;
   };
   std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t> beyond = 0;
-  for (std::size_t i = 0; i < bytes / sizeof(T); ++i) {
-    const T sum = round(load<T>(to + i * sizeof(T))) + round(load<T>(from + i * sizeof(T)));
+  sweep<T>(to, bytes, [&](std::size_t at) {
+    const T sum = round(load<T>(to + at)) + round(load<T>(from + at));
     beyond |= std::abs(sum) < 2 * coarse ? 0 : 1;
-    store(to + i * sizeof(T), sum);
-  }
+    store(to + at, sum);
+  });
   return beyond == 0;
 }
 

@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint64_t kSweepBytes = 4 * MiB;
 constexpr std::uint64_t kCheckEvery = 16 * MiB;  // Asking the kernel what is spare costs tens of microseconds.
 
+std::uint64_t alignment_for(std::uint64_t bytes) { return bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes; }
+
 }  // namespace
 
 Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
@@ -20,7 +22,7 @@ Place Heap::allocate(std::uint64_t bytes) {
   bytes = round_up(bytes, kPageBytes);
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get()) return {};
-  const auto start = free_.take(bytes, bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes);
+  const auto start = free_.take(bytes, alignment_for(bytes));
   if (start) allowance_.set(allowance_.get() - bytes);
   return Place{start.value_or(0)};
 }
@@ -41,7 +43,7 @@ void Heap::release(Place place, std::uint64_t bytes) {
 
 Place Heap::allocate_books(std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  const auto start = free_.take(round_up(bytes, kPageBytes), kPageBytes);
+  const auto start = free_.take(round_up(bytes, kPageBytes), alignment_for(bytes));
   FERRY_CHECK(start);  // The heap has more address space than the limit lets segments take.
   return Place{*start};
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "memory/heap.h"
+#include "memory/pages.h"
 
 namespace ferry {
 
@@ -17,7 +18,7 @@ class Spool {
   // For up to kMaxPayload bytes. It keeps what it has taken from the heap, which the shards' quotas bound.
   std::byte* take(std::size_t bytes) {
     std::vector<std::byte*>& free = free_of(bytes);
-    if (free.empty()) return memory_.at(heap_.allocate_books(round_up(bytes, kStep)));
+    if (free.empty()) grow(free, round_up(bytes, kStep));
     std::byte* buffer = free.back();
     free.pop_back();
     return buffer;
@@ -25,10 +26,18 @@ class Spool {
   void give_back(std::byte* buffer, std::size_t bytes) { free_of(bytes).push_back(buffer); }
 
  private:
+  // The kernel looks up every page that it is lent, so a spool that is in earnest use grows by huge ones.
+  void grow(std::vector<std::byte*>& free, std::size_t size) {
+    const std::size_t bytes = ++growths_ > 4 ? kHugePageBytes : size;
+    std::byte* start = memory_.at(heap_.allocate_books(bytes));
+    (void)reserve_pages(start, bytes);
+    for (std::size_t at = bytes / size * size; at > 0; at -= size) free.push_back(start + at - size);
+  }
   std::vector<std::byte*>& free_of(std::size_t bytes) { return free_[(bytes - 1) / kStep]; }
 
   NodeMemory memory_;
   Heap& heap_;
+  std::size_t growths_ = 0;
   std::vector<std::byte*> free_[kMaxPayload / kStep];
 };
 
