@@ -75,8 +75,15 @@ int release(void* own_base, const ARMCI_Group& group) {
   return 0;
 }
 
-// Local buffers come from ferry where that can save a copy.
-constexpr armci_size_t kSmallestAgentBuffer = 16 * 1024;
+[[noreturn, gnu::cold, gnu::noinline]] void refuse_pointer(const void* pointer, int rank) {
+  char message[128];
+  std::snprintf(message, sizeof message, "%p is not in memory that ARMCI_Malloc gave for rank %d", pointer, rank);
+  fail(message);
+}
+
+// Local buffers come from ferry where that can save a copy. Large ones do not, because ferry backs a buffer with memory
+// at once: Global Arrays takes tens of megabytes for every product of matrices, and may touch only a few pages.
+constexpr armci_size_t kSmallestAgentBuffer = 16 * 1024, kLargestAgentBuffer = 1024 * 1024;
 std::mutex buffers_mutex;
 std::unordered_set<void*> agent_buffers;
 
@@ -101,14 +108,15 @@ ferry_address locate(const void* pointer, int rank) {
   if (address >= kFar) {
     const std::size_t index = (address - kFar) >> kOffsetBits;
     if (index < segments.size() && segments[index].id) return {segments[index], rank, address % (1ull << kOffsetBits)};
-  } else if (auto next = std::ranges::upper_bound(near_parts, address, {}, &NearPart::base);
-             next != near_parts.begin()) {
-    const NearPart& part = next[-1];
+  } else if (!near_parts.empty()) {
+    // Without branches, since successive calls name different parts and would defeat the predictor.
+    const NearPart* found = near_parts.data();
+    for (std::size_t count = near_parts.size(); count > 1; count -= count / 2)
+      found += found[count / 2].base <= address ? count / 2 : 0;
+    const NearPart& part = *found;
     if (part.rank == rank && address - part.base < part.bytes) return {part.segment, rank, address - part.base};
   }
-  char message[128];
-  std::snprintf(message, sizeof message, "%p is not in memory that ARMCI_Malloc gave for rank %d", pointer, rank);
-  fail(message);
+  refuse_pointer(pointer, rank);
 }
 
 void forget_memory() {
@@ -133,7 +141,8 @@ int ARMCI_Free_memdev(void* own_base) { return release(own_base, job.world); }
 
 void* ARMCI_Malloc_local(armci_size_t bytes) {
   void* buffer;
-  if (bytes < kSmallestAgentBuffer || ferry_buffer_alloc(bytes, &buffer) != FERRY_OK) return std::malloc(bytes);
+  const bool suits = bytes >= kSmallestAgentBuffer && bytes <= kLargestAgentBuffer;
+  if (!suits || ferry_buffer_alloc(bytes, &buffer) != FERRY_OK) return std::malloc(bytes);
   const std::lock_guard lock(buffers_mutex);
   agent_buffers.insert(buffer);
   return buffer;

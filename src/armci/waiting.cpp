@@ -23,13 +23,14 @@ void Patience::endure(ferry_status status) {
 
 // Yielding is quickest while cores are free. On a crowded machine it gives away a whole time slice, whereas a thread
 // that naps is let back in at once. A nap is a small part of the wait so far, which bounds what it can add.
+// Nobody wakes a rank from its nap, and a collective may meet one at each of its steps, so polling lasts longer here.
 void Backoff::pause() {
   constexpr Duration kSlowYield = 500us, kCrowdedFor = 50ms, kShortestNap = 1us, kLongestNap = 1ms;
   thread_local Instant crowded_until;
   const Instant now = Clock::now();
   const Duration waited = now - start_;
-  if (waited >= job.settings.spin || now < crowded_until)
-    return std::this_thread::sleep_for(std::clamp(waited / 16, kShortestNap, kLongestNap));
+  if (waited >= 64 * job.settings.spin || now < crowded_until)
+    return std::this_thread::sleep_for(std::clamp(waited / 64, kShortestNap, kLongestNap));
   sched_yield();
   if (Clock::now() - now > kSlowYield) crowded_until = now + kCrowdedFor;
 }

@@ -14,6 +14,7 @@ thread_local RequestId interrupted_atomic;
   if (const Status status = client.find(from, FERRY_READ, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
+  if (const auto rows = patch.as_one_run(); rows && client.transfers.try_get(target, *rows)) return FERRY_OK;
   RequestId id{};
   const Status status = client.transfers.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);
@@ -110,7 +111,7 @@ ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_r
   return in_job(__func__, [&](Client& client) { return put(client, to, {from, to.offset, bytes}, request); });
 }
 
-ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
+[[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
   return in_job(__func__, [&](Client& client) { return get(client, from, {to, from.offset, bytes}, request); });
 }
 

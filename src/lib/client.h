@@ -28,6 +28,9 @@ struct Client {
 
   Status check_rank(int rank) const {
     if (std::uint32_t(rank) < attachment.ranks()) return FERRY_OK;
+    return no_such_rank(rank);
+  }
+  [[gnu::cold, gnu::noinline]] static Status no_such_rank(int rank) {
     return explain(FERRY_ERR_ARGUMENT, "there is no rank " + std::to_string(rank));
   }
   Status find(ferry_segment handle, Segment*& segment) const {

@@ -59,12 +59,16 @@ void Ledger::launched(Flight& flight, Flight::Use use, RequestId id) {
   flight.serial = ++serial_;
   if (id != RequestId::none) ++request(id).flights;
   reads_ += flight.is_read();
-  if (flight.is_write()) {
-    Writes& writes = writes_[flight.slot.shard];
-    ++writes.all;
-    writes.relayed += use != Flight::Use::direct_write;
-  }
+  if (flight.is_write()) count_write(flight, +1);
   flying_.push_back(&flight);
+}
+
+void Ledger::count_write(const Flight& flight, int change) {
+  const int relayed = flight.use != Flight::Use::direct_write ? change : 0;
+  const auto writes = writes_.try_emplace(flight.slot.shard).first;
+  writes->second.relayed += relayed;
+  if ((writes->second.all += change) == 0) writes_.erase(writes);
+  relayed_writes_.store(relayed_writes_ + relayed, std::memory_order_release);
 }
 
 // ---- Completion ----
@@ -87,9 +91,7 @@ void Ledger::land(Flight& flight) {
   }
   reads_ -= flight.is_read();
   if (flight.is_write()) {
-    const auto writes = writes_.find(shard);
-    writes->second.relayed -= flight.use != Flight::Use::direct_write;
-    if (--writes->second.all == 0) writes_.erase(writes);
+    count_write(flight, -1);
     if (flight.use != Flight::Use::errand) note(flight.owed, status);
   }
   if (flight.request != RequestId::none) {

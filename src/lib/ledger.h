@@ -1,5 +1,5 @@
 // The rank's side of every op that the agent has: what to do when it is done, and who is waiting for it.
-// One mutex guards it all. Every function but `lock` needs it held, and those that take the Lock drop it to sleep.
+// One mutex guards it all. Functions need it held unless they say otherwise, and those that take the Lock drop it to sleep.
 #pragma once
 
 #include <deque>
@@ -70,6 +70,8 @@ class Ledger {
 
   // ---- Writes ----
 
+  // Needs no lock. It may be true for writes that are done, but is never false for one that is not.
+  bool may_have_relayed_writes() const { return relayed_writes_.load(std::memory_order_acquire) > 0; }
   // Whether a write to the shard is unfinished; with `relayed`, one that the direct path would overtake.
   bool has_writes(ShardId shard, bool relayed);
   // The last of them, if it is an unfinished accumulate just like this.
@@ -93,6 +95,7 @@ class Ledger {
 
   Request& request(RequestId id) { return requests_[std::uint32_t(raw(id)) - 1]; }
   void close(RequestId id);
+  void count_write(const Flight& flight, int change);
   void reap();
   void land(Flight& flight);
   template <class Awaited>
@@ -113,6 +116,7 @@ class Ledger {
   std::vector<std::uint32_t> free_requests_;
   std::pmr::unsynchronized_pool_resource entries_;
   std::pmr::unordered_map<ShardId, Writes> writes_{&entries_};  // Of those in flying_.
+  std::atomic<std::uint32_t> relayed_writes_ = 0;  // Over all shards.
   std::map<ShardId, Status> notes_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -21,6 +22,9 @@ struct Rows {
 struct Piece {
   std::span<const Rows> rows;
   std::uint32_t bytes;
+
+  Piece(std::span<const Rows> some, std::uint32_t total) : rows(some), bytes(total) {}
+  explicit Piece(const Rows& only) : Piece({&only, 1}, only.remote.bytes * only.remote.count) {}
 
   bool is_contiguous() const { return rows.size() == 1 && rows[0].remote.count == 1; }
   // `model`, with this piece's range or number of runs.
@@ -83,13 +87,27 @@ class Patch {
   // Only for a patch that passed the check.
   std::uint64_t bytes() const { return is_one_row() ? bytes_ : bytes_in_rows(); }
 
+  // The whole of a small row or rectangle, which most patches are. Only for a patch that passed the check.
+  std::optional<Rows> as_one_run() const {
+    if (is_one_row() && bytes_ > 0 && bytes_ <= kMaxPayload)
+      return Rows{{offset_, 0, std::uint32_t(bytes_), 1}, local_, 0};
+    if (shape_ == nullptr || shape_->dimensions != 2) return std::nullopt;
+    const std::size_t bytes = shape_->count[0], count = shape_->count[1];
+    const std::size_t stride = shape_->remote_stride[1], local_stride = shape_->local_stride[1];
+    if (bytes * count == 0 || bytes * count > kMaxPayload / 2) return std::nullopt;
+    if (count == 1 || (stride == bytes && local_stride == bytes))
+      return Rows{{offset_, 0, std::uint32_t(bytes * count), 1}, local_, 0};
+    return Rows{{offset_, stride, std::uint32_t(bytes), std::uint32_t(count)}, local_, local_stride};
+  }
+
   // Calls emit(const Piece&) until it returns false. Only for a patch that passed the check.
   template <class Emit>
   void cut(Emit emit) const {
+    if (const auto rows = as_one_run()) return void(emit(Piece(*rows)));
     if (!is_one_row()) return cut_rows(std::ref(emit));
     for (std::size_t at = 0; at < bytes_; at += kMaxPayload) {
       const Rows row{{offset_ + at, 0, std::uint32_t(std::min(bytes_ - at, kMaxPayload)), 1}, local_ + at, 0};
-      if (!emit(Piece{{&row, 1}, row.remote.bytes})) return;
+      if (!emit(Piece(row))) return;
     }
   }
 

@@ -24,7 +24,7 @@ Status Transfers::get(const Target& target, const Patch& patch, RequestId* reque
 
 std::optional<DirectPath> Transfers::direct_path(const Target& target, std::uint64_t reach) {
   if (attachment_.memory().gate_of(target.shard).load(std::memory_order_relaxed) == Place{}) return std::nullopt;
-  if (target.segment->sealing == 0) {
+  if (target.segment->sealing == 0 && (has_backlog() || ledger_.may_have_relayed_writes())) {
     const Lock lock = ledger_.lock();
     if (has_backlog() || ledger_.has_writes(target.shard, true)) return std::nullopt;
   }
@@ -36,23 +36,16 @@ Status Transfers::get_piece(const Target& target, const Action& model, const Pie
   auto path = direct_path(target, piece.reach());
   if (!path && model.has(Action::sealed)) return get_sealed(target, model, piece, request);
   if (!path) return fetch(target, model, piece, request);
-  if (read_directly(*path, model, piece)) return FERRY_OK;
+  if (read_directly(*path, *target.segment, piece)) return FERRY_OK;
   // With a mirror, the agent knows when the bytes are durable. Without, it is only a matter of finding them at rest.
   if (!path->is_logged()) {
     if (const Status status = lock_patiently(attachment_, *path, target.shard, piece.stripes(model.segment)))
       return status;
-    const bool read = read_directly(*path, model, piece);
+    const bool read = read_directly(*path, *target.segment, piece);
     path->unlock();
     if (read) return FERRY_OK;
   }
   return fetch(target, model, piece, request);
-}
-
-bool Transfers::read_directly(DirectPath& path, const Action& model, const Piece& piece) {
-  if (!path.begin_read(piece.stripes(model.segment), model.has(Action::sealed))) return false;
-  const sanitizer::OptimisticReads optimistic;
-  piece.copy_from(path.base(), 0);
-  return path.end_read() && path.may_trust(Clock::now);
 }
 
 // A contiguous piece is taken line by line. A strided one can use the cache if it lies within a single line.
@@ -69,7 +62,7 @@ Status Transfers::get_sealed(const Target& target, const Action& model, const Pi
     const std::uint64_t offset = first.remote.offset + at;
     bytes = std::min<std::uint64_t>(piece.bytes - at, kLine - offset % kLine);
     const Rows part{{offset, 0, bytes, 1}, first.local + at, 0};
-    if (const Status status = get_from_line(target, model, {{&part, 1}, bytes}, request)) return status;
+    if (const Status status = get_from_line(target, model, Piece(part), request)) return status;
   }
   return FERRY_OK;
 }
@@ -95,7 +88,7 @@ Status Transfers::fetch(const Target& target, const Action& model, const Piece& 
                         const CacheKey* line) {
   const Rows whole{
       {line ? line->start : 0, 0, line ? std::uint32_t(std::min(Cache::kLineBytes, target.size - line->start)) : 0, 1}};
-  const Piece asked = line ? Piece{{&whole, 1}, whole.remote.bytes} : piece;
+  const Piece asked = line ? Piece(whole) : piece;
   const Action action = asked.describe(model);
   const Place in_place = !line && piece.is_contiguous() ? buffers_.place_of(piece.rows[0].local, piece.bytes) : Place{};
   Lock lock = ledger_.lock();

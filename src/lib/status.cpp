@@ -33,6 +33,8 @@ Status explain(Status status, std::string reason) {
   return status;
 }
 
+Status explain(Status status, const char* reason) { return explain(status, std::string(reason)); }
+
 void report(const char* call, Status status) {
   const auto [explained, reason] = std::exchange(explanation, {});
   last_error = std::string(call) + ": " + (explained == status ? reason + ": " : "") + kWords[status].advice + " (" +

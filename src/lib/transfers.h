@@ -22,6 +22,14 @@ class Transfers {
   Transfers(const Attachment& attachment, Ledger& ledger, Buffers& buffers, Cache& cache)
       : attachment_(attachment), ledger_(ledger), buffers_(buffers), cache_(cache) {}
 
+  // Copies straight from this node's memory if nothing stands in the way. Otherwise `get` must start from the beginning.
+  [[gnu::always_inline]] bool try_get(const Target& target, const Rows& rows) {
+    const Piece piece(rows);
+    DirectPath path = path_to(target.shard, target.segment->id, piece.reach());
+    return path && !has_backlog() && !ledger_.may_have_relayed_writes() && !attachment_.is_lost(target.shard) &&
+           read_directly(path, *target.segment, piece);
+  }
+
   // Where `request` is null these wait; otherwise it is set to what remains to be waited for, if anything.
   Status get(const Target& target, const Patch& patch, RequestId* request);
   Status put(const Target& target, const Patch& patch);
@@ -55,7 +63,12 @@ class Transfers {
   };
 
   Status get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request);
-  bool read_directly(DirectPath& path, const Action& model, const Piece& piece);
+  static bool read_directly(DirectPath& path, const Segment& segment, const Piece& piece) {
+    if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
+    const sanitizer::OptimisticReads optimistic;
+    piece.copy_from(path.base(), 0);
+    return path.end_read() && path.may_trust(Clock::now);
+  }
   Status get_sealed(const Target& target, const Action& model, const Piece& piece, RequestId& request);
   Status get_from_line(const Target& target, const Action& model, const Piece& piece, RequestId& request);
   // With `line`, fetches all of that and not just the piece.
