@@ -8,8 +8,8 @@ foreach(mpi openmpi mpich)
     continue()
   endif()
   set(target ferry-armci-${mpi})
-  add_library(${target} SHARED atomics.cpp completion.cpp groups.cpp job.cpp memory.cpp messages.cpp transfers.cpp
-                               waiting.cpp watch.cpp)
+  add_library(${target} SHARED atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp
+                               spares.cpp transfers.cpp waiting.cpp watch.cpp)
   target_include_directories(${target} PUBLIC include)
   target_compile_definitions(${target} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(${target} PUBLIC PkgConfig::${mpi} PRIVATE ferry ferry_base)

@@ -77,10 +77,7 @@ int ARMCIX_Destroy_mutexes_hdl(armcix_mutex_hdl_t set) {
 int ARMCIX_Trylock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) { return swap_mutex(set, mutex, rank, 1); }
 
 void ARMCIX_Lock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) {
-  for (Backoff backoff; swap_mutex(set, mutex, rank, 1); backoff.pause()) {
-    int found;  // The holder may be waiting for a message from here.
-    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, set->group.comm, &found, MPI_STATUS_IGNORE);
-  }
+  for (Backoff backoff; swap_mutex(set, mutex, rank, 1); backoff.pause()) let_mpi_progress();
 }
 
 void ARMCIX_Unlock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) {

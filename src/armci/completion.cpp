@@ -6,6 +6,7 @@
 #include <deque>
 #include <mutex>
 
+#include "armci/meeting.h"
 #include "armci/waiting.h"
 #include "base/ids.h"
 
@@ -96,11 +97,10 @@ void fence_all() {
   patiently(ferry_fence);
 }
 
-// Not ferry_barrier: MPI must make progress meanwhile, or a rank that waits for a message from here never arrives.
 // Everything is fenced even for a group, because Global Arrays writes to outsiders and then syncs only the members.
 void barrier(const ARMCI_Group& group) {
   fence_all();
-  await([&](MPI_Request* request) { MPI_Ibarrier(group.comm, request); });
+  meet(group);
 }
 
 }  // namespace ferry::armci

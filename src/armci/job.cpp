@@ -9,6 +9,7 @@
 #include <string>
 
 #include "armci/completion.h"
+#include "armci/meeting.h"
 #include "armci/memory.h"
 #include "armci/waiting.h"
 #include "armci/watch.h"
@@ -80,12 +81,14 @@ int start(MPI_Comm comm) {
   job.domain_size = find_domain_size(job.world.size);
   job.domain = split_world(job.world.rank / job.domain_size);
   job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
+  open_meeting_place();
   return 0;
 }
 
 void stop() {
   barrier(job.world);
   stop_watching();
+  close_meeting_place();
   forget_memory();
   patiently(ferry_finalize);
   for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) ARMCI_Group_free(group);

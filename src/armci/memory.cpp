@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "armci/completion.h"
+#include "armci/meeting.h"
+#include "armci/spares.h"
 #include "armci/waiting.h"
 
 namespace ferry::armci {
@@ -46,8 +48,8 @@ void* name_part(std::size_t index, int rank) {
   return pointer;
 }
 
-void free_segment(ferry_segment segment) {
-  patiently([&] { return ferry_free(segment); });
+void free_segment(ferry_segment segment, const ARMCI_Group& group) {
+  group.size == job.world.size ? keep_spare(segment) : patiently([&] { return ferry_free(segment); });
   segments[index_of(segment.id)] = {};
   std::erase_if(near_parts, [&](const NearPart& part) { return part.segment.id == segment.id; });
 }
@@ -59,7 +61,7 @@ int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
   segments.resize(std::max(segments.size(), index + 1));
   segments[index] = segment;
   for (int i = 0; i < group.size; ++i) bases[i] = name_part(index, group.members[i]);
-  if (std::count(bases, bases + group.size, nullptr) == group.size) free_segment(segment);  // Nobody could name it.
+  if (std::count(bases, bases + group.size, nullptr) == group.size) free_segment(segment, group);  // It has no name.
   return 0;
 }
 
@@ -67,11 +69,9 @@ int release(void* own_base, const ARMCI_Group& group) {
   // A rank whose part is empty learns from the others which allocation is meant.
   ferry_segment segment = own_base ? locate(own_base, job.world.rank).segment : ferry_segment{};
   fence_all();
-  await([&](MPI_Request* request) {
-    MPI_Iallreduce(MPI_IN_PLACE, &segment.id, 1, MPI_UINT64_T, MPI_BOR, group.comm, request);
-  });
+  combine(group, &segment.id, 1, MPI_UINT64_T, MPI_BOR);
   if (segment.id && index_of(segment.id) == segments.size()) fail("the ranks are freeing different allocations");
-  if (segment.id) free_segment(segment);
+  if (segment.id) free_segment(segment, group);
   return 0;
 }
 
@@ -94,11 +94,18 @@ ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group) {
   const ferry_alloc_options options{.size = sizeof options,
                                     .unmirrored = 1,
                                     .sums = job.settings.sums == "relaxed" ? FERRY_SUMS_RELAXED : FERRY_SUMS_SERIAL};
-  barrier(group);  // MPI makes no progress inside ferry, so nobody may enter while a member still needs it to.
+  // MPI makes no progress inside ferry, so nobody may enter while a member still needs it to: both ways meet first.
+  fence_all();
   ferry_segment segment;
+  if (group.size != job.world.size) {
+    meet(group);
+    patiently([&] { return ferry_alloc_group(group.members, group.size, bytes, &options, &segment); });
+    return segment;
+  }
+  if (const auto spare = take_spare(bytes)) return *spare;
   patiently([&] {
-    return group.size == job.world.size ? ferry_alloc(bytes, &options, &segment)
-                                        : ferry_alloc_group(group.members, group.size, bytes, &options, &segment);
+    const ferry_status status = ferry_alloc(bytes, &options, &segment);
+    return status == FERRY_ERR_NO_MEMORY && free_spares() ? ferry_alloc(bytes, &options, &segment) : status;
   });
   return segment;
 }
@@ -120,6 +127,7 @@ ferry_address locate(const void* pointer, int rank) {
 }
 
 void forget_memory() {
+  forget_spares();
   segments.clear();
   near_parts.clear();
 }

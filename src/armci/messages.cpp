@@ -7,6 +7,7 @@
 #include <span>
 
 #include "armci/completion.h"
+#include "armci/meeting.h"
 #include "armci/waiting.h"
 
 namespace ferry::armci {
@@ -59,9 +60,7 @@ void reduce(const ARMCI_Group& group, void* values, int count, std::string_view 
   with_type(type, values, [&](auto* typed, MPI_Datatype datatype) {
     if (name.starts_with("abs"))
       for (auto& value : std::span(typed, count)) value = std::abs(value);
-    await([&](MPI_Request* request) {
-      MPI_Iallreduce(MPI_IN_PLACE, values, count, datatype, reduction_named(name), group.comm, request);
-    });
+    combine(group, values, count, datatype, reduction_named(name));
   });
 }
 

@@ -47,7 +47,8 @@ int issue(const Operation& operation, int rank, Completion completion, auto put,
 }
 
 // Inlined into each caller, where the operation is known.
-[[gnu::always_inline]] inline int contiguous(const Operation& operation, void* local, const void* remote, int bytes, int rank, Completion when) {
+[[gnu::always_inline]] inline int contiguous(const Operation& operation, void* local, const void* remote, int bytes,
+                                             int rank, Completion when) {
   if (bytes == 0) return 0;
   const ferry_address at = locate(remote, rank);
   return issue(

@@ -7,6 +7,8 @@
 #include <string>
 #include <thread>
 
+#include "base/futex.h"
+
 namespace ferry::armci {
 
 void Patience::endure(ferry_status status) {
@@ -22,17 +24,25 @@ void Patience::endure(ferry_status status) {
 }
 
 // Yielding is quickest while cores are free. On a crowded machine it gives away a whole time slice, whereas a thread
-// that naps is let back in at once. A nap is a small part of the wait so far, which bounds what it can add.
-// Nobody wakes a rank from its nap, and a collective may meet one at each of its steps, so polling lasts longer here.
-void Backoff::pause() {
-  constexpr Duration kSlowYield = 500us, kCrowdedFor = 50ms, kShortestNap = 1us, kLongestNap = 1ms;
+// that naps is let back in at once. Returns false if it is time to nap instead.
+bool Backoff::yield(Duration for_at_most) {
+  constexpr Duration kSlowYield = 500us, kCrowdedFor = 50ms;
   thread_local Instant crowded_until;
   const Instant now = Clock::now();
-  const Duration waited = now - start_;
-  if (waited >= 64 * job.settings.spin || now < crowded_until)
-    return std::this_thread::sleep_for(std::clamp(waited / 64, kShortestNap, kLongestNap));
+  if (now - start_ >= for_at_most || now < crowded_until) return false;
   sched_yield();
   if (Clock::now() - now > kSlowYield) crowded_until = now + kCrowdedFor;
+  return true;
+}
+
+// Nobody wakes a rank from this nap, so it begins late, and is a small part of the wait so far.
+void Backoff::pause() {
+  if (!yield(64 * job.settings.spin))
+    std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - start_) / 64, 1us, kLongestNap));
+}
+
+void Backoff::pause(std::atomic<std::uint32_t>& word, std::uint32_t value) {
+  if (!yield(job.settings.spin)) sleep_while(word, value, kLongestNap);
 }
 
 }  // namespace ferry::armci

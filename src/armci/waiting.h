@@ -1,6 +1,8 @@
 // ARMCI's callers ignore errors, so here every wait ends in success, or in the end of the job with a message.
 #pragma once
 
+#include <atomic>
+
 #include "armci/job.h"
 #include "base/clock.h"
 
@@ -37,10 +39,22 @@ void exactly_once(int target, Call call) {
 class Backoff {
  public:
   void pause();
+  // The same, where the other rank will change `word` from `value` and wake this one.
+  void pause(std::atomic<std::uint32_t>& word, std::uint32_t value);
 
  private:
+  static constexpr Duration kLongestNap = 1ms;  // MPI makes no progress meanwhile.
+
+  bool yield(Duration for_at_most);
+
   Instant start_ = Clock::now();
 };
+
+// For a rank that waits outside MPI: whoever it waits for may be waiting for a message from here.
+inline void let_mpi_progress() {
+  int found;
+  MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, job.world.comm, &found, MPI_STATUS_IGNORE);
+}
 
 // Completes the non-blocking MPI call that `start` makes with the request that it is given.
 template <class Start>

@@ -1,5 +1,6 @@
 // The rank's side of every op that the agent has: what to do when it is done, and who is waiting for it.
-// One mutex guards it all. Functions need it held unless they say otherwise, and those that take the Lock drop it to sleep.
+// One mutex guards it all. Functions need it held unless they say otherwise, and those that take the Lock drop it to
+// sleep.
 #pragma once
 
 #include <deque>
@@ -116,7 +117,7 @@ class Ledger {
   std::vector<std::uint32_t> free_requests_;
   std::pmr::unsynchronized_pool_resource entries_;
   std::pmr::unordered_map<ShardId, Writes> writes_{&entries_};  // Of those in flying_.
-  std::atomic<std::uint32_t> relayed_writes_ = 0;  // Over all shards.
+  std::atomic<std::uint32_t> relayed_writes_ = 0;               // Over all shards.
   std::map<ShardId, Status> notes_;
 };
 

@@ -22,7 +22,8 @@ class Transfers {
   Transfers(const Attachment& attachment, Ledger& ledger, Buffers& buffers, Cache& cache)
       : attachment_(attachment), ledger_(ledger), buffers_(buffers), cache_(cache) {}
 
-  // Copies straight from this node's memory if nothing stands in the way. Otherwise `get` must start from the beginning.
+  // Copies straight from this node's memory if nothing stands in the way. Otherwise `get` must start from the
+  // beginning.
   [[gnu::always_inline]] bool try_get(const Target& target, const Rows& rows) {
     const Piece piece(rows);
     DirectPath path = path_to(target.shard, target.segment->id, piece.reach());

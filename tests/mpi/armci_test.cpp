@@ -175,6 +175,31 @@ TEST(Armci, ReducesAndSelects) {
   EXPECT_EQ(record[1], 2);
 }
 
+TEST(Armci, ReductionsOfAnyLengthFollowEachOther) {
+  for (int round = 0; round < 50; ++round)
+    for (const int count : {1, 1000, 100'000}) {
+      if (count > 1000 && round % 10 != 0) continue;
+      std::vector<long> values(count, long{round} << 8 * me);
+      armci_msg_lgop(values.data(), count, "+");
+      EXPECT_EQ(std::ranges::count(values, round * 0x01010101L), count);
+    }
+}
+
+// More sizes than are kept as spares. Rank 1 alone varies its own, so the others must not reuse what fits only them.
+TEST(Armci, MemoryThatIsUsedAgainIsZeroedAndFitsEveryRank) {
+  for (int round = 0; round < 150; ++round) {
+    const auto count = [&](int rank) { return rank == 1 ? 1 + (round % 2 ? round : round % 3) : 8; };
+    void* bases[kRanks];
+    ARMCI_Malloc(bases, count(me) * sizeof(int));
+    std::vector<int> values(count(next), -1);
+    ARMCI_Get(bases[next], values.data(), values.size() * sizeof(int), next);
+    EXPECT_THAT(values, Each(0));
+    std::ranges::fill(values, 7);
+    ARMCI_Put(values.data(), bases[next], values.size() * sizeof(int), next);
+    ARMCI_Free(bases[me]);
+  }
+}
+
 TEST(Armci, MpiMakesProgressInCollectives) {
   std::vector<char> large(1 << 24, me);
   MPI_Request request = MPI_REQUEST_NULL;
