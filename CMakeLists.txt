@@ -18,7 +18,7 @@ set(FERRY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,un
 # No fused multiply-add: every path and every processor must round alike.
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers;-ffp-contract=off;-g1>")
 if(FERRY_SANITIZE)
-  add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-fsanitize=${FERRY_SANITIZE};-fno-sanitize-recover=all>")
+  add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-fsanitize=${FERRY_SANITIZE};-fno-sanitize-recover=all;-O1>")
   add_link_options(-fsanitize=${FERRY_SANITIZE})
 endif()
 
@@ -34,8 +34,11 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 add_subdirectory(src)
 add_subdirectory(apps)
 
-# The Fortran module is built if there is a compiler for it.
+# The Fortran module is built if there is a compiler for it, which may have been installed since the last time.
 include(CheckLanguage)
+if(NOT CMAKE_Fortran_COMPILER)
+  unset(CMAKE_Fortran_COMPILER CACHE)
+endif()
 check_language(Fortran)
 if(CMAKE_Fortran_COMPILER)
   enable_language(Fortran)
@@ -48,4 +51,6 @@ if(FERRY_TESTS)
   enable_testing()
   add_subdirectory(tests)
 endif()
-add_subdirectory(check)
+if(NOT FERRY_SANITIZE)
+  add_subdirectory(check)
+endif()

@@ -9,4 +9,6 @@ add_subdirectory(lib)
 add_subdirectory(inspect)
 add_subdirectory(launcher)
 add_subdirectory(cli)
-add_subdirectory(armci)
+if(NOT FERRY_SANITIZE)  # The MPIs are not built with the sanitizers.
+  add_subdirectory(armci)
+endif()
