@@ -168,10 +168,11 @@ void View::arrived() {
   for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, ++nodes_per_machine[info.machine]);
   if (2 * packing_ > nodes_.size()) packing_ = 1;
 
-  // Lanes get half of a node's share of the cores. More than four only add connections.
+  // Lanes get the cores that ranks leave, and at least a quarter. More lanes mean more connections, which cost too.
   const NodeInfo& first = *std::ranges::max_element(nodes_, {}, &NodeInfo::joins);
   const std::uint32_t share = first.cores / std::ranges::count(nodes_, first.kernel, &NodeInfo::kernel);
-  if (rules_.lanes == 0) rules_.lanes = std::clamp(share / 2, 1u, std::min(4u, layout_->ranks() / layout_->nodes()));
+  const std::uint32_t ranks = layout_->ranks() / layout_->nodes(), spare = share - std::min(share, ranks);
+  if (rules_.lanes == 0) rules_.lanes = std::clamp(std::max(spare, share / 4), 1u, std::min(4u, ranks));
   rules_.lanes = std::min(rules_.lanes, kMaxLanes);
 
   // An agent that has been restarted already gets its copies by repair, like any later one.
