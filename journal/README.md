@@ -1,0 +1,33 @@
+# The journal
+
+One page for each decision: the problem, the options with their figures, the choice, and what went wrong on the way.
+A page tells what was known when it was written. [The architecture](../docs/architecture.md) tells how things are now.
+
+| Design | |
+|---|---|
+| [addressing](addressing.md) | Addresses, and metadata that does not grow with the job |
+| [locking](locking.md) | How ranks and the agent write to the same mirrored memory |
+| [buffers](buffers.md) | Who owns a payload, and until when |
+| [failover](failover.md) | Leases, repairs, and cutting off a failed node |
+| [view-store](view-store.md) | Agreeing through a log of events |
+| [launcher](launcher.md) | Leaving no process behind |
+| [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
+| [counters](counters.md) | Reading a job from outside, and what that costs |
+
+| Speed | |
+|---|---|
+| [baseline](baseline.md) | The first version that ran, for comparison |
+| [cache](cache.md) | The cache of sealed segments |
+| [spinning](spinning.md) | When to poll and when to sleep |
+| [lending](lending.md) | Sending payloads without copying them |
+| [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |
+| [hot-blocks-at-scale](hot-blocks-at-scale.md) | An accumulate-only phase against a merging tree |
+| [scale-one-machine](scale-one-machine.md) | What 4,096 ranks on one machine showed |
+
+| Checking | |
+|---|---|
+| [halcyon-check](halcyon-check.md) | Checking every element of a large result cheaply |
+| [real-process-tests](real-process-tests.md) | Stopping and killing real processes at the right moment |
+| [simulator](simulator.md) | The simulator, the Spin model and the fuzzers |
+| [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
+| [reviews](reviews.md) | What people found in code that they had not written |

@@ -1,0 +1,11 @@
+if(FERRY_SANITIZE)
+  return()
+endif()
+
+find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
+add_test(NAME docs.references COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/references.py $<TARGET_FILE:ferry_cli>)
+foreach(document README.md docs/guide.md docs/clusters.md docs/global-arrays.md)
+  cmake_path(GET document STEM name)
+  add_test(NAME docs.${name} COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/examples.py ${document} ${PROJECT_BINARY_DIR})
+  set_tests_properties(docs.${name} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 2)
+endforeach()

@@ -1,0 +1,45 @@
+# Runs docs/clusters.md in a network namespace that has the page's addresses. All that it starts ends with it.
+if [[ ${1-} != inside ]]; then
+  isolated=(unshare --map-root-user --net --pid --fork --kill-child --mount-proc)
+  "${isolated[@]}" true || exit 77
+  exec "${isolated[@]}" bash -euxo pipefail "$0" inside
+fi
+ip link set lo up
+for host in 1 2 3; do ip address add 10.0.0.$host/32 dev lo; done
+
+mkdir bin
+PATH=$PWD/bin:$PWD/build/bin:$PATH
+printf '#!/bin/sh\nexec %s --mib-per-rank 0.25 --tasks 256\n' "$PWD/build/bin/halcyon" >bin/halcyon
+chmod +x bin/halcyon
+source blocks.sh
+
+# Each member gets its own name and address, as the page says.
+names=(- a b c)
+for host in 1 2 3; do
+  sed "s/--name a/--name ${names[host]}/; s|/var/tmp/etcd|etcd$host|; /-urls/s/10.0.0.1/10.0.0.$host/g" etcd.sh |
+    ETCD_UNSUPPORTED_ARCH=$(dpkg --print-architecture) bash &>"etcd$host.log" &
+done
+export ETCD=http://10.0.0.1:2379,http://10.0.0.2:2379,http://10.0.0.3:2379
+
+# on_each COUNT COMMAND...: runs the command that many times at once, with a number from 0 in $machine.
+on_each() {
+  local pids=() pid
+  for ((machine = 0; machine < $1; ++machine)); do
+    "${@:2}" &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do wait "$pid"; done
+}
+
+by_hand() { bash -c "$(sed "s/--machine 0/--machine $machine/" machine.sh)"; }
+on_each 4 by_hand >by-hand.out
+grep verified=yes by-hand.out
+
+# In Slurm's place, on two machines. Its own options are not checked.
+task() { SLURM_JOB_ID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_NODES=2 SLURM_NODEID=$machine "$@"; }
+srun() {
+  while [[ $1 == --* ]]; do shift; done
+  on_each 2 task "$@"
+}
+source batch.sh >batch.out
+grep verified=yes batch.out
