@@ -9,7 +9,7 @@ from pathlib import Path
 from .processes import spawn, wait_until
 
 INTERFACE = "eth0"
-STORE_ADDRESS = "10.77.0.250"
+STORE_ADDRESS = "10.214.0.250"
 
 
 def why_not() -> str | None:
@@ -58,7 +58,7 @@ class Network:
 
     @staticmethod
     def address(machine: int) -> str:
-        return f"10.77.0.{machine + 1}"
+        return f"10.214.0.{machine + 1}"
 
     def cut(self, name: str, links: set[tuple]) -> None:
         """Silently drops what each link's first end sends to its second. An end is a machine, or "store"."""
