@@ -8,8 +8,8 @@
  *  - One rank's writes to one target apply in the order issued, exactly once, and its later gets see them.
  *  - A get shows another rank's write only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
- *  - A wait on another node ends after FERRY_TIMEOUT without progress. Only collectives and ferry_lock wait longer,
- *    and only for ranks that have not failed.
+ *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
+ *    Only collectives and ferry_lock wait longer, and only for ranks that have not failed.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and

@@ -61,6 +61,8 @@ class Patience {
   static Patience endless() { return Patience(Duration::max()); }
 
   void renew() { waited_ = {}; }
+  Duration limit() const { return limit_; }
+  Duration waited() const { return waited_; }
   Duration slice() const { return std::min(kSlice, limit_ - waited_); }
   // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
   Status check(const Attachment& attachment);

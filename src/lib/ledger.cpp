@@ -4,6 +4,7 @@
 
 #include "base/futex.h"
 #include "lib/meters.h"
+#include "lib/shard_clocks.h"
 
 namespace ferry {
 
@@ -107,19 +108,22 @@ void Ledger::land(Flight& flight) {
 // Sleeps on the newest op that is awaited, since the older ones are usually done by the time that it is.
 template <class Awaited>
 Status Ledger::await(Lock& lock, Patience patience, Awaited awaited) {
-  for (std::size_t before = 0;;) {
+  ShardClocks clocks(patience.limit());
+  for (Patience awake = Patience::endless();;) {
     reap();
-    const Flight* newest = nullptr;
-    std::size_t count = 0;
-    for (const Flight* flight : flying_)
-      if (awaited(*flight)) newest = flight, ++count;
-    if (newest == nullptr) return FERRY_OK;
-    const bool progress = std::exchange(before, count) != count;
-    Status status = patience.check(attachment_);
-    if (progress && status != FERRY_ERR_EXPELLED) patience.renew(), status = FERRY_OK;
-    if (status == FERRY_ERR_TIMEOUT) explain(status, "no answer from " + attachment_.describe(newest->slot.shard));
-    if (status != FERRY_OK) return status;
-    sleep_on(lock, *newest, patience.slice());
+    const auto newest =
+        std::find_if(flying_.rbegin(), flying_.rend(), [&](Flight* flight) { return awaited(*flight); });
+    if (newest == flying_.rend()) return FERRY_OK;
+    if (const Status status = awake.check(attachment_)) return status;
+    if (clocks.are_due(awake.waited())) {
+      for (const Flight* flight : flying_)
+        if (awaited(*flight)) clocks.count(flight->slot.shard);
+      if (const auto silent = clocks.silent_shard(awake.waited()))
+        return attachment_.has_lost_agent()
+                   ? FERRY_ERR_EXPELLED
+                   : explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(*silent));
+    }
+    sleep_on(lock, **newest, clocks.interval());
   }
 }
 
@@ -222,13 +226,16 @@ Status Ledger::await_writes(Lock& lock, ShardId shard) {
   });
 }
 
+Status Ledger::await_owed(Lock& lock, std::optional<Rank> target) {
+  if (writes_.empty()) return FERRY_OK;
+  return await(lock, Patience(attachment_.settings().timeout), [&, until = serial_](const Flight& flight) {
+    return flight.is_write() && (!target || owner_of(flight.owed) == *target) && flight.serial <= until;
+  });
+}
+
 Status Ledger::flush(Lock& lock, std::optional<Rank> target) {
   const auto covers = [&](ShardId shard) { return !target || owner_of(shard) == *target; };
-  Status worst = FERRY_OK;
-  if (!writes_.empty())
-    worst = await(lock, Patience(attachment_.settings().timeout), [&, until = serial_](const Flight& flight) {
-      return flight.is_write() && covers(flight.owed) && flight.serial <= until;
-    });
+  Status worst = await_owed(lock, target);
   if (worst != FERRY_OK) return worst;
   std::erase_if(notes_, [&](const auto& note) {
     if (covers(note.first) && note.second > worst)

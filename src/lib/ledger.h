@@ -78,7 +78,8 @@ class Ledger {
   // The last of them, if it is an unfinished accumulate just like this.
   bool repeats(ShardId shard, const Action& action) const;
   Status await_writes(Lock& lock, ShardId shard);
-  // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
+  // Both wait for the writes issued so far, to one target or to all. A flush also gives the worst that they met.
+  Status await_owed(Lock& lock, std::optional<Rank> target);
   Status flush(Lock& lock, std::optional<Rank> target);
   void note(ShardId shard, Status status);  // For the flush that covers it.
 

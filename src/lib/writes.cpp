@@ -244,9 +244,15 @@ Status Transfers::write_deferred(const Deferred& rest) try {
 }
 
 Status Transfers::flush(std::optional<Rank> target) {
-  if (const Status status = has_backlog() ? drain_backlog(target) : FERRY_OK)
-    return status != FERRY_ERR_UNREACHABLE ? status : explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
   Lock lock = ledger_.lock();
+  if (has_backlog()) {
+    // What is under way comes first, or the time spent on one shard's backlog would not count for another's silence.
+    if (const Status status = ledger_.await_owed(lock, target)) return status;
+    lock.unlock();
+    if (const Status status = drain_backlog(target))
+      return status != FERRY_ERR_UNREACHABLE ? status : explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
+    lock.lock();
+  }
   return ledger_.flush(lock, target);
 }
 

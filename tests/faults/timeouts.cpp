@@ -99,6 +99,32 @@ TEST(StoppedAgent, CallersGetErrorsOthersCarryOnAndASecondFlushSucceeds) {
   job.on_all([=] { EXPECT_TRUE(holds_pattern(stopped, 4 * KiB, 5)); });
 }
 
+// Node 1 stays stopped. Nodes 2 to 7 come back one by one, each within a timeout of the last, so a fence that took
+// their answers for progress would end only after all of them. In the second round node 2 has a large write to finish.
+TEST(StoppedAgent, AnswersFromOtherNodesDoNotProlongAFence) {
+  for (size_t bytes : {size_t{8}, 8 * MiB}) {
+    Job job(without_failover(8, 1));
+    const ferry_segment segment = job.allocate(bytes, {.unmirrored = true});
+    for (int node = 1; node < 8; ++node) job.pause_agent(node);
+    job.on(0, [=] {
+      for (int rank = 1; rank < 8; ++rank) put({segment, rank, 0}, 0);
+      const std::vector<uint64_t> words = pattern(bytes, 1);
+      EXPECT_STATUS(ferry_put({segment, 2, 0}, words.data(), bytes, nullptr), bytes > 8 ? FERRY_ERR_TIMEOUT : FERRY_OK);
+    });
+    job.start(0, [] {
+      EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT);
+      EXPECT_PRED_FORMAT2(testing::IsSubstring, "node 1", ferry_last_error());
+    });
+    int node = 2;
+    for (; node < 8 && (std::this_thread::sleep_for(600ms), !job.has_finished(0)); ++node) job.resume(node);
+    EXPECT_LT(node, 8) << "the fence lasted for 3.6 timeouts";
+    job.finish(0);
+    for (node = 1; node < 8; ++node) job.resume(node);
+    job.on(0, [] { EXPECT_OK(patiently(ferry_fence)); });
+    job.on(1, [=] { EXPECT_TRUE(holds_pattern({segment, 2, 0}, bytes, 1)); });
+  }
+}
+
 TEST(StoppedAgent, AFlushWaitsForTheMirrorOnEveryPath) {
   Job job(without_failover(3, 2));
   const ferry_segment segment = job.allocate(64);
