@@ -9,7 +9,7 @@
  *  - A get shows another rank's write only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
- *    Only collectives and ferry_lock wait longer, and only for ranks that have not failed.
+ *    Only collectives wait longer, and only for ranks that have not failed.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -231,7 +231,11 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
 
 /* A mutex is a zeroed, aligned 8-byte word of exposed memory. Unlocking begins with a fence.
  * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held.
- * After FERRY_ERR_UNREACHABLE or FERRY_ERR_TIMEOUT from either, make the same call again. */
+ * Locking waits while the mutex changes hands. Once every attempt for FERRY_TIMEOUT has found the same live rank
+ * holding it, locking gives FERRY_ERR_UNREACHABLE: nothing was taken, and the caller may call again or give up. After
+ * FERRY_ERR_TIMEOUT from either call, or FERRY_ERR_UNREACHABLE from unlocking, the same thread must make the same call
+ * again. A lock that gave FERRY_ERR_TIMEOUT may still take the mutex, and only calling again tells: a flush does not,
+ * and giving up may leave the mutex held until the rank fails. */
 ferry_status ferry_lock(ferry_address mutex);
 ferry_status ferry_unlock(ferry_address mutex);
 

@@ -264,7 +264,12 @@ contains
   subroutine ferry_lock(mutex, stat)
     type(ferry_address), intent(in) :: mutex
     integer, intent(out), optional :: stat
-    call report(c_lock(mutex), stat)
+    integer(c_int) :: status
+    do
+      status = c_lock(mutex)
+      if (present(stat) .or. (status /= FERRY_ERR_UNREACHABLE .and. status /= FERRY_ERR_TIMEOUT)) exit
+    end do
+    call report(status, stat)
   end subroutine
 
   subroutine ferry_unlock(mutex, stat)

@@ -1,6 +1,7 @@
 ! ferry for Fortran. ferry.h says what each call guarantees; this module differs from it only in form:
 !
 !  - Calls are subroutines with an optional last argument `stat`. Without it, an error stops the program with a message.
+!    Only ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section
 !    of it that begins at the address.

@@ -8,8 +8,10 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
   Claim& mine = claim(key);
   if (mine.held) return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
-  std::int64_t expected = 0;
+  std::int64_t expected = 0, holder = 0;
+  Instant held_since{};
   for (Duration nap = 5us;;) {
+    const Instant asked = Clock::now();
     const Status status = swap(target, offset, mine, {me(), expected});
     if (!is_done(status)) return status;
     if (mine.swap.value == me() && mine.old == mine.swap.expected) {
@@ -23,6 +25,9 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
     expected = orphaned ? mine.old : 0;
     if (orphaned) continue;
     if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
+    if (std::exchange(holder, mine.old) != mine.old) held_since = Clock::now();
+    if (holder != 0 && asked - held_since >= attachment_.settings().timeout)
+      return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(holder - 1) + " still holds the mutex");
     Meters::sleeping_on_mutex(target.shard, Rank(mine.old - 1));
     // At random, so that waiters do not keep arriving in the same order.
     std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));

@@ -28,18 +28,37 @@ TEST(StoppedRank, ItsMemoryIsStillServed) {
   job.resume(0);
 }
 
-TEST(StoppedRank, ACollectiveAndAMutexWaitForItBeyondTheTimeout) {
+TEST(StoppedRank, ACollectiveWaitsForItAndALockSaysToCallAgain) {
   Job job(without_failover(2, 2));
   const ferry_address mutex = {job.allocate(8), 2, 0};
   job.on(1, [=] { EXPECT_OK(patiently([&] { return ferry_lock(mutex); })); });
+  const uint64_t held = job.on(1, [=] { return get(mutex); });
   job.pause_rank(1);
-  job.start(0, [=] { EXPECT_OK(ferry_lock(mutex)); });
   for (int rank : {2, 3}) job.start(rank, [] { EXPECT_OK(ferry_barrier()); });
-  std::this_thread::sleep_for(2s);
-  for (int rank : {0, 2, 3}) EXPECT_FALSE(job.has_finished(rank));
+  job.on(0, [=] {
+    for (int call = 0; call < 2; ++call) {
+      const auto start = std::chrono::steady_clock::now();
+      expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_lock(mutex); });
+      EXPECT_GE(std::chrono::steady_clock::now() - start, 1s);
+      EXPECT_PRED_FORMAT2(testing::IsSubstring, "rank 1 ", ferry_last_error());
+      EXPECT_EQ(get(mutex), held);
+    }
+  });
+  for (int rank : {2, 3}) EXPECT_FALSE(job.has_finished(rank));
   job.resume(0);
   job.on(1, [=] { EXPECT_OK(patiently([&] { return ferry_unlock(mutex); })); });
-  job.finish(0);
+  job.on(0, [=] {
+    flush(2);
+    EXPECT_EQ(get(mutex), 0u) << "a call that gave up took the mutex later";
+    EXPECT_OK(ferry_lock(mutex));
+    EXPECT_NE(get(mutex), 0u);
+  });
+  // A call that is waiting when the holder lets go takes the mutex, and not before.
+  job.start(1, [=] { EXPECT_OK(patiently([&] { return ferry_lock(mutex); })); });
+  std::this_thread::sleep_for(200ms);
+  EXPECT_FALSE(job.has_finished(1));
+  job.on(0, [=] { EXPECT_OK(patiently([&] { return ferry_unlock(mutex); })); });
+  job.finish(1);
   for (int rank : {0, 1}) job.start(rank, [] { EXPECT_OK(patiently(ferry_barrier)); });
   job.finish_all();
 }

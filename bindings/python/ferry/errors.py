@@ -75,7 +75,7 @@ def check(status, result=None):
 
 
 def persist(call, *arguments):
-    """For calls that may be repeated whichever way they timed out. It ends, because a silent node is expelled."""
+    """For calls that may be repeated whichever way they timed out. A silent node is expelled in the end."""
     while _BY_STATUS[status := call(*arguments)] in (Unreachable, Timeout):
         pass
     return status

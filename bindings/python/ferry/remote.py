@@ -113,7 +113,9 @@ class RemoteArray:
     # ---- Mutexes, on a view of one 8-byte element that starts as zero ----
 
     def lock(self):
-        """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank."""
+        """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank, and Unreachable, with
+        nothing taken, if one holder keeps it for FERRY_TIMEOUT. After Timeout, call it again.
+        locked() waits through both."""
         check(lib.ferry_lock(self._word(8)))
 
     def unlock(self):
