@@ -50,10 +50,6 @@ Status Accesses::end(void* pointer) {
   Status status = FERRY_OK;
   if (access.mode == FERRY_WRITE && segment.id != access.segment)
     status = explain(FERRY_ERR_ARGUMENT, "the segment was freed during the access");
-  else if (access.mode == FERRY_WRITE && segment.sealing != 0)
-    status = explain(FERRY_ERR_STATE, "the segment was sealed during the access");
-  else if (access.mode == FERRY_WRITE && segment.accumulating)
-    status = explain(FERRY_ERR_STATE, "an accumulate-only phase began during the access");
   else if (access.mode == FERRY_WRITE && (access.copy || access.hold))
     status = transfers_.put(access.target, Patch(pointer, access.offset, access.bytes));
 
@@ -65,6 +61,12 @@ Status Accesses::end(void* pointer) {
   else if (access.hold)
     *access.hold = 0;
   return status;
+}
+
+bool Accesses::is_writing(SegmentId segment) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(
+      open_, [&](const auto& open) { return open.second.segment == segment && open.second.mode == FERRY_WRITE; });
 }
 
 void Accesses::tidy() {

@@ -16,6 +16,7 @@ class Accesses {
 
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer);
   Status end(void* pointer);
+  bool is_writing(SegmentId segment);
   void tidy();
 
  private:

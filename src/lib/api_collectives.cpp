@@ -125,11 +125,18 @@ Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
   });
 }
 
+// Stores in place reach the mirror only when their access ends, which is a put. So nothing may bar puts before then.
+void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment) {
+  if (client.accesses.is_writing(segment.id))
+    rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
+}
+
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
   return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
     if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
+    if (sealed) refuse_while_writing(client, rounds, *segment);
     if (sealed && client.attachment.memory().shape().nodes > 1) client.cache.grow();
     const Status status = rounds.run();
     if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
@@ -140,6 +147,7 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
 // Partial sums only save traffic, so where there is no room for them the phase goes ahead without.
 Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   if (segment.sealing != 0) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is sealed"));
+  refuse_while_writing(client, rounds, segment);
   if (const Status status = rounds.run()) return status;
   if (std::exchange(segment.accumulating, true)) return FERRY_OK;
   PartialPlan plan(client.attachment, segment, rounds.failures());

@@ -57,5 +57,21 @@ TEST_P(OnEveryPath, LastingPointersAreForUnmirroredMemoryOfTheSameNode) {
   expect_model();
 }
 
+// Stores in place reach the mirror only when the access ends, and neither state would let it end.
+TEST_P(OnEveryPath, OneRanksOpenWriteAccessRefusesASealAndAPhaseOnEveryRank) {
+  fill(64);
+  void *written = nullptr, *read = begin_access(at(32), 8, FERRY_READ);
+  if (me == ranks - 1) written = begin_access(at(0), 8, FERRY_WRITE);
+  if (written) std::memset(written, 7, 8), std::memset(model.data(), 7, 8);
+  EXPECT_STATUS(ferry_seal(segment), FERRY_ERR_STATE);
+  EXPECT_STATUS(ferry_accumulate_begin(segment), FERRY_ERR_STATE);
+  const ferry_segment other = allocate(8);
+  EXPECT_OK(ferry_seal(other));
+  EXPECT_OK(written ? ferry_access_end(written) : FERRY_OK);
+  EXPECT_OK(ferry_seal(segment));
+  EXPECT_OK(ferry_access_end(read));
+  expect_model();
+}
+
 }  // namespace
 }  // namespace ferry::test

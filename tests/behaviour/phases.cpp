@@ -116,9 +116,7 @@ TEST_F(InPhase, AllElseIsRefused) {
   EXPECT_OK(ferry_seal(segment));
   EXPECT_STATUS(ferry_accumulate_begin(segment), FERRY_ERR_STATE);
   EXPECT_OK(ferry_unseal(segment));
-  ASSERT_OK(ferry_access_begin({segment, me, 0}, 8, FERRY_WRITE, &pointer));
   for (int twice = 0; twice < 2; ++twice) EXPECT_OK(ferry_accumulate_begin(segment));
-  EXPECT_STATUS(ferry_access_end(pointer), FERRY_ERR_STATE);
   EXPECT_STATUS(ferry_get(&word, at, 8, nullptr), FERRY_ERR_STATE);
   EXPECT_STATUS(ferry_put(at, &word, 8, nullptr), FERRY_ERR_STATE);
   EXPECT_STATUS(ferry_fetch_add(at, FERRY_INT64, 1, nullptr, nullptr), FERRY_ERR_STATE);
