@@ -1,6 +1,10 @@
 // Allocation, groups, barriers and reductions.
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <set>
 
 #include "behaviour/fixture.h"
@@ -156,6 +160,24 @@ TEST_F(InJob, DisjointGroupsAllocateAtTheSameTime) {
     EXPECT_EQ(std::ranges::count(ids, ids[0]), ranks);
     EXPECT_EQ(get<int64_t>({everyones, 0, 0}), 0);
   }
+}
+
+TEST_F(InJob, OneRankWithoutMemoryRefusesAnAllreduceOnEveryRank) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer ends the process instead";
+#endif
+  std::vector<int64_t> values(9 << 20, 1);  // More than an arena of malloc's holds.
+  rlimit usual;
+  getrlimit(RLIMIT_AS, &usual);
+  size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  const rlimit tight{pages * getpagesize() + (8 << 20), usual.rlim_max};
+  if (me == ranks - 1) setrlimit(RLIMIT_AS, &tight);
+  EXPECT_STATUS(ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM), FERRY_ERR_NO_MEMORY);
+  setrlimit(RLIMIT_AS, &usual);
+  EXPECT_OK(ferry_allreduce(values.data(), 1, FERRY_INT64, FERRY_SUM));
+  EXPECT_EQ(values[0], ranks);
+  EXPECT_EQ(values[1], 1);
 }
 
 }  // namespace
