@@ -121,8 +121,8 @@ int ferry_node_of(int rank); /* where the rank was started, counted from 0; -1 i
 typedef enum ferry_sums {
   FERRY_SUMS_SERIAL, /* one at a time: the bits of some serial order, on either path */
   /* Both terms of every sum are rounded to a multiple of quantum: they merge, and the bits never vary. Sums must stay
-   * below 2^53 quanta (2^24 for floats), or the next flush warns with FERRY_ERR_INEXACT. A put has no type, so what it
-   * stores is rounded by the first accumulate. */
+   * below 2^53 quanta (2^24 for floats), or the next flush warns with FERRY_ERR_INEXACT. A put or a direct store has
+   * no type, so what it stores is read back unchanged until the first accumulate into that element rounds it. */
   FERRY_SUMS_EXACT,
   FERRY_SUMS_RELAXED /* they merge, and the caller accepts that rounding depends on how */
 } ferry_sums;
@@ -137,7 +137,10 @@ typedef struct ferry_alloc_options {
  * aligned to 4096 bytes and reserved, the mirror's too. If any rank's part is refused, every rank gets that error. */
 ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry_segment* segment);
 /* The same among `count` distinct ranks, the caller included, who all pass the same set. Only they take part in it and
- * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time. */
+ * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time.
+ * A member whose set is malformed, or who passes a bad handle to a later call of the group, cannot know who the others
+ * are. It is refused alone, and they wait until it makes the right call or fails. Members whose sets differ are in
+ * different groups, and wait likewise. */
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment);
 /* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the
