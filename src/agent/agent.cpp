@@ -36,7 +36,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                           {[this](std::span<const Event> events) {
                              post([this, copy = std::vector(events.begin(), events.end())] { on_events(copy); });
                            },
-                           [this](Instant asked) { post([this, asked] { conductor_.on_confirmed(asked); }); }})),
+                           [this](Instant asked) { post([this, asked] { on_confirmed(asked); }); }})),
       conductor_(file.memory(), file.heap(), *this, view, join_event()),
       reception_(poller_, Fd(kRankListenerFd), file.memory(), view.layout(),
                  std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)) {
@@ -86,6 +86,11 @@ void Agent::on_events(const std::vector<Event>& events) {
   for (const auto& lane : lanes_) lane->show(copy);
 }
 
+void Agent::on_confirmed(Instant asked) {
+  store_silence_ = {};
+  conductor_.on_confirmed(asked);
+}
+
 void Agent::start_lanes(const std::shared_ptr<const View>& view) {
   std::vector<int> descriptors{file_.fd(), doorbell()};
   for (std::uint32_t lane = 0; lane < view->rules().lanes; ++lane) {
@@ -124,7 +129,6 @@ void Agent::read_lifeline() {
 }
 
 std::optional<int> Agent::exit_status(Instant now) {
-  const NodeMemory& memory = file_.memory();
   if (conductor_.is_expelled()) {
     if (leave_at_ == kNever) {
       spdlog::warn("the job has gone on without this node");
@@ -134,14 +138,23 @@ std::optional<int> Agent::exit_status(Instant now) {
     return now >= leave_at_ ? std::optional(kExpelledStatus) : std::nullopt;
   }
   if (conductor_.view().over()) return 0;
-  if (config_.supervised) return lifeline_.is_cut() ? std::optional(1) : std::nullopt;
+  return (config_.supervised ? lifeline_.is_cut() : is_abandoned(now)) ? std::optional(1) : std::nullopt;
+}
 
-  // With no launcher to end it, the agent ends when its ranks have.
-  if (reception_.is_deserted() && now - started_at_ > settings_.expel) return 1;
-  if (memory.header().exits == memory.shape().seats)
-    for (std::uint32_t seat = 0; seat < memory.shape().seats; ++seat)
-      if (!memory.seat(seat).finalised) return 1;
-  return std::nullopt;
+// With no launcher to end it, the agent must notice by itself that its job will never be over. Until then it serves,
+// even if its own ranks have gone: the other nodes may need its memory, and its store.
+bool Agent::is_abandoned(Instant now) {
+  const NodeMemory& memory = file_.memory();
+  const bool ranks_have_gone = memory.header().exits == memory.shape().seats;
+  if (ranks_have_gone && !conductor_.view().started()) return true;
+  if (reception_.is_deserted() && now - started_at_ > settings_.expel) return true;
+
+  // The store died with its host, or its host has been silent for longer than any node is waited for.
+  store_silence_ += std::min<Duration>(now - std::exchange(looked_at_, now), settings_.lease / 4);
+  const Duration limit = 2 * (ranks_have_gone ? settings_.lease : std::max(settings_.lease, settings_.expel));
+  if (config_.node == 0 || store_silence_ < limit) return false;
+  if (!ranks_have_gone) spdlog::error("the job ends: node 0, which keeps its view, does not answer");
+  return true;
 }
 
 }  // namespace ferry

@@ -23,12 +23,14 @@ class Agent final : public Worker {
  private:
   Event join_event() const;
   void on_events(const std::vector<Event>& events);
+  void on_confirmed(Instant asked);
   void start_lanes(const std::shared_ptr<const View>& view);
   void on_connection(Fd socket, const Hello& hello);
   void on_rank_exit(std::uint32_t seat);
   void dial_for(Rank rank, DialRequest request);
   void read_lifeline();
   std::optional<int> exit_status(Instant now);
+  bool is_abandoned(Instant now);
   EventLog& event_log() override { return *log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     conductor_.on_message(from, message, payload.bytes());
@@ -48,7 +50,8 @@ class Agent final : public Worker {
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;
   const Instant started_at_ = Clock::now();
-  Instant leave_at_ = kNever;
+  Instant leave_at_ = kNever, looked_at_ = started_at_;
+  Duration store_silence_{};  // Time for which this process was itself stopped does not count.
 };
 
 }  // namespace ferry

@@ -8,7 +8,7 @@
 // A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.
 //
 // The agent exits with 0 when the job is over, with kExpelledStatus some time after it was expelled, and with 1 after a
-// message on stderr if it cannot run or its lifeline closes early.
+// message on stderr if it cannot run or its lifeline closes early; or, without a launcher, if the store has gone.
 #pragma once
 
 #include <nlohmann/json.hpp>
