@@ -20,6 +20,8 @@ add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-fiel
 if(FERRY_SANITIZE)
   add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-fsanitize=${FERRY_SANITIZE};-fno-sanitize-recover=all;-O1>")
   add_link_options(-fsanitize=${FERRY_SANITIZE})
+  # ThreadSanitizer ignores the fences of lock-free reads, and GCC says so at each one.
+  add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>")
 endif()
 
 include(GNUInstallDirs)
