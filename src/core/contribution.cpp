@@ -39,11 +39,12 @@ void Contribution::add(const Contribution& other) {
 
   const auto type = static_cast<ferry_type>(std::min<std::uint32_t>(tally.type, FERRY_COMPLEX_DOUBLE));
   const bool same_call = tally.signature == other.tally.signature && tally.combine == other.tally.combine;
+  const bool same_form = same_call && values.size() == other.values.size();
   if (same_call && tally.combine == Combine::sizes) {
     values = add_sizes(values, other.values);
-  } else if (tally.refusal != FERRY_OK && tally.signature == other.tally.signature) {
-    values.clear();  // Nobody will use them, and a rank that refuses need not have brought any.
-  } else if (!same_call || values.size() != other.values.size() || values.size() % size_of(type) != 0) {
+  } else if (!same_form && tally.refusal != FERRY_OK && tally.signature == other.tally.signature) {
+    values.clear();  // A rank that refuses need not have brought any.
+  } else if (!same_form || values.size() % size_of(type) != 0) {
     tally.refusal = std::max<std::uint32_t>(tally.refusal, FERRY_ERR_ARGUMENT);
     tally.signature = 0;
   } else if (tally.combine == Combine::bitwise_or) {
