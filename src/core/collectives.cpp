@@ -155,25 +155,30 @@ void Collectives::release(const Entry& entry, const Team& team) {
   const bool is_table = agreed && call.tally.combine == Combine::sizes;
   if (is_table) call.steps = values.size() / sizeof(SizeStep);
   if (is_table && values.size() > entry.values.size())
-    call.table = keep_table(call.segment, values);
+    keep_table(call, values);
   else if (agreed && values.size() <= entry.values.size())
     std::ranges::copy(values, entry.values.begin());
   if (agreed && !is_table)
     if (const auto table = tables_.extract(call.segment))
-      heap_.release_books(table.mapped().first, table.mapped().second);
+      heap_.release_books(table.mapped().place, table.mapped().bytes);
   call.tally = team.outcome.tally;
   call.round = team.finished;
   std::ranges::copy(bytes_of(call), entry.header.begin());
   if (entry.op->finish({})) outbox_.wake(*entry.op);
 }
 
-Place Collectives::keep_table(SegmentId segment, Bytes steps) {
-  const auto [table, is_new] = tables_.try_emplace(segment);
+void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
+  const auto [kept, is_new] = tables_.try_emplace(call.segment);
+  Table& table = kept->second;
   if (is_new) {
-    table->second = {heap_.allocate_books(steps.size()), steps.size()};
-    std::ranges::copy(steps, memory_.at(table->second.first));
+    const std::vector<DenseSize> dense = densify(steps);
+    const Bytes bytes = dense.empty() ? steps : std::as_bytes(std::span(dense));
+    table = {heap_.allocate_books(bytes.size()), bytes.size(), !dense.empty()};
+    std::ranges::copy(bytes, memory_.at(table.place));
   }
-  return table->second.first;
+  call.table = table.place;
+  call.dense = table.dense;
+  call.steps = table.bytes / (table.dense ? sizeof(DenseSize) : sizeof(SizeStep));
 }
 
 void Collectives::send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload) {

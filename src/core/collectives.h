@@ -41,6 +41,11 @@ class Collectives {
     std::uint32_t failures;
     Contribution contribution;
   };
+  struct Table {  // Of sizes, in the heap.
+    Place place;
+    std::size_t bytes;
+    bool dense;
+  };
   struct Tree {
     std::uint32_t failures = UINT32_MAX;
     NodeId root = kNoNode, parent = kNoNode;
@@ -65,7 +70,7 @@ class Collectives {
   void finish(std::uint64_t id, Team& team, Contribution outcome, NodeId source);
   void release_all(std::uint64_t id, Team& team);
   void release(const Entry& entry, const Team& team);
-  Place keep_table(SegmentId segment, Bytes steps);
+  void keep_table(CollectiveCall& call, Bytes steps);
   void send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload = {});
 
   NodeMemory memory_;
@@ -74,7 +79,7 @@ class Collectives {
   Outbox& outbox_;
   std::map<std::uint64_t, Team> teams_;
   std::set<std::uint64_t> open_;  // Teams that a local rank has entered.
-  std::map<SegmentId, std::pair<Place, std::size_t>> tables_;
+  std::map<SegmentId, Table> tables_;
 };
 
 }  // namespace ferry

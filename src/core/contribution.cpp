@@ -1,6 +1,7 @@
 #include "core/contribution.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 #include "memory/arithmetic.h"
@@ -29,6 +30,18 @@ std::vector<std::byte> add_sizes(Bytes a, Bytes b) {
 }
 
 }  // namespace
+
+std::vector<DenseSize> densify(Bytes steps) {
+  std::vector<DenseSize> sizes;
+  DenseSize level = 0;
+  for (std::size_t at = 0; at + sizeof(SizeStep) <= steps.size(); at += sizeof(SizeStep)) {
+    const auto step = load<SizeStep>(&steps[at]);
+    if (step.bytes > std::numeric_limits<DenseSize>::max() || step.rank * sizeof(DenseSize) >= steps.size()) return {};
+    sizes.resize(step.rank, level);
+    level = step.bytes;
+  }
+  return sizes;
+}
 
 void Contribution::add(const Contribution& other) {
   if (tally.survivors == 0) return void(*this = other);

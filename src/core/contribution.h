@@ -19,4 +19,7 @@ struct Contribution {
   static std::optional<Contribution> decode(Bytes bytes);
 };
 
+// The same sizes, up to the last rank that has any. Empty if one is too large, or if that would not be shorter.
+std::vector<DenseSize> densify(Bytes steps);
+
 }  // namespace ferry

@@ -30,7 +30,12 @@ Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes)
       run({.tally = {.combine = Combine::sizes}, .segment = segment}, std::as_writable_bytes(std::span(sizes.own)));
   const bool shared = last_.table != Place{};
   sizes.own.resize(shared ? 0 : last_.steps);
-  sizes.steps = {shared ? attachment_.memory().at<SizeStep>(last_.table) : sizes.own.data(), last_.steps};
+  sizes.steps = sizes.own;
+  sizes.dense = {};
+  if (shared && last_.dense)
+    sizes.dense = {attachment_.memory().at<DenseSize>(last_.table), last_.steps};
+  else if (shared)
+    sizes.steps = {attachment_.memory().at<SizeStep>(last_.table), last_.steps};
   return status;
 }
 

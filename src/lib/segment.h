@@ -22,10 +22,12 @@ struct Team {
 };
 
 struct Sizes {
-  std::vector<SizeStep> own;        // A short table. A long one is in the node's memory.
-  std::span<const SizeStep> steps;  // Either.
+  std::vector<SizeStep> own;         // A short table. A long one is in the node's memory.
+  std::span<const SizeStep> steps;   // Either.
+  std::span<const DenseSize> dense;  // Instead of steps, in the node's memory.
 
   std::uint64_t of(Rank rank) const {
+    if (raw(rank) < dense.size()) return dense[raw(rank)];
     const auto after =
         std::ranges::upper_bound(steps, raw(rank), {}, [](SizeStep step) -> std::uint32_t { return step.rank; });
     return after == steps.begin() ? 0 : std::prev(after)->bytes;

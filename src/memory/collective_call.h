@@ -16,6 +16,7 @@ struct SizeStep {
   std::uint64_t bytes : 43, rank : 21;
 };
 inline constexpr std::size_t kInlineSteps = 32;  // Longer tables are kept once per node, in its heap.
+using DenseSize = std::uint32_t;                 // Half as long as a step, which pays where most neighbours differ.
 
 enum class Combine : std::uint32_t {
   nothing,
@@ -42,10 +43,11 @@ struct CollectiveCall {
   Tally tally;
   std::uint64_t team;  // A hash of the runs.
   std::uint32_t runs;
-  std::uint32_t steps;  // Out: the length of a table of sizes.
-  SegmentId segment;    // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
-  Place table;          // Out: where a long table is.
-  std::uint64_t round;  // Out: the team's collectives so far, this one included.
+  std::uint32_t steps : 31;  // Out: the length of a table of sizes.
+  std::uint32_t dense : 1;   // Out: the table is of DenseSizes, one for each rank from 0.
+  SegmentId segment;         // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
+  Place table;               // Out: where a long table is.
+  std::uint64_t round;       // Out: the team's collectives so far, this one included.
 };
 
 }  // namespace ferry

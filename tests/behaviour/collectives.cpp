@@ -162,6 +162,24 @@ TEST_F(InJob, DisjointGroupsAllocateAtTheSameTime) {
   }
 }
 
+// With 80 ranks these make a table with an entry for each rank, one that ends early, one of steps, and a short one.
+TEST_F(InJob, EveryRankKnowsEverySizeWhateverTheirPattern) {
+  for (int pattern = 0; pattern < 4; ++pattern) {
+    const auto size_of = [=](int rank) {
+      const int sizes[] = {rank * 7 % 5, rank < 50 ? rank : 0, rank >= 44 ? rank : 0, rank / 20};
+      return size_t(sizes[pattern]);
+    };
+    ferry_segment segment;
+    ASSERT_OK(ferry_alloc(size_of(me), nullptr, &segment));
+    for (int rank = 0; rank < ranks; ++rank) {
+      size_t size;
+      EXPECT_OK(ferry_segment_size(segment, rank, &size));
+      EXPECT_EQ(size, size_of(rank));
+    }
+    EXPECT_OK(ferry_free(segment));
+  }
+}
+
 TEST_F(InJob, OneRankWithoutMemoryRefusesAnAllreduceOnEveryRank) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer ends the process instead";
