@@ -49,21 +49,45 @@ for the launcher to read the message, and none of 240 lost it.
 - Unlocking a mutex that the rank did not hold swallowed its fence's warning or `FERRY_ERR_LOST`.
 - Request ids began again in a process's second job, so a stale one could name a live request.
 
-**Not fixed.**
+**Fixed afterwards,** each with a test that was seen to fail first.
 
-- `ferry_lock` waits for a live holder without a limit. The header and a test say so; the first design had every wait
-  on a lock end after `FERRY_TIMEOUT`.
-- A `ferry_lock` that timed out may still take the mutex. The caller must call it again: a flush does not tell, and
-  giving up may leave the mutex held.
+- `ferry_lock` waited for a live holder without a limit, against the design. It now gives `FERRY_ERR_UNREACHABLE` once
+  one holder has kept the mutex for `FERRY_TIMEOUT`. The test that demanded the endless wait was replaced.
+- If a segment was sealed during a write access in place, the stores stayed in the primary's copy and never reached the
+  mirror. The seal is now refused on every rank. So is an accumulate-only phase, which had the same flaw, and whose
+  test had expected it to begin.
+- Without a launcher, the agent that hosts the view store ended when its own ranks had gone and one had failed, and the
+  other nodes' collectives waited for good. Every agent now stays until the job is over. If the store itself dies, the
+  others end after twice `FERRY_EXPEL`.
+- A rank that had no memory for its copy of the values left `ferry_allreduce` without entering.
+
+**Not fixed,** but stated in `ferry.h`.
+
+- A `ferry_lock` that gave `FERRY_ERR_TIMEOUT` may still take the mutex. The caller must call it again: a flush does not
+  tell, and giving up may leave the mutex held.
 - The first header said that every value written to a segment of exact sums is rounded. A put or a direct store has no
   type, and is rounded only by the first accumulate.
-- If a segment is sealed during a write access in place, ending it is refused, but the stores stay in the primary's copy
-  and never reach the mirror.
-- Without a launcher, the agent that hosts the view store ends when its own ranks have gone and one has failed. The
-  collectives of the other nodes can then wait for good. MPI ends such a job anyway.
-- A rank that has no memory for its copy of the values leaves `ferry_allreduce` without entering, and the others wait.
 - A bad handle in a group's call, or a malformed group on one member, leaves the other members waiting. Nothing says who
   they are.
 
 **A wrong guess.** A second `ferry_init` under the launcher looked as if it would wait for ever on a socket that the
 launcher held. The launcher closes that socket once it has started. The behavioural suite now checks the refusal.
+
+## After the run on virtual machines
+
+**A fence took 13.3 s to time out instead of 10.** It waited for a dead node's unmirrored and mirrored shards on one
+clock, which the failover of the second set back. Each shard of a wait now has its own (`lib/shard_clocks.h`), read
+only every 50 ms, so a short wait does no more work than before. Time spent on the rest of a large write hid another
+shard's silence in the same way, so a flush now waits for what is under way before it turns to that.
+
+**Two replaced tests,** checked by someone who had not written them. Both are as strict.
+
+- fccf8cf, `OutcomeOfANodeThatLeftTheTreeIsIgnored`. With its remedy taken out it fails on all 10 seeds, with the wrong
+  outcome that it was written for. With the root's holding back taken out, it and the new scenario both fail on all 10.
+- 9ae5235, the checker's mutex rule. On 200,000 random histories it agreed with the old rule wherever clocks were equal.
+  With skew it agreed with a comparison of all pairs that excuses only an overlap which that skew could produce.
+
+**The simulator once crashed** on seed 2 at `nemesis.cpp:119`, and passed after a rebuild. Seeds 1 to 20,000 are clean
+under the address and undefined-behaviour sanitizers. That line steps through objects that each contain a `Lane`, which
+grew in a8a5b34. Compiling `nemesis.cpp` alone against the header from before gives the same crash, on the same seed and
+line. So it was most likely a stale object file, from sources that changed during a build.

@@ -36,6 +36,10 @@ traffic in both it is 2.8 and 2.2 MiB, against a goal of 4 in all. 2 MiB are the
 sizes of the structures, about 1 MiB is a stream for every shard ever addressed, and 0.6 MiB the duplicate filters.
 An idle stream needs little but its number, so that is where to save next. It has not been done.
 
+A table of sizes was a list of 8-byte steps, which is short when neighbours are equal. Where most differ it is now 4
+bytes for each rank, and the shared memory grows by 1.0 MiB instead of 2.2. The agent's part measured 3.1 MiB in that
+later run, so the total is 4.1.
+
 ## Gets beside a hot block
 
 Their p99 was 178 and 258 ms in two runs, against 14 and 9 ms with the hot block elsewhere. Merging on each node still
