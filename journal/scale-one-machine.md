@@ -43,8 +43,27 @@ later run, so the total is 4.1.
 ## Gets beside a hot block
 
 Their p99 was 178 and 258 ms in two runs, against 14 and 9 ms with the hot block elsewhere. Merging on each node still
-leaves 255 senders of 64 KiB for one lane, which here competes with hundreds of threads for a core. I have not told
-that apart from queueing inside the lane.
+leaves 255 senders of 64 KiB for one lane, which here competes with hundreds of threads for a core. It turned out to be
+queueing inside the lane, which a shortage of cores makes worse. These runs of `ferry-bench hot-neighbours` were held to
+12 cores of a busy machine, and give the p99 in ms. With two ranks on a node, a second lane has all the gets and none of
+the hot writes.
+
+| Nodes × ranks | Lanes | | Beside | Away |
+|---|---|---|---|---|
+| 256 × 16 | 1 | The hot lane ran for about 10% of the time, and waited for a core for up to 91% | 373 | 14 |
+| 256 × 16 | 1 | The hot lane and its mirror's at nice -20 | 457 | 38 |
+| 256 × 16 | 1 | The same, on other cores, where they hardly waited | 398 | 83 |
+| 256 × 16 | 1 | Ranks at nice 19 | 348 | 153 |
+| 256 × 2 | 1 | Two runs | 62, 59 | 5.0, 4.7 |
+| 256 × 2 | 2 | Two runs | 5.2, 7.3 | 4.9, 7.0 |
+| 64 × 2 | 1 | | 14 | 4.7 |
+| 64 × 2 | 2 | | 3.5 | 2.9 |
+
+A lane serves its ready connections in turn, so a get waits for one write from every other node: four times the nodes
+gave four times the wait, and on another lane it is gone. The first row made me blame the scheduler, but giving the lane
+a core did not help, and I have not explained why 16 ranks on a node still cost six times as much as two. So more lanes
+help the ranks that do not share the hot block's. Helping the others needs connections for gets alone, served first,
+since the reader's own node sends hot writes on the same connection. That has not been done.
 
 ## Runs of a given length
 
