@@ -25,6 +25,13 @@ void keep_alive(const Fd& socket, int on) {
   setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
 }
 
+// BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
+// whole job has stopped to wait for it. Control by loss fills the link at once.
+void let_speed_up(int socket) {
+  for (const std::string_view name : {"cubic", "reno"})
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+}
+
 }  // namespace
 
 struct Links::Connection final : Decoder::Sink {
@@ -120,6 +127,9 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
   }
   Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
+
+  if (message.kind == Kind::log_write && message.index == 1 && message.origin == kNoNode)
+    let_speed_up(connection->socket.get());  // A repair begins.
 
   Message header = message;
   header.payload_bytes = payload.size();
