@@ -17,6 +17,7 @@ struct LaneLimits {
   std::size_t shard_quota = 32 * MiB;   // What a primary holds for one shard. Beyond it, origins are told to retry.
   std::size_t repair_window = 4 * MiB;
   std::size_t image_bytes = kMaxPayload;
+  std::size_t lend_from = kLendFrom;
 };
 // What holding a message counts against a limit.
 constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }
@@ -62,6 +63,9 @@ class LaneContext {
   bool owns(ShardId shard) const {
     return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;
   }
+
+  // If so, nobody has known for as long as a lease that this node was expelled.
+  bool is_member() const { return outbox.now() < memory.header().member_until.load(); }
 
   void send(NodeId to, const Message& message, Payload payload = {}) {
     if (to != self) return outbox.send(to, message, payload.bytes());

@@ -40,13 +40,14 @@ struct Message {
   std::uint32_t guest = 0;  // The shell's name for a rank's own connection, if a get came on one. Replies repeat it.
   std::uint64_t sequence = 0, acked = 0, index = 0;
   // The payload may be lent to the kernel instead of copied; in a get, that of the reply may. A lent write or log entry
-  // does not change until it has been acknowledged or a later epoch is serving, and after either nobody uses a late
-  // copy.
+  // does not change while its receiver could still use it: see Lane::Loan and Stream::give_up.
   std::uint64_t lent = false;
   Result result;
   Action action;
 };
 static_assert(std::has_unique_object_representations_v<Message>, "messages are sent as their bytes");
+
+inline constexpr std::size_t kLendFrom = 32 * KiB;  // From here on, a second system call is cheaper than a copy.
 
 inline Message reply_to(const Message& request, Kind kind) {
   return {.kind = kind,

@@ -55,7 +55,7 @@ bool Stream::share_fetch(const Work& get) {
   // A registered buffer is its rank's to spoil, say with a second get, and that must not reach another rank.
   if (fetch->work.landing.data() >= context_.memory.at(context_.memory.buffers(0))) return false;
   // The others may have expelled this node and unsealed the segment since that fetch was answered.
-  if (context_.outbox.now() >= context_.memory.header().member_until.load()) return false;
+  if (!context_.is_member()) return false;
   fetch->riders.push_back(get);
   return true;
 }
@@ -116,9 +116,36 @@ void Stream::transmit(Request& request) {
                  .sequence = request.sequence,
                  .acked = acked_,
                  .index = request.tag,
-                 .lent = !is_get || (action.has(Action::sealed) && is_member()),
+                 .lent = may_lend(request),
                  .action = action},
                 action.runs == 0 ? Payload::lasting(payload) : Payload(payload));
+}
+
+// Lent bytes of a sealed segment are read as they arrive, and only a member knows that it cannot have been unsealed by
+// then. A write is lent once, so that a primary which must refuse loans gets a copy the next time.
+bool Stream::may_lend(Request& request) {
+  const Action& action = request.work.action;
+  if (action.verb == Verb::get) return action.has(Action::sealed) && context_.is_member();
+  if (request.lent_to != kNoNode || placement_.primary == context_.self) return false;
+  if (request.work.payload.size() < context_.limits.lend_from || !context_.is_member()) return false;
+  request.lent_to = placement_.primary;
+  return true;
+}
+
+// An expelled node may still receive what was lent to it. After a lease it no longer counts itself a member, and
+// refuses loans; only then may the buffers be used again.
+void Stream::give_up() {
+  const Instant now = context_.outbox.now();
+  lost_at_ = std::min(lost_at_, now);
+  const Instant safe_at = lost_at_ + context_.view->rules().lease;
+  const auto is_on_loan = [&](const Request& request) {
+    if (request.lent_to == kNoNode || now >= safe_at) return false;
+    const NodeInfo& node = context_.view->node(request.lent_to);
+    return !node.gone || node.incarnation != node.first_incarnation;
+  };
+  for (Requests* list : {&writes_, &gets_, &ready_, &held_})
+    while (!list->empty() && !is_on_loan(list->front())) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
+  resume_at_ = context_.set_alarm(writes_.empty() ? kNever : safe_at);
 }
 
 void Stream::suspend() {
@@ -137,12 +164,11 @@ void Stream::resend() {
 
 void Stream::on_view() {
   const Placement old = std::exchange(placement_, context_.view->placement(shard_));
+  if (placement_.phase == Phase::lost) return give_up();
   if (placement_.epoch == old.epoch && placement_.phase == old.phase) return;
   ++attempt_;
   backoff_.reset();
-  if (placement_.phase != Phase::lost) return resend();
-  for (Requests* list : {&writes_, &gets_, &ready_, &held_})
-    while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
+  resend();
 }
 
 void Stream::on_reset(NodeId node) {
@@ -150,7 +176,7 @@ void Stream::on_reset(NodeId node) {
 }
 
 void Stream::on_alarm(Instant now) {
-  if (now >= resume_at_) resend();
+  if (now >= resume_at_) placement_.phase == Phase::lost ? give_up() : resend();
   context_.set_alarm(resume_at_);
 }
 
@@ -199,7 +225,7 @@ void Stream::on_data(const Message& reply, Bytes payload) {
   if (get == gets_.end()) return;
   if (reply.result.status == FERRY_OK) {
     if (payload.size() != get->work.landing.size()) return;
-    if (reply.lent && !is_member()) return transmit(*get);
+    if (reply.lent && !context_.is_member()) return transmit(*get);
     for (const Work& rider : get->riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());

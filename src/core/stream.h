@@ -44,6 +44,7 @@ class Stream {
     std::uint64_t sequence = 0;  // A write's own number, or the last that a get must see.
     std::uint64_t tag = 0;       // Names a get; new each time it is sent, so that a late reply matches nothing.
     ferry_status warning = FERRY_OK;
+    NodeId lent_to = kNoNode;
 
     bool carries(std::uint32_t seat) const;
   };
@@ -55,14 +56,13 @@ class Stream {
   void release_held();
   void pump();
   void transmit(Request& request);
+  bool may_lend(Request& request);
+  void give_up();
   void suspend();
   void resend();
   void on_durable(std::uint64_t sequence, Bytes results);
   void on_data(const Message& reply, Bytes payload);
   void finish(Requests& list, Requests::iterator request, Result result);
-  // Lent bytes of a sealed segment are read as they arrive. Only a member knows that it cannot have been unsealed by
-  // then.
-  bool is_member() const { return context_.outbox.now() < context_.memory.header().member_until.load(); }
   bool can_send() const { return placement_.phase == Phase::serving && resume_at_ == kNever; }
   bool is_current(NodeId from, const Message& reply) const {
     return from == placement_.primary && reply.epoch == placement_.epoch;
@@ -81,6 +81,7 @@ class Stream {
 
   std::uint32_t attempt_ = 0;
   Instant resume_at_ = kNever;  // Otherwise, nothing is sent until then.
+  Instant lost_at_ = kNever;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;
 };

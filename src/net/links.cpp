@@ -13,7 +13,6 @@ constexpr std::size_t kScratchBytes = 128 * KiB;
 constexpr std::size_t kBulkyLookAhead = 1 * KiB;
 constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
-constexpr std::size_t kLendFrom = 32 * KiB;     // And from here on, a second one is.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up in a

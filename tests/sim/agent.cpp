@@ -74,8 +74,11 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 
 // ---- Lanes ----
 
-LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index) {
-  lane.emplace(agent.memory, agent.heap, *this, index, around_.config.limits);
+LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), spool(agent.memory, agent.heap) {
+  port.file = {agent.mapping.base(), NodeMemory::bytes_needed(agent.memory.shape())};
+  LaneLimits limits = around_.config.limits;
+  limits.lend_from = 1;
+  lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }
 
 void LaneThread::offer(std::shared_ptr<const View> view) {
@@ -104,7 +107,12 @@ void LaneThread::on_packet(const Port& from, const Packet& packet) {
       std::ranges::copy(payload, landing.begin());
       payload = landing;
     }
-  lane->on_message(from.node, packet.message, Payload(payload));
+  Payload delivered(payload);
+  if (packet.message.kind == Kind::write && !payload.empty()) {  // As the shell does with large ones.
+    delivered = Payload::allocate(spool, payload.size());
+    std::ranges::copy(payload, delivered.storage());
+  }
+  lane->on_message(from.node, packet.message, std::move(delivered));
 }
 
 // ---- The conductor ----

@@ -57,6 +57,7 @@ class LaneThread : public AgentThread {
  public:
   LaneThread(Agent& agent, std::uint32_t index);
   void offer(std::shared_ptr<const View> view);  // A lane that is slow skips views.
+  Spool spool;
   std::optional<Lane> lane;
 
  private:

@@ -11,12 +11,12 @@ void Network::request(Port& from, NodeId to, Port* listener, const Message& mess
     if (heard) listener->accepted.push_back(connection);
   }
   if (connection->broken) return notify(*connection);
-  push(connection->requests, from.node, *connection->acceptor, message, payload);
+  push(connection->requests, from, *connection->acceptor, message, payload);
 }
 
 void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload) {
   const auto& connection = from.answering[raw(to)];
-  if (connection && !connection->broken) push(connection->replies, from.node, *connection->dialler, message, payload);
+  if (connection && !connection->broken) push(connection->replies, from, *connection->dialler, message, payload);
 }
 
 std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
@@ -24,19 +24,22 @@ std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
   return connection && !connection->broken ? connection->replies.size() : 0;
 }
 
-void Network::push(std::deque<Packet>& pipe, NodeId from, Port& to, const Message& message, Bytes payload) {
-  const Time arrival = world_.now() + world_.random.up_to(config_.latency) + extra_[raw(from)][raw(to.node)];
+void Network::push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload) {
+  const Time arrival = world_.now() + world_.random.up_to(config_.latency) + extra_[raw(from.node)][raw(to.node)];
   pipe.push_back({arrival, message, {payload.begin(), payload.end()}});
   pipe.back().message.payload_bytes = payload.size();
-  if (pipe.size() == 1 && !is_cut(from, to.node)) to.owner.wake_at(arrival);
+  const bool in_file = std::uintptr_t(payload.data()) - std::uintptr_t(from.file.data()) < from.file.size();
+  if (message.lent && in_file) pipe.back().lent = payload;
+  if (pipe.size() == 1 && !is_cut(from.node, to.node)) to.owner.wake_at(arrival);
 }
 
 Time Network::receive(Port& port, Receiver& receiver) {
   const Time now = world_.now();
   Time next = kForever;
-  const auto has_arrived = [&](const std::deque<Packet>& pipe, NodeId from) {
+  const auto has_arrived = [&](std::deque<Packet>& pipe, NodeId from) {
     if (pipe.empty() || is_cut(from, port.node)) return false;
     if (pipe.front().arrival > now) next = std::min(next, pipe.front().arrival);
+    std::ranges::copy(pipe.front().lent, pipe.front().payload.begin());
     return pipe.front().arrival <= now;
   };
 

@@ -17,6 +17,7 @@ struct Packet {
   Time arrival;
   Message message;
   std::vector<std::byte> payload;
+  Bytes lent;  // If so, the payload is whatever is there when it arrives.
 };
 
 struct Connection {
@@ -32,6 +33,7 @@ struct Port {
   Actor& owner;
   NodeId node;
   Incarnation incarnation;
+  Bytes file;  // The node's memory. Only what lies in it can be lent.
   bool closed = false;
   std::shared_ptr<Connection> dialled[kMostNodes];
   std::shared_ptr<Connection> answering[kMostNodes];  // Where replies go: the last on which a request arrived.
@@ -66,7 +68,7 @@ class Network {
   void heal();
 
  private:
-  void push(std::deque<Packet>& pipe, NodeId from, Port& to, const Message& message, Bytes payload);
+  void push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload);
   void sever(Connection& connection, bool noticed);
   void notify(Connection& connection);
   bool is_cut(NodeId from, NodeId to) const { return cuts_[raw(from)][raw(to)] > 0; }

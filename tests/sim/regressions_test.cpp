@@ -152,5 +152,39 @@ TEST_P(Regression, ExpelledNodeSharesNoFetchFromBeforeAnUnsealing) {
   pass(kLease);
 }
 
+TEST_P(Regression, MirrorThatHasNotHeardOfItsOwnTakeoverReceivesNoReusedBuffer) {
+  start({.node_of = {0, 1}});
+  Actor& its_log = job->agent(n1).conductor.log;
+  job->network.cut(n0, n1);
+  issue(r1, accumulate);  // It reaches n0, whose entry for the mirror waits in the kernel.
+  job->agent(n0).conductor.pause_until(kForever);
+  const auto on_change = job->store.on_change;
+  job->store.on_change = [&](const Event& event, const View& before) {
+    on_change(event, before);
+    if (placement(r0).primary == n1) its_log.pause_until(kForever);
+  };
+  await_move();
+  job->store.on_change = on_change;
+  job->agent(n0).conductor.resume();
+  pass(kLease / 4);
+  issue(r1, put);
+  pass(kLease / 16);
+  job->network.mend(n0, n1);
+  pass(kLease / 16);
+  its_log.resume();
+}
+
+TEST_P(Regression, ExpelledNodeAppliesNoReusedBufferToItsUnmirroredMemory) {
+  segment.pinned = true;
+  start({.node_of = {0, 1, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  for (Actor* thread : job->agent(n0).threads()) thread->pause_until(kForever);
+  complete(r1, accumulate);  // It gives up, while the kernel still has the write.
+  complete(r1, accumulate, r2);
+  complete(r1, accumulate, r2);
+  job->agent(n0).thread(0).resume();
+  pass(kLease / 16);
+  complete(r0, get);
+}
+
 }  // namespace
 }  // namespace ferry::sim
