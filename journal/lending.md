@@ -24,8 +24,23 @@ whatever cannot be lent.
 **What makes it safe.** Lent bytes may be read at any later time, even by a node that was paused for seconds.
 
 - A write is unchanged until it is durable. A late copy is then a duplicate, and is dropped by its number alone.
+- If its shard is lost instead, it is unchanged for one more lease, unless the node is known to be gone. By then an
+  expelled node no longer counts itself a member, and a primary without a mirror refuses loans unless it is one. A write
+  is lent only once, so a refused one comes again as a copy.
 - A log entry must outlive its epoch, because the old mirror may still apply it and then be promoted. The lane keeps
-  such entries until a later epoch is serving.
+  such entries until a later epoch is serving after a repair, or with this node as its primary.
 - A sealed block is good only while its reader is still a member of the job, so the origin checks that when the reply has
   arrived, and otherwise asks again for a copy.
 - Unsealed memory and a repair's images are never lent.
+
+**What the first version got wrong.** The simulator copied every payload as it was sent, so it could not see a loan go
+bad. It now reads a lent payload when it arrives. Each of these has a scenario that fails on all ten seeds without its fix.
+
+- A mirror that takes over with no other node left is serving as soon as the event is in the log, before its own lane has
+  heard. The old primary freed its entries then, the next write reused the buffer, and the mirror applied those bytes
+  under the old write's number. A surviving node then held wrong data. This was found by reading.
+- A write to an expelled node failed at once, and its buffer was reused. That node, not yet aware, applied the new bytes to
+  its unmirrored memory, where its own ranks read them. Before the two fixes, 7 of 100,000 seeds failed; the three that
+  were traced were this case. After them none did.
+
+Lent replies need a segment of 2 MiB, so the simulator still does not reach them.

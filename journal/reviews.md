@@ -2,6 +2,15 @@
 
 What people found in code and tests that they had not written.
 
+## Lending, and two changed tests
+
+- Lending could use changed bytes in two ways, both fixed: see [lending](lending.md).
+- 7762751 is stricter. The old scenario failed on correct code on all ten seeds, because its sealing never completed, and
+  so it never read a sealed segment. The new one fails on two of its ten seeds when either the direct path's or the
+  primary's wait for the cut-off is taken out.
+- The change to `tests/faults/resets.cpp` in a8a5b34 weakens nothing. The odds of a reset and the choice of the cut are as
+  before, and `sendfile`, which would have escaped, is cut in the same way.
+
 ## The library, the network and the agent
 
 The simulator does not run `src/lib`, `src/net` or `src/agent`, so they were read against `ferry.h`, its first version
