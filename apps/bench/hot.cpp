@@ -26,14 +26,18 @@ void hot(Run& run) {
   hammer(arena, 0, run.duration / 10);
   barrier();
 
-  const std::uint64_t merges_before = patient::node_counters().merges;
+  const ferry_counters before = patient::node_counters();
   std::int64_t mine = 0, total = 0;
   const Duration elapsed = time_of([&] { total = reduced(mine = hammer(arena, 0, run.duration), FERRY_SUM); });
-  const std::int64_t merges = patient::leads_node() ? patient::node_counters().merges - merges_before : 0;
+  const ferry_counters after = patient::node_counters();
+  const std::int64_t merges = patient::leads_node() ? after.merges - before.merges : 0;
+  const std::int64_t sent = after.bytes_sent - before.bytes_sent;
   run.add("accumulates_per_s", total / apps::in_seconds(elapsed), "all ranks into one 64 KiB block");
   run.add("slowest_to_mean_ratio", 1.0 * reduced(mine, FERRY_MIN) * ferry_size() / total,
           "the slowest rank's rate against the mean");
   run.add("merged_ratio", 1.0 * reduced(merges, FERRY_SUM) / total, "share that merged before it travelled");
+  run.add("busiest_node_sent_kib", reduced(sent, FERRY_MAX) / 1024.0 / total,
+          "sent by the busiest node, for each accumulate of the job");
   arena.audit();
 }
 
