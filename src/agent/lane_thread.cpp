@@ -14,7 +14,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       spin_(settings.spin),
       io_(settings.io),
       ample_cores_(file.memory().header().ample_cores),
-      lane_(file.memory(), file.heap(), *this, name.channel, {.longest_run = settings.images ? kLongestRun : 0}) {
+      lane_(file.memory(), file.heap(), *this, name.channel) {
   links_.on_view(*view);
   guests_.on_view(*view);
   lane_.on_view(std::move(view));

@@ -42,8 +42,6 @@ const SettingDefinition kDefinitions[] = {
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
     {"FERRY_PHASE_POOL", &Settings::phase_pool, "1", "1..1024",
      "How many nodes share their partial sums in such a phase. More than 1 makes a merging tree."},
-    {"FERRY_IMAGES", &Settings::images, "off", "",
-     "Whether a run of accumulates into one range reaches the mirror as one image of the result."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},
     {"FERRY_PORT", &Settings::port, "0", "0..65535",

@@ -109,7 +109,6 @@ void Lane::on_message(NodeId from, const Message& message, Payload payload) {
       if (!mine || !mine->primary || message.failures > context_.view->failures()) return ask_again(Kind::retry);
       return mine->primary->on_request({from, message, std::move(payload)});
     case Kind::log_write:
-    case Kind::log_cover:
     case Kind::log_filter:
     case Kind::log_end:
       if (!mine || !mine->mirror || from != mine->placement.primary) return ask_again(Kind::log_retry);

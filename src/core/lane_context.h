@@ -18,9 +18,7 @@ struct LaneLimits {
   std::size_t repair_window = 4 * MiB;
   std::size_t image_bytes = kMaxPayload;
   std::size_t lend_from = kLendFrom;
-  std::size_t longest_run = 0;  // Of accumulates that may reach the mirror as one image.
 };
-inline constexpr std::size_t kLongestRun = 256;
 // What holding a message counts against a limit.
 constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }
 
@@ -58,7 +56,6 @@ class LaneContext {
   const NodeId self;
   const std::uint32_t lane;
   const LaneLimits limits;
-  Spool images{memory, heap};
   std::shared_ptr<const View> view;
   std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.

@@ -11,7 +11,6 @@ enum class Kind : std::uint32_t {
   write,       // Origin to primary: number `sequence` of its stream. It has seen all up to `acked` confirmed.
   get,         // Origin to primary: named `index`, and to see its stream up to `sequence`.
   log_write,   // Primary to mirror: entry `index` is the write `sequence` of `origin`, if any, with its result.
-  log_cover,   // As log_write, but the next log_write puts the bytes that resulted. The two count only together.
   log_filter,  // In a repair: `origin` is applied up to `sequence`. The payload holds its SavedResults.
   log_end,     // The repair is complete.
   probe,       // Ignored. It makes a connection that the other end has forgotten fail.

@@ -13,23 +13,20 @@ Mirror::Mirror(LaneContext& context, ShardId shard, const Placement& placement, 
 
 std::unique_ptr<Replica> Mirror::on_entry(const Message& entry, Bytes payload) {
   if (replica_ == nullptr) return nullptr;
-  const std::uint64_t received = applied_ + covered_.size();
-  if (entry.index > received + 1) {
+  if (entry.index > applied_ + 1) {
     context_.send(placement_.primary,
                   {.kind = Kind::log_retry, .shard = shard_, .epoch = entry.epoch, .attempt = entry.attempt});
     return nullptr;
   }
   owes_ack_ = true;
-  if (entry.index <= received) return nullptr;
-  if (entry.kind == Kind::log_cover && covered_.size() < kLongestRun) return covered_.push_back(entry), nullptr;
+  if (entry.index <= applied_) return nullptr;
   if (!apply(entry, payload)) {
     replica_ = nullptr;
     incomplete_.reset();
     propose(EventKind::decline);
     return nullptr;
   }
-  applied_ = entry.index;
-  covered_.clear();
+  ++applied_;
   if (entry.kind != Kind::log_end || !incomplete_) return nullptr;
   propose(EventKind::repaired);
   return std::move(incomplete_);
@@ -44,12 +41,9 @@ bool Mirror::apply(const Message& entry, Bytes payload) {
     for (std::size_t at = 0; at + sizeof(SavedResult) <= payload.size(); at += sizeof(SavedResult))
       progress.results.push_back(load<SavedResult>(&payload[at]));
   }
-  if (entry.kind != Kind::log_write) return covered_.empty();
+  if (entry.kind != Kind::log_write) return true;
   if (entry.action.verb == Verb::get || !is_well_formed(entry.action, payload)) return false;
   if (!is_refusal(entry.result.status) && is_refusal(replica_->execute(entry.action, payload).status)) return false;
-  for (const Message& write : covered_)
-    if (raw(write.origin) < context_.view->layout().nodes())
-      replica_->record(write.origin, write.sequence, write.acked, write.result);
   if (has_origin) replica_->record(entry.origin, entry.sequence, entry.acked, entry.result);
   return true;
 }

@@ -27,7 +27,6 @@ class Mirror {
   std::unique_ptr<Replica> incomplete_;
   Replica* replica_;  // Null after declining.
   std::uint64_t applied_ = 0;
-  std::vector<Message> covered_;  // The entries after applied_, which wait for their image.
   bool owes_ack_ = false;
 };
 

@@ -33,8 +33,7 @@ bool Primary::poll() {
     if (!try_request(parked_.front())) break;
     waiting_weight_ -= weight;
   }
-  send_run_if_due();
-  if (parked_.empty() && !log_.is_run_due() && retry_lock_at_ != kNever) {
+  if (parked_.empty() && retry_lock_at_ != kNever) {
     retry_lock_at_ = kNever;
     lock_backoff_.reset();
     gate_.wanted = 0;
@@ -72,7 +71,7 @@ void Primary::serve() {
   repair_.reset();
   log_.advance(log_.end(), [](ShardLog::Entry&) {});
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
-  for (int i = 0; i < 64; ++i) gate_.stripes[i].settled = logged_[i] = gate_.stripes[i].version.load();
+  for (Stripe& stripe : gate_.stripes) stripe.settled = stripe.version.load();
   gate_.mirror = placement_.mirror;
   gate_.unprotected = !is_logged() && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
   gate_.cut_off = true;
@@ -214,8 +213,6 @@ void Primary::commit(NodeId origin, const Message& write, Result result, Payload
   if (state_ == State::stopped) return;  // Its stream sends it to whoever serves next.
   if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
   if (!is_logged()) return;
-  if (log_.run_length() > 0 && !log_.continues_run({.result = result, .action = write.action})) send_run(0);
-  gate_.each(stripes, [this](Stripe& stripe) { logged_[&stripe - gate_.stripes] += 2; });
   log_.append({{.kind = Kind::log_write,
                 .origin = origin,
                 .sequence = write.sequence,
@@ -225,43 +222,6 @@ void Primary::commit(NodeId origin, const Message& write, Result result, Payload
                 .action = write.action},
                std::move(payload),
                stripes});
-}
-
-// A rank that is paused on the stripes must not keep earlier writes from the mirror, so the wait for them is short.
-void Primary::send_run_if_due() {
-  if (!log_.is_run_due()) return;
-  const StripeSet stripes = log_.run_length() > 1 ? log_.last().stripes : 0;
-  if (stripes != 0 && lock(stripes)) {
-    if (log_.is_run_due()) send_run(stripes);
-    return gate_.unlock(stripes);
-  }
-  if (image_by_ == kNever) image_by_ = context_.outbox.now() + 200us;
-  if (stripes == 0 || context_.outbox.now() >= image_by_) send_run(0);
-}
-
-void Primary::send_run(StripeSet locked) {
-  image_by_ = kNever;
-  const StripeSet missing = log_.last().stripes & ~locked;
-  Payload image;
-  if (log_.run_length() > 1 && gate_.try_lock(missing, Holder::lane)) {
-    image = image_of(log_.last());
-    gate_.unlock(missing);
-  }
-  log_.send_run(std::move(image));
-}
-
-// Empty unless the range holds the writes in the log and nothing else: no later write of a rank, no half-done one, and
-// no store through a pointer.
-Payload Primary::image_of(const ShardLog::Entry& last) {
-  const Action& action = last.message.action;
-  const std::byte* base = replica_.find(action.segment, action.offset + action.bytes);
-  bool exact = base != nullptr && !replica_.is_damaged();
-  gate_.each(last.stripes, [&](Stripe& stripe) { exact &= stripe.version == logged_[&stripe - gate_.stripes]; });
-  if (!exact) return {};
-  Payload image =
-      action.bytes >= 32 * KiB ? Payload::allocate(context_.images, action.bytes) : Payload::allocate(action.bytes);
-  std::memcpy(image.storage(), base + action.offset, action.bytes);
-  return replica_.is_held() ? Payload() : std::move(image);
 }
 
 void Primary::on_log_reply(NodeId from, const Message& reply) {

@@ -57,9 +57,6 @@ class Primary {
   bool lock(StripeSet stripes);
 
   void commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes);
-  void send_run_if_due();
-  void send_run(StripeSet locked);
-  Payload image_of(const ShardLog::Entry& last);
   void confirm(NodeId origin, std::uint64_t sequence);
   void send_confirmations();
   void on_durable(std::uint64_t index);
@@ -75,8 +72,6 @@ class Primary {
   State state_ = State::quiescing;
 
   ShardLog log_;
-  std::uint64_t logged_[64];   // The version of each stripe, if it holds just the writes in the log.
-  Instant image_by_ = kNever;  // A run that is due waits until then for its stripes.
   std::optional<Repair> repair_;
   std::deque<Envelope> parked_;
   std::deque<HeldReply> held_;

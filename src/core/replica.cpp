@@ -61,12 +61,12 @@ void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked,
   if (result != Result{}) results.push_back({sequence, result});
 }
 
-bool Replica::is_held() const {
+bool Replica::is_occupied() const {
   const std::uint64_t place = raw(memory_.place_of(&gate_));
   for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
     for (const auto& hold : memory_.seat(seat).holds)
       if ((hold & ~Seat::kHoldForWriting) == place) return true;
-  return false;
+  return !gate_.is_unlocked();
 }
 
 void Replica::evict(std::uint32_t seat) {

@@ -35,8 +35,7 @@ class Replica {
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
 
   // Whether a local rank may still store into this copy, or load from it through a pointer.
-  bool is_occupied() const { return is_held() || !gate_.is_unlocked(); }
-  bool is_held() const;  // Through a pointer.
+  bool is_occupied() const;
   // Frees what a dead rank held. If it may have left stores that the log does not describe, the copy is damaged.
   void evict(std::uint32_t seat);
   bool is_damaged() const { return damaged_; }

@@ -22,7 +22,7 @@ struct Inbox {
   alignas(64) OpStack ops;
   std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
-  Counter requests_served, bytes_sent, bytes_received, merges, retries, covered;
+  Counter requests_served, bytes_sent, bytes_received, merges, retries;
   MirrorLag mirror_lag;
 };
 

@@ -23,7 +23,6 @@ Config draw_config(Random& random) {
                    .shard_quota = random.one_of<std::size_t>({1, 1000, 3000, MiB}),
                    .repair_window = random.one_of<std::size_t>({1, 1000, MiB}),
                    .image_bytes = random.one_of<std::size_t>({128, 256, 64 * KiB})};
-  config.limits.longest_run = random.one_of<std::size_t>({0, 2, kLongestRun, kLongestRun});
   config.latency = random.one_of<Duration>({20us, 200us, 1ms});
   config.store_latency = random.one_of<Duration>({100us, 1ms, 3ms});
   config.reaction = random.one_of<Duration>({2us, 20us, 200us});
@@ -146,7 +145,6 @@ void add_up(Cluster& cluster, Coverage& total) {
   for (const Machine& machine : cluster.machines)
     for (const Inbox& inbox : machine.agents.front()->memory.header().inboxes) {
       total.merges += inbox.merges.get();
-      total.covered += inbox.covered.get();
       total.retries += inbox.retries.get();
     }
 }

@@ -9,7 +9,7 @@ namespace ferry::sim {
 // How much of the protocol a run reached. A campaign whose totals drop has gone blind somewhere.
 struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
-  std::uint64_t failovers, failures, lost_shards, covered;
+  std::uint64_t failovers, failures, lost_shards;
 };
 
 // Returns the first broken promise, or nothing. Adds to `coverage`.

@@ -15,9 +15,9 @@ std::string describe(const Placement& placement) {
 }
 
 std::string describe(const Message& message) {
-  constexpr const char* kKinds[] = {"write",   "get",   "log_write", "log_cover", "log_filter", "log_end",
-                                    "probe",   "ping",  "arrive",    "query",     "outcome",    "data",
-                                    "durable", "retry", "logged",    "log_retry", "pong"};
+  constexpr const char* kKinds[] = {"write", "get",    "log_write", "log_filter", "log_end", "probe",
+                                    "ping",  "arrive", "query",     "outcome",    "data",    "durable",
+                                    "retry", "logged", "log_retry", "pong"};
   const char* kind = raw(message.kind) < std::size(kKinds) ? kKinds[raw(message.kind)] : "message";
   if (message.kind == Kind::ping || message.kind == Kind::probe) return kind;
   if (message.kind == Kind::pong)

@@ -74,7 +74,6 @@ void print_totals(const Board& board, Duration elapsed) {
              total(&Coverage::writes), total(&Coverage::direct_writes), total(&Coverage::merges),
              total(&Coverage::reads), total(&Coverage::direct_reads), total(&Coverage::cache_hits),
              total(&Coverage::collectives));
-  fmt::print("{} writes were mirrored by an image\n", total(&Coverage::covered));
   fmt::print("{} retries, {} failovers, {} failures of ranks or nodes, {} shards lost with every copy\n",
              total(&Coverage::retries), total(&Coverage::failovers), total(&Coverage::failures),
              total(&Coverage::lost_shards));
