@@ -32,7 +32,6 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing>=2.3)
 
 add_subdirectory(src)
 add_subdirectory(apps)

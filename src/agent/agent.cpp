@@ -95,7 +95,7 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
   std::vector<int> descriptors{file_.fd(), doorbell()};
   for (std::uint32_t lane = 0; lane < view->rules().lanes; ++lane) {
     lanes_.push_back(std::make_unique<LaneThread>(file_, secret_, AgentName{name_.node, lane, name_.incarnation}, *log_,
-                                                  view, settings_));
+                                                  view, settings_.spin));
     descriptors.push_back(lanes_.back()->doorbell());
   }
   acceptor_.start(name_.node, name_.incarnation);

@@ -1,18 +1,16 @@
 #include "agent/lane_thread.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "base/spinner.h"
 
 namespace ferry {
 
 LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log,
-                       std::shared_ptr<const View> view, const Settings& settings)
+                       std::shared_ptr<const View> view, Duration spin)
     : Worker(file, secret, name),
       log_(log),
-      spin_(settings.spin),
-      io_(settings.io),
+      spin_(spin),
       ample_cores_(file.memory().header().ample_cores),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   links_.on_view(*view);
@@ -48,12 +46,7 @@ void LaneThread::send(NodeId to, const Message& message, Bytes payload) {
 
 void LaneThread::run() {
   pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", name_.channel).c_str());
-  try {
-    if (io_ != "epoll") use_ring(io_ == "uring-receive"), guests_.use(*ring_);
-  } catch (const std::system_error& error) {
-    spdlog::warn("using epoll: {}", error.what());
-  }
-  const auto look = [this] { return wait({}, [] {}); };
+  const auto look = [this] { return poller_.wait({}, [] {}); };
   const auto has_work = [this] { return lane_.has_work(); };
   Spinner spinner;
   // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.

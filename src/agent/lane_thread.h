@@ -12,7 +12,7 @@ namespace ferry {
 class LaneThread final : public Worker {
  public:
   LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log, std::shared_ptr<const View> view,
-             const Settings& settings);
+             Duration spin);
   ~LaneThread() override;
 
   // From any thread.
@@ -32,7 +32,6 @@ class LaneThread final : public Worker {
 
   EventLog& log_;
   const Duration spin_;
-  const std::string io_;
   const unsigned ample_cores_;
   Guests guests_{poller_, *this};
   Lane lane_;

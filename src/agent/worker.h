@@ -52,23 +52,12 @@ class Worker : public Outbox, protected Links::Listener {
   bool sleep_until(Instant deadline, HasWork has_work) {
     inbox_.asleep = true;
     const Duration limit = has_work() ? Duration{} : deadline == kNever ? 1h : deadline - Clock::now();
-    return wait(limit, [this] { inbox_.asleep.store(false, std::memory_order_relaxed); });
-  }
-  template <class Awake>
-  bool wait(Duration limit, Awake awake) {
-    return ring_ ? ring_->wait(limit, awake) : poller_.wait(limit, awake);
-  }
-  // On the worker's own thread, before it first waits.
-  void use_ring(bool receives) {
-    links_.use(ring_.emplace(poller_), receives);
-    poller_.remove(doorbell_.get());
-    ring_->poll(doorbell_.get(), [this](std::uint32_t) { return run_tasks(), false; });
+    return poller_.wait(limit, [this] { inbox_.asleep.store(false, std::memory_order_relaxed); });
   }
 
   const AgentName name_;
   Inbox& inbox_;
   Poller poller_;
-  std::optional<Ring> ring_;
   Links links_;
 
  private:

@@ -28,8 +28,6 @@ const SettingDefinition kDefinitions[] = {
      "Ranks send gets straight to other nodes' lanes if no agent then needs more connections than this. 0 relays all."},
     {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",
      "How long a rank or a lane polls before it sleeps, while the machine has cores to spare."},
-    {"FERRY_IO", &Settings::io, "epoll", "epoll|uring-poll|uring-receive",
-     "How lanes learn of traffic. With io_uring they read sockets when told to, or have the kernel read into buffers."},
     {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",

@@ -23,9 +23,8 @@ struct Guests::Guest final : Decoder::Sink {
   Fd socket;  // Empty once it is dropped.
   Poller::Handler handler = [this](std::uint32_t events) {
     if (socket && (events & EPOLLOUT) != 0) host.transmit(*this);
-    if (socket && !host.ring_ && (events & ~EPOLLOUT) != 0) host.receive(*this);
+    if (socket && (events & ~EPOLLOUT) != 0) host.receive(*this);
   };
-  Ring::Watch watch{};
   Decoder decoder;
   SendQueue queue;
   bool full = false;  // Waiting for the socket to take more.
@@ -50,10 +49,7 @@ void Guests::adopt(Fd socket, const Hello& hello) {
   }
   const std::uint32_t number = ++last_number_;
   const auto& guest = guests_[number] = std::make_unique<Guest>(*this, std::move(socket), hello, number);
-  if (!ring_) return poller_.add(guest->socket.get(), guest->handler);
-  guest->watch = ring_->receive(guest->socket.get(), [this, &self = *guest](Bytes bytes) {
-    if (bytes.empty() || !self.decoder.feed(bytes, self)) drop(self);
-  });
+  poller_.add(guest->socket.get(), guest->handler);
 }
 
 // One read in a turn, so that the other connections get theirs.
@@ -78,15 +74,11 @@ void Guests::send(const Message& reply, Bytes payload) {
 void Guests::transmit(Guest& guest, Bytes tail) {
   if (!guest.queue.flush(guest.socket.get(), tail)) return drop(guest);
   const bool full = guest.queue.size() > 0;
-  if (std::exchange(guest.full, full) == full) return;
-  const int fd = guest.socket.get();
-  if (ring_) return full ? poller_.add(fd, guest.handler, EPOLLOUT) : poller_.remove(fd);
-  poller_.change(fd, guest.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  if (std::exchange(guest.full, full) != full)
+    poller_.change(guest.socket.get(), guest.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
 void Guests::drop(Guest& guest) {
-  if (ring_ && guest.socket) ring_->cancel(guest.watch);
-  if (ring_ && !guest.full) guest.socket = Fd();
   poller_.close(guest.socket);
   untidy_ = true;
 }

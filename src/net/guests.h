@@ -16,8 +16,7 @@ class Guests {
   Guests(Poller& poller, Links::Listener& listener);
   ~Guests();
 
-  // As in Links. Requests are small, so a ring always receives them.
-  void use(Ring& ring) { ring_ = &ring; }
+  // As in Links.
   void on_view(const View& view);
   void adopt(Fd socket, const Hello& hello);
 
@@ -32,7 +31,6 @@ class Guests {
   void drop(Guest& guest);
 
   Poller& poller_;
-  Ring* ring_ = nullptr;
   Links::Listener& listener_;
   const View* view_ = nullptr;
   // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.

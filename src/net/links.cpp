@@ -54,8 +54,6 @@ struct Links::Connection final : Decoder::Sink {
   bool dialled = false;
   Fd socket;
   Poller::Handler handler;
-  Ring::Watch watch{};  // If set, the poller has the socket only while it is full.
-  iovec parts[8];
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
   Decoder decoder;
@@ -104,28 +102,10 @@ void Links::adopt(Fd socket, const Hello& hello) {
   if (accepted) drop(*accepted);
   accepted = open(std::move(socket), hello.from.node, false);
   accepted->dial = hello.dial;
-  if (ring_) move_to_ring(*accepted);
-}
-
-void Links::move_to_ring(Connection& connection) {
-  const int fd = connection.socket.get();
-  poller_.remove(fd);
-  const auto on_bytes = [this, &connection](Bytes bytes) {
-    if (bytes.empty() || !connection.decoder.feed(bytes, connection)) drop(connection);
-  };
-  // An end that came with the last bytes is not announced again.
-  const auto on_ready = [this, &connection](std::uint32_t events) {
-    const bool more = receive(connection);
-    if (!more && (events & EPOLLRDHUP) != 0) return receive(connection);
-    return more;
-  };
-  connection.watch = ring_receives_ ? ring_->receive(fd, on_bytes) : ring_->poll(fd, on_ready);
 }
 
 void Links::drop(Connection& connection) {
   if (std::exchange(connection.state, Connection::State::dropped) == Connection::State::dropped) return;
-  if (connection.watch != Ring::Watch::none) ring_->cancel(connection.watch);
-  if (connection.watch != Ring::Watch::none && !connection.full) connection.socket = Fd();
   poller_.close(connection.socket);
   backlog_ -= connection.queue.size();
   Peer& peer = peers_[connection.node];
@@ -169,30 +149,8 @@ void Links::transmit(Connection& connection, Bytes tail, bool lent) {
   backlog_ += connection.queue.size();
   if (!alive) return drop(connection);
   const bool full = connection.queue.size() > 0;
-  if (std::exchange(connection.full, full) == full) return;
-  if (ring_) return full ? poller_.add(fd, connection.handler, EPOLLOUT) : poller_.remove(fd);
-  poller_.change(fd, connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
-}
-
-// Whatever this leaves, an error included, is dealt with by the plain send that follows.
-void Links::send_together() {
-  const auto has_bytes = [](const Connection* connection) {
-    return connection->state == Connection::State::open && !connection->full && connection->queue.size() > 0;
-  };
-  sends_.clear();
-  for (Connection* connection : unflushed_)
-    if (has_bytes(connection))
-      sends_.push_back({connection->socket.get(),
-                        {.msg_iov = connection->parts, .msg_iovlen = connection->queue.describe(connection->parts)}});
-  if (sends_.size() < 2) return;
-  ring_->send(sends_);
-  auto send = sends_.begin();
-  for (Connection* connection : unflushed_) {
-    if (!has_bytes(connection)) continue;
-    const std::size_t taken = std::max<ssize_t>(send++->result, 0);
-    connection->queue.consume(taken);
-    backlog_ -= taken;
-  }
+  if (std::exchange(connection.full, full) != full)
+    poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
 bool Links::congested(NodeId node) {
@@ -202,7 +160,6 @@ bool Links::congested(NodeId node) {
 }
 
 bool Links::flush() {
-  if (ring_ && unflushed_.size() > 1) send_together();
   for (Connection* connection : unflushed_) {
     connection->listed = false;
     if (connection->state == Connection::State::open && !connection->full) transmit(*connection);
@@ -220,8 +177,7 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
   using State = Connection::State;
   if (connection.state == State::open && (events & EPOLLOUT) != 0) transmit(connection);
   if (connection.state == State::dropped || (events & ~EPOLLOUT) == 0) return;
-  if (connection.state != State::open) return shake_hands(connection);
-  if (!ring_) receive(connection);
+  connection.state == State::open ? receive(connection) : shake_hands(connection);
 }
 
 void Links::shake_hands(Connection& connection) {
@@ -231,11 +187,10 @@ void Links::shake_hands(Connection& connection) {
   connection.handshake.reset();
   keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
-  if (ring_) move_to_ring(connection);
   transmit(connection);
 }
 
-bool Links::receive(Connection& connection) {
+void Links::receive(Connection& connection) {
   Decoder& decoder = connection.decoder;
   for (std::size_t total = 0; total < kReadBudget && connection.state == Connection::State::open;) {
     const MutableBytes window = decoder.window(connection);
@@ -243,15 +198,14 @@ bool Links::receive(Connection& connection) {
                      {scratch_.get(), decoder.is_bulky() ? kBulkyLookAhead : kScratchBytes}};
     msghdr message{.msg_iov = parts, .msg_iovlen = 2};
     const ssize_t count = recvmsg(connection.socket.get(), &message, MSG_DONTWAIT);
-    if (count < 0 && (errno == EAGAIN || errno == EINTR)) return false;
-    if (count <= 0) return drop(connection), false;
+    if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+    if (count <= 0) return drop(connection);
     const std::size_t in_place = std::min<std::size_t>(count, window.size());
     if (in_place > 0) decoder.filled(in_place, connection);
-    if (!decoder.feed({scratch_.get(), count - in_place}, connection)) return drop(connection), false;
-    if (std::size_t(count) < window.size() + parts[1].iov_len) return false;
+    if (!decoder.feed({scratch_.get(), count - in_place}, connection)) return drop(connection);
+    if (std::size_t(count) < window.size() + parts[1].iov_len) return;
     total += count;
   }
-  return connection.state == Connection::State::open;
 }
 
 }  // namespace ferry

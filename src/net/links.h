@@ -11,7 +11,6 @@
 #include "net/decoder.h"
 #include "net/handshake.h"
 #include "net/poller.h"
-#include "net/ring.h"
 #include "net/send_queue.h"
 
 namespace ferry {
@@ -30,9 +29,6 @@ class Links {
 
   Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener);
   ~Links();
-
-  // Before there is any connection. If the ring `receives`, it reads the sockets too, into its own buffers.
-  void use(Ring& ring, bool receives) { ring_ = &ring, ring_receives_ = receives; }
 
   // Drops the connections of agents that have failed. The view must stay valid until the next call.
   void on_view(const View& view);
@@ -54,16 +50,11 @@ class Links {
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
-  void move_to_ring(Connection& connection);
-  bool receive(Connection& connection);  // Returns whether it stopped only to give the others their turn.
-  void send_together();
+  void receive(Connection& connection);
   void transmit(Connection& connection, Bytes tail = {}, bool lent = false);
   void drop(Connection& connection);
 
   Poller& poller_;
-  Ring* ring_ = nullptr;
-  bool ring_receives_ = false;
-  std::vector<Ring::Send> sends_;
   const Secret& secret_;
   const AgentName self_;
   const NodeFile& file_;

@@ -16,8 +16,6 @@ class Poller {
 
   Poller() : epoll_(or_throw(epoll_create1(EPOLL_CLOEXEC), "epoll_create")) {}
 
-  int fd() const { return epoll_.get(); }
-
   // The handler must outlive the call of `wait` during which its descriptor is closed or removed.
   void add(int fd, Handler& handler, std::uint32_t events = EPOLLIN) { control(EPOLL_CTL_ADD, fd, &handler, events); }
   void change(int fd, Handler& handler, std::uint32_t events) { control(EPOLL_CTL_MOD, fd, &handler, events); }

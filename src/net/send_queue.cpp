@@ -24,19 +24,6 @@ bool SendQueue::lend(int fd, Bytes tail, int file, off_t offset) {
   return flush(fd, tail.subspan(std::max<ssize_t>(taken, 0)));
 }
 
-std::size_t SendQueue::describe(std::span<iovec> parts) const {
-  std::size_t count = 0, skip = sent_;
-  for (auto chunk = chunks_.begin(); chunk != chunks_.end() && count < parts.size(); ++chunk, skip = 0)
-    parts[count++] = {const_cast<std::byte*>(chunk->data()) + skip, chunk->size() - skip};
-  return count;
-}
-
-void SendQueue::consume(std::size_t bytes) {
-  size_ -= bytes;
-  for (sent_ += bytes; !chunks_.empty() && sent_ >= chunks_.front().size(); chunks_.pop_front())
-    sent_ -= chunks_.front().size();
-}
-
 bool SendQueue::send(int fd, Bytes tail, int flags) {
   for (bool room = true; room && size_ + tail.size() > 0;) {
     iovec parts[32];
@@ -56,7 +43,9 @@ bool SendQueue::send(int fd, Bytes tail, int flags) {
     room = std::size_t(taken) == offered;
     const std::size_t from_queue = std::min<std::size_t>(taken, size_);
     tail = tail.subspan(taken - from_queue);
-    consume(from_queue);
+    size_ -= from_queue;
+    for (sent_ += from_queue; !chunks_.empty() && sent_ >= chunks_.front().size(); chunks_.pop_front())
+      sent_ -= chunks_.front().size();
   }
   append(tail);
   return true;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <sys/types.h>
-#include <sys/uio.h>
 
 #include <list>
 #include <vector>
@@ -20,10 +19,6 @@ class SendQueue {
   // The same, but the kernel sends `tail` from where it lies in `file`, and may read it at any later time.
   [[nodiscard]] bool lend(int fd, Bytes tail, int file, off_t offset);
   std::size_t size() const { return size_; }
-
-  // For a caller that sends by itself: fills in the first parts and returns their number, and forgets what was taken.
-  std::size_t describe(std::span<iovec> parts) const;
-  void consume(std::size_t bytes);
 
  private:
   bool send(int fd, Bytes tail, int flags);
