@@ -20,6 +20,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [cache](cache.md) | The cache of sealed segments |
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [lending](lending.md) | Sending payloads without copying them |
+| [epoll-or-io-uring](epoll-or-io-uring.md) | Why lanes stay on epoll |
+| [mirror-operations-or-bytes](mirror-operations-or-bytes.md) | Sending the mirror each accumulate, or an image of a hot block |
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |
 | [hot-blocks-at-scale](hot-blocks-at-scale.md) | An accumulate-only phase against a merging tree |
 | [scale-one-machine](scale-one-machine.md) | What 4,096 ranks on one machine showed |
