@@ -50,7 +50,7 @@ every run is shown, in order, and every answer was right. The base was `0601519`
 
 - The polling ring ties with epoll on throughput. The receiving one loses 18 to 19% at 16×16, where the cores are full;
   its extra copy is the likely cause.
-- Neither ring had a lower latency than epoll in any round.
+- On the four latency rows, neither ring beat epoll in any round.
 - The paced p99 is the one row that favours a ring. It varies twentyfold between epoll's own runs, so three short runs
   settle nothing there.
 
