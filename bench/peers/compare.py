@@ -127,6 +127,7 @@ def main():
     parser.add_argument("work", type=pathlib.Path)
     parser.add_argument("rows", nargs="*", help=f"of {', '.join(ROWS)}; by default all but hot")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=1, help="each further round takes the next")
     parser.add_argument("--seconds", type=float, default=2, help="measured in each run, after 1 s of warm-up")
     parser.add_argument("--only", help=f"some of {','.join((*ARMCI, *HALCYON_OPTIONS))}")
     options = parser.parse_intermixed_args()
@@ -138,7 +139,7 @@ def main():
     logs.mkdir(exist_ok=True)
     results = {name: collections.defaultdict(list) for name in rows}
     failed = []
-    for seed in range(1, options.rounds + 1):
+    for seed in range(options.first_seed, options.first_seed + options.rounds):
         for name in rows:
             row, start = ROWS[name], time.monotonic()
             for runtime in row.runtimes:
@@ -151,7 +152,7 @@ def main():
                     results[name][runtime].append(figures)
                 else:
                     failed.append((runtime, log))
-            print(f"round {seed}, {name}: {time.monotonic() - start:.0f} s", file=sys.stderr, flush=True)
+            print(f"seed {seed}, {name}: {time.monotonic() - start:.0f} s", file=sys.stderr, flush=True)
     (logs / "results.json").write_text(json.dumps(results, indent=1))
 
     floor = parse(subprocess.check_output(options.work / "floor", text=True))
