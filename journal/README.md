@@ -25,6 +25,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |
 | [hot-blocks-at-scale](hot-blocks-at-scale.md) | An accumulate-only phase against a merging tree |
 | [scale-one-machine](scale-one-machine.md) | What 4,096 ranks on one machine showed |
+| [real-machines](real-machines.md) | Lanes, congestion control and the limit on slow links |
 
 | Checking | |
 |---|---|
