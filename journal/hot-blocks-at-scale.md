@@ -18,7 +18,8 @@ every rank's fence waits in that queue.
    and was not built. What was built is the tree with a durable middle: the same slots, held once for each group of nodes
    (`FERRY_PHASE_POOL`). It needs the phase and its fold too.
 
-`halcyon --hot none|phase|tree` selects them. One run each, on a shared 32-core machine, with the fold included. Bytes are
+`halcyon --hot none|phase|tree` selected them; the last commit that has the tree is acbf555.
+One run each, on a shared 32-core machine, with the fold included. Bytes are
 those of the agents, as multiples of the mean node's; groups were of 8, 11 and 16 nodes.
 
 | Job | | Into the busiest node | Out of it | KiB on the wire per operation | Fence p99 |
@@ -47,6 +48,16 @@ has no link to fill. At 64 × 4 a fold took 268 ms of a 6.1 s iteration; with un
 | phase, if the 512 hottest blocks (38% of accumulates) have slots | 430 | 5, for the hottest block without one |
 
 The fold then moves at most 1,024 blocks, or 67 MB, into and out of each node: about 0.2 s after an iteration of 12.6 s.
+
+**On 64 real machines,** with Zipf and one run each:
+
+| | Thousand operations/s | Bytes into the busiest node, against the mean | Fence p99 |
+|---|---|---|---|
+| none | 278 | 1.51 | 323 ms |
+| **phase** | **346** | **1.11** | 440 ms |
+| tree | 235 | 1.56 | 340 ms |
+
+The tree was slower than doing nothing, and no more even, so it was removed. The phase had the slowest fences.
 
 ## The choice
 

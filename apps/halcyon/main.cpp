@@ -118,7 +118,6 @@ bool run(Options options) {
 
 int main(int argc, char** argv) try {
   const halcyon::Options options = halcyon::parse_options(argc, argv);
-  if (options.hot == halcyon::Hot::tree) setenv("FERRY_PHASE_POOL", std::to_string(options.tree_group).c_str(), 1);
   apps::patient::require(ferry_init());
   const bool verified = halcyon::run(options);
   apps::patient::collective(ferry_finalize);

@@ -29,12 +29,10 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--compute-us", options.compute_us, "Extra busy time in each task")->check(CLI::Range(0.0, 1e8));
   app.add_option("--prefetch", options.prefetch, "How many claimed tasks ahead to start gets, for slow networks")
       ->check(CLI::Range(0, kTasksPerClaim));
-  const std::map<std::string, Hot> ways{{"none", Hot::none}, {"phase", Hot::phase}, {"tree", Hot::tree}};
-  app.add_option("--hot", options.hot,
-                 "Where hot output blocks collect: at home, on each node, or in each group of nodes")
-      ->transform(CLI::CheckedTransformer(ways).description("none|phase|tree"))
+  const std::map<std::string, Hot> ways{{"none", Hot::none}, {"phase", Hot::phase}};
+  app.add_option("--hot", options.hot, "Where hot output blocks collect: at home, or on each node")
+      ->transform(CLI::CheckedTransformer(ways).description("none|phase"))
       ->default_str("phase");
-  app.add_option("--tree-group", options.tree_group, "Nodes in such a group")->check(CLI::Range(2, 1024));
   app.add_flag("--no-mirror", options.no_mirror, "Keep one copy of everything, so that a crash ends the job");
   app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
   app.add_flag("--trace", options.trace, "Have every node print its counters at the start of each phase");

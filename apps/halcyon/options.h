@@ -6,7 +6,7 @@ namespace halcyon {
 
 inline constexpr int kTasksPerClaim = 16;
 
-enum class Hot { none, phase, tree };  // What is done about hot output blocks, besides merging on each node.
+enum class Hot { none, phase };  // What is done about hot output blocks, besides merging on each node.
 
 struct Options {
   std::uint64_t seed = 1;
@@ -19,7 +19,6 @@ struct Options {
   double compute_us = 0;
   int prefetch = 0;
   Hot hot = Hot::phase;
-  int tree_group = 16;
   bool no_mirror = false;
   bool no_cache = false;
   bool trace = false;

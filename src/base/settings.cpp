@@ -38,8 +38,6 @@ const SettingDefinition kDefinitions[] = {
      "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "8", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
-    {"FERRY_PHASE_POOL", &Settings::phase_pool, "1", "1..1024",
-     "How many nodes share their partial sums in such a phase. More than 1 makes a merging tree."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},
     {"FERRY_PORT", &Settings::port, "0", "0..65535",

@@ -16,7 +16,7 @@ enum class Size : std::uint64_t {};  // Bytes, written with a unit.
 struct Settings {
   Duration timeout, lease, expel, spin, give_up;
   Size staging, cache, memory;
-  std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes, phase_pool;
+  std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
   bool merge;
   std::string sums, interface, agent, log, connect;
 

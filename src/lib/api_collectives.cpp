@@ -176,8 +176,7 @@ Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
 Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
-  const Settings& settings = client.attachment.settings();
-  const std::uint64_t signature = signature_of("phase", handle.id, begin, settings.phase_nodes, settings.phase_pool);
+  const std::uint64_t signature = signature_of("phase", handle.id, begin, client.attachment.settings().phase_nodes);
   return collective(client, segment->team, signature,
                     [&](Rounds& rounds) { return (begin ? begin_phase : end_phase)(client, rounds, *segment); });
 }

@@ -32,7 +32,7 @@ Status Fold::run() {
   rounds_.flags = partials_.is_used() ? kSomeUsed : 0;
   if (const Status status = rounds_.run()) return status;
   if (rounds_.flags == 0 && rounds_.failures() == partials_.plan().failures) return FERRY_OK;
-  pools_ = pools_of(attachment_, segment_.team, partials_.plan().failures);
+  nodes_ = hosts_by_node(attachment_, segment_.team, partials_.plan().failures);
   total_.resize(kBlockBytes);
   if (const Status status = repeat(&Fold::stage)) return status;
   return repeat(&Fold::commit);
@@ -53,22 +53,22 @@ Status Fold::repeat(void (Fold::*step)(const Block&)) {
 void Fold::list_my_blocks() {
   listed_at_ = rounds_.failures();
   blocks_.clear();
-  Pool survivors;
-  for (const Pool& pool : pools_of(attachment_, segment_.team, *listed_at_))
-    survivors.insert(survivors.end(), pool.begin(), pool.end());
+  std::vector<Rank> survivors;
+  for (const Hosts& hosts : hosts_by_node(attachment_, segment_.team, *listed_at_))
+    survivors.insert(survivors.end(), hosts.begin(), hosts.end());
   const std::uint64_t sets = partials_.plan().sets;
   for (std::uint32_t set = 0; set < sets; ++set)
     if (survivors[set * survivors.size() / sets] == attachment_.rank()) list_blocks_of(set);
 }
 
 // The order of the parts depends on the set alone, so whoever commits finds the twin that was staged. It starts at the
-// pool of the rank that folds the set if none has failed, which spreads the reads and keeps most twins local.
+// node of the rank that folds the set if none has failed, which spreads the reads and keeps most twins local.
 void Fold::list_blocks_of(std::uint32_t set) {
   std::vector<SetPlace> places;
   std::vector<Read> reads;
-  const std::size_t first = set * pools_.size() / partials_.plan().sets;
-  for (std::size_t i = 0; i < pools_.size(); ++i) {
-    const SetPlace place = place_of(partials_.scratch(), pools_[(first + i) % pools_.size()], set);
+  const std::size_t first = set * nodes_.size() / partials_.plan().sets;
+  for (std::size_t i = 0; i < nodes_.size(); ++i) {
+    const SetPlace place = place_of(partials_.scratch(), nodes_[(first + i) % nodes_.size()], set);
     if (!place.exists()) continue;
     places.push_back(place);
     reads.push_back({place.host, place.keys(), sizeof(SetKeys)});

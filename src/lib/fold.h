@@ -55,7 +55,7 @@ class Fold {
   Rounds& rounds_;
   const Segment& segment_;
   const Partials& partials_;
-  std::vector<Pool> pools_;
+  std::vector<Hosts> nodes_;                // As they were when the phase began.
   std::optional<std::uint32_t> listed_at_;  // The count of failures for which blocks_ is this rank's share.
   std::vector<Block> blocks_;
   std::vector<std::byte> total_;

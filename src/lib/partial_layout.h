@@ -1,7 +1,7 @@
 // Where the partial sums of an accumulate-only phase lie in its hidden, mirrored segment.
 //
-// The nodes form pools, and each pool has the same number of sets, dealt out among its ranks. A block can collect only
-// in the set that it hashes to, so one rank can fold all partial sums of a block by reading one set of every pool.
+// Each node has the same number of sets, dealt out among its ranks, which host them. A block can collect only in
+// the set that it hashes to, so one rank can fold all partial sums of a block by reading one set of every node.
 //
 //   a rank's part:  the keys of its sets | set | set | ...
 //   a set:          kWays slots, each a partial sum and its twin, in which the fold stages a total
@@ -30,7 +30,7 @@ struct SlotKey {
 };
 using SetKeys = std::array<SlotKey, kWays>;
 
-// One set of one pool.
+// One set of one node.
 struct SetPlace {
   Target host;
   std::uint64_t index;  // Among the host's sets.
@@ -42,14 +42,14 @@ struct SetPlace {
   std::uint64_t twin(std::uint32_t way) const { return sum(way) + kBlockBytes; }
 };
 
-using Pool = std::vector<Rank>;
+using Hosts = std::vector<Rank>;  // Of one node.
 
-// The team's ranks that were not among the first `failures` to fail, by pool. None is empty.
-std::vector<Pool> pools_of(const Attachment& attachment, const Team& team, std::uint32_t failures);
+// The team's ranks that were not among the first `failures` to fail, by node. None is empty.
+std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team, std::uint32_t failures);
 
-inline SetPlace place_of(const Segment& scratch, const Pool& pool, std::uint32_t set) {
-  const Rank host = pool[set % pool.size()];
-  return {{&scratch, shard_of(host, false), scratch.sizes.of(host)}, set / pool.size()};
+inline SetPlace place_of(const Segment& scratch, const Hosts& hosts, std::uint32_t set) {
+  const Rank host = hosts[set % hosts.size()];
+  return {{&scratch, shard_of(host, false), scratch.sizes.of(host)}, set / hosts.size()};
 }
 
 }  // namespace ferry

@@ -10,35 +10,34 @@ constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
 
 }  // namespace
 
-std::vector<Pool> pools_of(const Attachment& attachment, const Team& team, std::uint32_t failures) {
-  std::map<std::uint32_t, Pool> by_number;
+std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team, std::uint32_t failures) {
+  std::map<NodeId, Hosts> by_node;
   for (const RankRun& run : team.runs)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
       const RankEntry& entry = attachment.memory().entry(Rank{rank});
       if (const std::uint32_t failed_at = entry.failed_at; failed_at == 0 || failed_at > failures)
-        by_number[raw(entry.home) / attachment.settings().phase_pool].push_back(Rank{rank});
+        by_node[entry.home].push_back(Rank{rank});
     }
-  std::vector<Pool> pools;
-  for (auto& [number, pool] : by_number) pools.push_back(std::move(pool));
-  return pools;
+  std::vector<Hosts> nodes;
+  for (auto& [node, hosts] : by_node) nodes.push_back(std::move(hosts));
+  return nodes;
 }
 
-// A block overloads its home in proportion to the number of nodes, so that is how the number of sets grows. But a pool
+// A block overloads its home in proportion to the number of nodes, so that is how the number of sets grows. But a node
 // takes no more memory than its share of the segment itself.
 PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures)
     : failures(failures) {
-  const std::vector<Pool> pools = pools_of(attachment, segment.team, failures);
-  const std::uint64_t nodes = pools.size() * attachment.settings().phase_pool;
-  if (nodes < attachment.settings().phase_nodes) return;
+  const std::vector<Hosts> nodes = hosts_by_node(attachment, segment.team, failures);
+  if (nodes.size() < attachment.settings().phase_nodes) return;
   std::uint64_t share = 0;
-  for (const Pool& some : pools) {
-    for (const Rank rank : some) share += segment.sizes.of(rank) / pools.size();
-    if (std::ranges::binary_search(some, attachment.rank())) pool = some;
+  for (const Hosts& some : nodes) {
+    for (const Rank rank : some) share += segment.sizes.of(rank) / nodes.size();
+    if (std::ranges::binary_search(some, attachment.rank())) hosts = some;
   }
-  sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes, kFewestSets, kMostSets));
-  const std::uint64_t seat = std::ranges::find(pool, attachment.rank()) - pool.begin();
-  if (seat < std::min<std::uint64_t>(pool.size(), sets) && !attachment.is_lost(shard_of(attachment.rank(), false)))
-    bytes = SetPlace::kKeyBytes + (sets + pool.size() - 1 - seat) / pool.size() * SetPlace::kBytes;
+  sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
+  const std::uint64_t seat = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
+  if (seat < std::min<std::uint64_t>(hosts.size(), sets) && !attachment.is_lost(shard_of(attachment.rank(), false)))
+    bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - seat) / hosts.size() * SetPlace::kBytes;
 }
 
 Partials::Partials(const Attachment& attachment, Ledger& ledger, Transfers& transfers, PartialPlan plan,
@@ -60,7 +59,7 @@ std::optional<Partials::Slot> Partials::slot_for(Rank target, std::uint64_t bloc
   const auto way = known_way(set, key);
   if (!way) return std::nullopt;
   if (!used_) used_ = true;
-  const SetPlace place = place_of(scratch_, plan_.pool, set);
+  const SetPlace place = place_of(scratch_, plan_.hosts, set);
   return Slot{place.host, place.sum(*way)};
 }
 
@@ -90,7 +89,7 @@ bool Partials::is_full(std::uint32_t set) const {
 // Whatever goes wrong here, the accumulate simply travels home.
 void Partials::look_or_claim(std::uint32_t set, SlotKey key) {
   const std::unique_lock only_thread(claiming_, std::try_to_lock);
-  const SetPlace place = place_of(scratch_, plan_.pool, set);
+  const SetPlace place = place_of(scratch_, plan_.hosts, set);
   SetKeys keys;
   if (!only_thread || !place.exists()) return;
   if (transfers_.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr) != FERRY_OK) return;

@@ -11,8 +11,8 @@ struct PartialPlan {
   PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures);
 
   std::uint32_t failures;
-  std::uint32_t sets = 0;   // In each pool. 0 if the job is too small to gain.
-  Pool pool;                // This rank's.
+  std::uint32_t sets = 0;   // On each node. 0 if the job is too small to gain.
+  Hosts hosts;              // On this rank's node.
   std::uint64_t bytes = 0;  // This rank's part of the hidden segment.
 };
 
