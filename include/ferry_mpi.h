@@ -6,12 +6,12 @@
 
 #include "ferry.h"
 
-static inline int ferry_mpi_allgather_(void *comm, const void *mine, void *all, size_t bytes) {
-  return MPI_Allgather(mine, (int)bytes, MPI_BYTE, all, (int)bytes, MPI_BYTE, *(MPI_Comm *)comm) != MPI_SUCCESS;
+static inline int ferry_mpi_allgather_(void* comm, const void* mine, void* all, size_t bytes) {
+  return MPI_Allgather(mine, (int)bytes, MPI_BYTE, all, (int)bytes, MPI_BYTE, *(MPI_Comm*)comm) != MPI_SUCCESS;
 }
 
-static inline int ferry_mpi_broadcast_(void *comm, void *data, size_t bytes, int root) {
-  return MPI_Bcast(data, (int)bytes, MPI_BYTE, root, *(MPI_Comm *)comm) != MPI_SUCCESS;
+static inline int ferry_mpi_broadcast_(void* comm, void* data, size_t bytes, int root) {
+  return MPI_Bcast(data, (int)bytes, MPI_BYTE, root, *(MPI_Comm*)comm) != MPI_SUCCESS;
 }
 
 /* Collective over comm, in place of ferry_init. Ranks keep the numbers that they have in comm. The first rank of each

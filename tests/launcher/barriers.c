@@ -13,7 +13,7 @@ static int succeeded(ferry_status status) {
   exit(7);
 }
 
-int main(int argc, char **argv) {
+int main(int argc, char** argv) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   if (!succeeded(ferry_init())) return 7;
   const int rank = ferry_rank();

@@ -21,56 +21,56 @@ typedef long armci_size_t;
 /* ---- The job. MPI must be running. Init and Finalize nest. ---- */
 
 int ARMCI_Init(void);
-int ARMCI_Init_args(int *argc, char ***argv);
+int ARMCI_Init_args(int* argc, char*** argv);
 int ARMCI_Init_thread(int level);
 int ARMCI_Init_thread_comm(int level, MPI_Comm world);
 int ARMCI_Initialized(void);
 int ARMCI_Finalize(void);
 void ARMCI_Cleanup(void);
-void ARMCI_Error(const char *message, int code);
+void ARMCI_Error(const char* message, int code);
 
 /* ---- Groups ---- */
 
 typedef struct {
   MPI_Comm comm; /* Global Arrays reads this. MPI_COMM_NULL on a rank that is not a member. */
   MPI_Comm reserved_comm;
-  int *members; /* world ranks */
-  void *reserved;
+  int* members; /* world ranks */
+  void* reserved;
   int rank, size; /* rank is -1 on a rank that is not a member */
 } ARMCI_Group;
 
 /* Collective over the parent, or the default group, and in its ranks. Callers may pass lists that are disjoint. */
-void ARMCI_Group_create(int size, int *ranks, ARMCI_Group *group);
-void ARMCI_Group_create_child(int size, int *ranks, ARMCI_Group *group, ARMCI_Group *parent);
-void ARMCI_Group_free(ARMCI_Group *group);
-int ARMCI_Group_rank(ARMCI_Group *group, int *rank);
-void ARMCI_Group_size(ARMCI_Group *group, int *size);
-void ARMCI_Group_set_default(ARMCI_Group *group);
-void ARMCI_Group_get_default(ARMCI_Group *group);
-void ARMCI_Group_get_world(ARMCI_Group *group);
-int ARMCI_Absolute_id(ARMCI_Group *group, int group_rank);
+void ARMCI_Group_create(int size, int* ranks, ARMCI_Group* group);
+void ARMCI_Group_create_child(int size, int* ranks, ARMCI_Group* group, ARMCI_Group* parent);
+void ARMCI_Group_free(ARMCI_Group* group);
+int ARMCI_Group_rank(ARMCI_Group* group, int* rank);
+void ARMCI_Group_size(ARMCI_Group* group, int* size);
+void ARMCI_Group_set_default(ARMCI_Group* group);
+void ARMCI_Group_get_default(ARMCI_Group* group);
+void ARMCI_Group_get_world(ARMCI_Group* group);
+int ARMCI_Absolute_id(ARMCI_Group* group, int group_rank);
 
 /* ---- Memory ---- */
 
 /* Collective. `bases` gets a pointer for each member, NULL if its part is empty. Those of the caller's node can be
  * followed; the others are only names. */
-int ARMCI_Malloc(void **bases, armci_size_t bytes);
-int ARMCI_Malloc_group(void **bases, armci_size_t bytes, ARMCI_Group *group);
-int ARMCI_Free(void *own_base);
-int ARMCI_Free_group(void *own_base, ARMCI_Group *group);
+int ARMCI_Malloc(void** bases, armci_size_t bytes);
+int ARMCI_Malloc_group(void** bases, armci_size_t bytes, ARMCI_Group* group);
+int ARMCI_Free(void* own_base);
+int ARMCI_Free_group(void* own_base, ARMCI_Group* group);
 /* The same: there is only one kind of memory. */
-int ARMCI_Malloc_memdev(void **bases, armci_size_t bytes, const char *device);
-int ARMCI_Malloc_group_memdev(void **bases, armci_size_t bytes, ARMCI_Group *group, const char *device);
-int ARMCI_Free_memdev(void *own_base);
+int ARMCI_Malloc_memdev(void** bases, armci_size_t bytes, const char* device);
+int ARMCI_Malloc_group_memdev(void** bases, armci_size_t bytes, ARMCI_Group* group, const char* device);
+int ARMCI_Free_memdev(void* own_base);
 
-void *ARMCI_Malloc_local(armci_size_t bytes);
-int ARMCI_Free_local(void *buffer);
+void* ARMCI_Malloc_local(armci_size_t bytes);
+int ARMCI_Free_local(void* buffer);
 
-void ARMCI_Access_begin(void *pointer);
-void ARMCI_Access_end(void *pointer);
-void ARMCI_Copy(void *from, void *to, int bytes);
+void ARMCI_Access_begin(void* pointer);
+void ARMCI_Access_end(void* pointer);
+void ARMCI_Copy(void* from, void* to, int bytes);
 int ARMCI_Uses_shm(void);
-int ARMCI_Uses_shm_grp(ARMCI_Group *group);
+int ARMCI_Uses_shm_grp(ARMCI_Group* group);
 void ARMCI_Set_shm_limit(unsigned long bytes);
 
 /* ---- Transfers ----
@@ -84,33 +84,33 @@ typedef struct armci_hdl_s {
   unsigned opaque[2];
 } armci_hdl_t;
 
-int ARMCI_Put(void *from, void *to, int bytes, int rank);
-int ARMCI_Get(void *from, void *to, int bytes, int rank);
-int ARMCI_Acc(int type, void *scale, void *from, void *to, int bytes, int rank);
-int ARMCI_NbPut(void *from, void *to, int bytes, int rank, armci_hdl_t *handle);
-int ARMCI_NbGet(void *from, void *to, int bytes, int rank, armci_hdl_t *handle);
-int ARMCI_NbAcc(int type, void *scale, void *from, void *to, int bytes, int rank, armci_hdl_t *handle);
+int ARMCI_Put(void* from, void* to, int bytes, int rank);
+int ARMCI_Get(void* from, void* to, int bytes, int rank);
+int ARMCI_Acc(int type, void* scale, void* from, void* to, int bytes, int rank);
+int ARMCI_NbPut(void* from, void* to, int bytes, int rank, armci_hdl_t* handle);
+int ARMCI_NbGet(void* from, void* to, int bytes, int rank, armci_hdl_t* handle);
+int ARMCI_NbAcc(int type, void* scale, void* from, void* to, int bytes, int rank, armci_hdl_t* handle);
 
 /* count[0] is a row in bytes; level i repeats it count[i + 1] times, stride[i] bytes apart. At most 7 levels. */
-int ARMCI_PutS(void *from, int from_stride[], void *to, int to_stride[], int count[], int levels, int rank);
-int ARMCI_GetS(void *from, int from_stride[], void *to, int to_stride[], int count[], int levels, int rank);
-int ARMCI_AccS(int type, void *scale, void *from, int from_stride[], void *to, int to_stride[], int count[],
-               int levels, int rank);
-int ARMCI_NbPutS(void *from, int from_stride[], void *to, int to_stride[], int count[], int levels, int rank,
-                 armci_hdl_t *handle);
-int ARMCI_NbGetS(void *from, int from_stride[], void *to, int to_stride[], int count[], int levels, int rank,
-                 armci_hdl_t *handle);
-int ARMCI_NbAccS(int type, void *scale, void *from, int from_stride[], void *to, int to_stride[], int count[],
-                 int levels, int rank, armci_hdl_t *handle);
+int ARMCI_PutS(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int rank);
+int ARMCI_GetS(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int rank);
+int ARMCI_AccS(int type, void* scale, void* from, int from_stride[], void* to, int to_stride[], int count[], int levels,
+               int rank);
+int ARMCI_NbPutS(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int rank,
+                 armci_hdl_t* handle);
+int ARMCI_NbGetS(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int rank,
+                 armci_hdl_t* handle);
+int ARMCI_NbAccS(int type, void* scale, void* from, int from_stride[], void* to, int to_stride[], int count[],
+                 int levels, int rank, armci_hdl_t* handle);
 
 /* The data arrives, and then the flag, with no further call on either side. */
-int ARMCI_Put_flag(void *from, void *to, int bytes, int *flag, int value, int rank);
-int ARMCI_PutS_flag(void *from, int from_stride[], void *to, int to_stride[], int count[], int levels, int *flag,
+int ARMCI_Put_flag(void* from, void* to, int bytes, int* flag, int value, int rank);
+int ARMCI_PutS_flag(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int* flag,
                     int value, int rank);
 
 /* Local copies of a patch: into a packed buffer, and out of one. */
-void armci_write_strided(void *patch, int levels, int stride[], int count[], char *packed);
-void armci_read_strided(void *patch, int levels, int stride[], int count[], char *packed);
+void armci_write_strided(void* patch, int levels, int stride[], int count[], char* packed);
+void armci_read_strided(void* patch, int levels, int stride[], int count[], char* packed);
 
 typedef struct {
   void **src_ptr_array, **dst_ptr_array;
@@ -118,33 +118,33 @@ typedef struct {
   int ptr_array_len; /* pieces */
 } armci_giov_t;
 
-int ARMCI_PutV(armci_giov_t *vectors, int count, int rank);
-int ARMCI_GetV(armci_giov_t *vectors, int count, int rank);
-int ARMCI_AccV(int type, void *scale, armci_giov_t *vectors, int count, int rank);
-int ARMCI_NbPutV(armci_giov_t *vectors, int count, int rank, armci_hdl_t *handle);
-int ARMCI_NbGetV(armci_giov_t *vectors, int count, int rank, armci_hdl_t *handle);
-int ARMCI_NbAccV(int type, void *scale, armci_giov_t *vectors, int count, int rank, armci_hdl_t *handle);
+int ARMCI_PutV(armci_giov_t* vectors, int count, int rank);
+int ARMCI_GetV(armci_giov_t* vectors, int count, int rank);
+int ARMCI_AccV(int type, void* scale, armci_giov_t* vectors, int count, int rank);
+int ARMCI_NbPutV(armci_giov_t* vectors, int count, int rank, armci_hdl_t* handle);
+int ARMCI_NbGetV(armci_giov_t* vectors, int count, int rank, armci_hdl_t* handle);
+int ARMCI_NbAccV(int type, void* scale, armci_giov_t* vectors, int count, int rank, armci_hdl_t* handle);
 
-int ARMCI_PutValueInt(int value, void *to, int rank);
-int ARMCI_PutValueLong(long value, void *to, int rank);
-int ARMCI_PutValueFloat(float value, void *to, int rank);
-int ARMCI_PutValueDouble(double value, void *to, int rank);
-int ARMCI_NbPutValueInt(int value, void *to, int rank, armci_hdl_t *handle);
-int ARMCI_NbPutValueLong(long value, void *to, int rank, armci_hdl_t *handle);
-int ARMCI_NbPutValueFloat(float value, void *to, int rank, armci_hdl_t *handle);
-int ARMCI_NbPutValueDouble(double value, void *to, int rank, armci_hdl_t *handle);
-int ARMCI_GetValueInt(void *from, int rank);
-long ARMCI_GetValueLong(void *from, int rank);
-float ARMCI_GetValueFloat(void *from, int rank);
-double ARMCI_GetValueDouble(void *from, int rank);
+int ARMCI_PutValueInt(int value, void* to, int rank);
+int ARMCI_PutValueLong(long value, void* to, int rank);
+int ARMCI_PutValueFloat(float value, void* to, int rank);
+int ARMCI_PutValueDouble(double value, void* to, int rank);
+int ARMCI_NbPutValueInt(int value, void* to, int rank, armci_hdl_t* handle);
+int ARMCI_NbPutValueLong(long value, void* to, int rank, armci_hdl_t* handle);
+int ARMCI_NbPutValueFloat(float value, void* to, int rank, armci_hdl_t* handle);
+int ARMCI_NbPutValueDouble(double value, void* to, int rank, armci_hdl_t* handle);
+int ARMCI_GetValueInt(void* from, int rank);
+long ARMCI_GetValueLong(void* from, int rank);
+float ARMCI_GetValueFloat(void* from, int rank);
+double ARMCI_GetValueDouble(void* from, int rank);
 
 /* ---- Completion ---- */
 
-void ARMCI_INIT_HANDLE(armci_hdl_t *handle);
-void ARMCI_SET_AGGREGATE_HANDLE(armci_hdl_t *handle); /* not needed: any handle may be given to many calls */
-void ARMCI_UNSET_AGGREGATE_HANDLE(armci_hdl_t *handle);
-int ARMCI_Wait(armci_hdl_t *handle);
-int ARMCI_Test(armci_hdl_t *handle); /* 0 when done */
+void ARMCI_INIT_HANDLE(armci_hdl_t* handle);
+void ARMCI_SET_AGGREGATE_HANDLE(armci_hdl_t* handle); /* not needed: any handle may be given to many calls */
+void ARMCI_UNSET_AGGREGATE_HANDLE(armci_hdl_t* handle);
+int ARMCI_Wait(armci_hdl_t* handle);
+int ARMCI_Test(armci_hdl_t* handle); /* 0 when done */
 int ARMCI_WaitProc(int rank);
 int ARMCI_WaitAll(void);
 
@@ -158,7 +158,7 @@ void ARMCI_Barrier(void);
 enum ARMCI_Rmw_e { ARMCI_FETCH_AND_ADD, ARMCI_FETCH_AND_ADD_LONG, ARMCI_SWAP, ARMCI_SWAP_LONG };
 
 /* *local gets the old value. A swap stores what *local held, and ignores `add`. */
-int ARMCI_Rmw(int operation, void *local, void *remote, int add, int rank);
+int ARMCI_Rmw(int operation, void* local, void* remote, int add, int rank);
 
 int ARMCI_Create_mutexes(int count); /* collective; counts may differ, and may be 0 */
 int ARMCI_Destroy_mutexes(void);
