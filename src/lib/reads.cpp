@@ -1,4 +1,4 @@
-// The half of Transfers that gets.
+// The part of Transfers that gets.
 #include "lib/stripe_locks.h"
 #include "lib/transfers.h"
 
