@@ -29,15 +29,19 @@ void Lane::on_view(std::shared_ptr<const View> view) {
       const ShardId shard = shard_of(Rank{rank}, pinned);
       take_part(shard, context_.view->placement(shard), first_view);
     }
-  // A repair shows that the new primary's lane has left the old epoch. One that took over alone may still be in it.
+  end_loans();
+  // Deposed primaries have handed their local writes to the streams by now.
+  for (auto& [shard, stream] : streams_) stream.on_view();
+  context_.inbox.view_version = context_.view->version();
+}
+
+// A repair shows that the new primary's lane has left the old epoch. One that took over alone may still be in it.
+void Lane::end_loans() {
   loans_.remove_if([this](const Loan& loan) {
     const Placement now = context_.view->placement(loan.shard);
     return now.phase == Phase::lost ||
            (now.phase == Phase::serving && (now.mirror != kNoNode || now.primary == context_.self));
   });
-  // Deposed primaries have handed their local writes to the streams by now.
-  for (auto& [shard, stream] : streams_) stream.on_view();
-  context_.inbox.view_version = context_.view->version();
 }
 
 void Lane::take_part(ShardId shard, const Placement& placement, bool first_view) {

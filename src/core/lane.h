@@ -39,6 +39,7 @@ class Lane {
     std::unique_ptr<Mirror> mirror;
   };
 
+  void end_loans();
   void take_part(ShardId shard, const Placement& placement, bool first_view);
   std::unique_ptr<Replica> take_in(std::unique_ptr<Replica> replica);
   void retire(std::unique_ptr<Replica> replica);

@@ -122,6 +122,7 @@ void Primary::on_request(Envelope request) {
   // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
   if (state_ != State::serving || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
   // If this node has been expelled, a lent buffer may hold something else by now, and no mirror would stop us using it.
+  // The clock must be read after the payload was received.
   if (request.message.kind == Kind::write && request.message.lent && !is_logged() && !context_.is_member())
     return refuse(request);
   if (parked_.empty() && try_request(request)) return;
