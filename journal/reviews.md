@@ -100,3 +100,22 @@ shard's silence in the same way, so a flush now waits for what is under way befo
 under the address and undefined-behaviour sanitizers. That line steps through objects that each contain a `Lane`, which
 grew in a8a5b34. Compiling `nemesis.cpp` alone against the header from before gives the same crash, on the same seed and
 line. So it was most likely a stale object file, from sources that changed during a build.
+
+## Two more changed tests, and the fix to lending
+
+All three were checked by reading, by someone who had not written them. No remedy was taken out to see a test fail.
+
+- **6e6fd0e,** `StoppedRank.ACollectiveWaitsForItAndALockSaysToCallAgain`, is as strict. The old test demanded an endless
+  wait, which the contract no longer allows. The barrier is still seen waiting for twice the timeout, with the same
+  settings. The lock must now also fail no sooner than the timeout, name the holder, leave the word alone, and not take
+  the mutex later. A waiting lock is seen to stay out for 200 ms, on top of those two seconds. Neither version shows that
+  the barrier waits for the paused rank alone, since rank 0 has not entered it either.
+- **41aa26d** removed two lines from `InPhase.AllElseIsRefused`, and lost nothing. They began a phase with a write access
+  open and expected its end to fail. That phase is now refused, and a new test demands so on every path and every rank,
+  for a seal too, and that the stores arrive. The two checks that left `ferry_access_end` could now be reached only by a
+  call that overlaps a collective on its segment, which `ferry.h` forbids.
+- **110d513,** loans: no fault found. A write that is reused after a failover can spoil only a deposed copy, whose mirror
+  has left the epoch. A primary without a mirror reads the clock after it has the payload, so a pause in between makes it
+  refuse. Each write is lent once, so a refusal cannot repeat for that reason. Two costs remain. After a takeover with no
+  node left to mirror, the old primary keeps its log, up to 32 MiB a shard, until a repair. And a lent write to an
+  expelled node reports `FERRY_ERR_LOST` up to a lease late, as do the writes behind it.
