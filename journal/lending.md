@@ -43,4 +43,5 @@ bad. It now reads a lent payload when it arrives. Each of these has a scenario t
   its unmirrored memory, where its own ranks read them. Before the two fixes, 7 of 100,000 seeds failed; the three that
   were traced were this case. After them none did.
 
-Lent replies need a segment of 2 MiB, so the simulator still does not reach them.
+A reply is lent only from whole huge pages, which the simulator's segments never fill. It sets `LaneLimits::unlinked_page`
+to one byte instead, and a reply whose pages are discarded on its way keeps the bytes that they held.

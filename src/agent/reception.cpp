@@ -27,7 +27,7 @@ void Reception::admit() {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (!socket || getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != geteuid()) return;
-  Guest& guest = guests_.emplace_back(std::move(socket), Fd(syscall(SYS_pidfd_open, peer.pid, 0)));
+  Guest& guest = guests_.emplace_back(Guest{std::move(socket), Fd(syscall(SYS_pidfd_open, peer.pid, 0))});
   guest.on_socket = [this, &guest](std::uint32_t) { greet(guest); };
   guest.on_process = [this, &guest](std::uint32_t) { see_off(guest); };
   poller_.add(guest.socket.get(), guest.on_socket);

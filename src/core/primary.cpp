@@ -192,8 +192,8 @@ bool Primary::try_get(const Envelope& request) {
   } else {
     context_.inbox.requests_served += 1;
     // When this copy is given up, whole huge pages are unlinked and keep their bytes. A shared one would be zeroed.
-    reply.lent =
-        get.lent && stable && replica_.find(action.segment, round_up(action.offset + action.bytes, kHugePageBytes));
+    reply.lent = get.lent && stable &&
+                 replica_.find(action.segment, round_up(action.offset + action.bytes, context_.limits.unlinked_page));
     Payload data = action.runs == 0 ? Payload({base + action.offset, action.bytes}) : Payload::allocate(action.bytes);
     if (action.runs != 0) gather(action, runs, base, data.storage());
     if (!is_logged() || gate_.is_settled(stripes)) {

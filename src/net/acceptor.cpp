@@ -40,7 +40,7 @@ void Acceptor::accept_some() {
     if (!socket) return;
     const Nonce challenge = random_nonce();
     if (send(socket.get(), &challenge, sizeof challenge, MSG_NOSIGNAL) != sizeof challenge) continue;
-    Caller& caller = callers_.emplace_back(std::move(socket), Clock::now(), challenge);
+    Caller& caller = callers_.emplace_back(Caller{std::move(socket), Clock::now(), challenge});
     caller.handler = [this, &caller](std::uint32_t) { listen_to(caller); };
     poller_.add(caller.socket.get(), caller.handler);
   }

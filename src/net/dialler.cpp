@@ -13,7 +13,7 @@ void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank guest, 
   Fd socket = dial_tcp(endpoint);
   if (!socket) return deliver({});
   const Hello hello{.from = from, .to = to, .dial = ++dials_, .guest = raw(guest) + 1};
-  Call& call = calls_.emplace_back(std::move(socket), Clock::now(), Handshake(hello), std::move(deliver));
+  Call& call = calls_.emplace_back(Call{std::move(socket), Clock::now(), Handshake(hello), std::move(deliver)});
   call.handler = [this, &call](std::uint32_t) {
     const Handshake::Step step = call.handshake.advance(call.socket.get(), secret_);
     if (step != Handshake::Step::waiting) end(call, step == Handshake::Step::done);

@@ -23,3 +23,15 @@ foreach(target wire ops events)
   add_executable(${target} ${target}.cpp)
   target_link_libraries(${target} PRIVATE victim)
 endforeach()
+
+# The shell, on the sockets of caller.cpp in place of TCP.
+find_package(spdlog REQUIRED)
+set(shell net/acceptor net/dialler net/guests net/handshake net/secret net/send_queue agent/reception store/log_client
+          store/log_server)
+list(TRANSFORM shell REPLACE ".+" "${root}/src/\\0.cpp")
+add_library(shell OBJECT ${shell} caller.cpp)
+target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
+foreach(target handshake guests reception log)
+  add_executable(${target} ${target}.cpp)
+  target_link_libraries(${target} PRIVATE victim shell)
+endforeach()

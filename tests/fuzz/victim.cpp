@@ -67,6 +67,7 @@ void Victim::send(NodeId to, const Message& message, Bytes payload) {
   FERRY_CHECK(raw(to) < kShape.nodes && to != kShape.node && payload.size() <= max_payload(message.kind));
   const Payload copy = Payload(payload).keep();
   asm volatile("" : : "r"(copy.bytes().data()) : "memory");
+  if (on_send) on_send(message, payload);
 }
 
 void Victim::propose(Event event) {

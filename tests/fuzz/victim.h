@@ -41,6 +41,7 @@ class Victim : Outbox {
   Op* take_op();
   void submit(Op& op, std::uint32_t inbox);
   void poll();
+  const View& view() const { return conductor_->view(); }
   // What happens around the input under test: time, resets, exits, and well-formed ops, messages and events.
   void stir(Input& input);
 
@@ -48,6 +49,7 @@ class Victim : Outbox {
   const NodeMemory memory;
   Heap heap;
   std::optional<Lane> lane;
+  std::function<void(const Message&, Bytes)> on_send;
 
  private:
   Instant now() override { return now_; }

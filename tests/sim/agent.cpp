@@ -77,7 +77,7 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), spool(agent.memory, agent.heap) {
   port.file = {agent.mapping.base(), NodeMemory::bytes_needed(agent.memory.shape())};
   LaneLimits limits = around_.config.limits;
-  limits.lend_from = 1;
+  limits.lend_from = limits.unlinked_page = 1;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }
 

@@ -1,6 +1,23 @@
 #include "sim/network.h"
 
+#include "sim/pages.h"
+
 namespace ferry::sim {
+
+Network::Network(World& world, const Config& config) : world_(world), config_(config) {
+  before_discard = [this](Bytes pages) { unlink(pages); };
+}
+
+Network::~Network() { before_discard = nullptr; }
+
+// Discarded pages leave the file, and a reply that has borrowed them keeps what they held.
+void Network::unlink(Bytes pages) {
+  std::erase_if(lending_, [](const auto& connection) { return connection->replies.empty(); });
+  for (const auto& connection : lending_)
+    for (Packet& packet : connection->replies)
+      if (std::uintptr_t(packet.lent.data()) - std::uintptr_t(pages.data()) < pages.size())
+        std::ranges::copy(std::exchange(packet.lent, {}), packet.payload.begin());
+}
 
 void Network::request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload) {
   auto& connection = from.dialled[raw(to)];
@@ -16,7 +33,9 @@ void Network::request(Port& from, NodeId to, Port* listener, const Message& mess
 
 void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload) {
   const auto& connection = from.answering[raw(to)];
-  if (connection && !connection->broken) push(connection->replies, from, *connection->dialler, message, payload);
+  if (!connection || connection->broken) return;
+  push(connection->replies, from, *connection->dialler, message, payload);
+  if (message.lent && std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
 }
 
 std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {

@@ -48,7 +48,8 @@ class Network {
     virtual void on_reset(NodeId node) = 0;
   };
 
-  Network(World& world, const Config& config) : world_(world), config_(config) {}
+  Network(World& world, const Config& config);
+  ~Network();
 
   void open(Port& port) { ports_.push_back(&port); }
   // The kernel resets the connections of a process that dies. A machine that dies says nothing.
@@ -73,10 +74,12 @@ class Network {
   void notify(Connection& connection);
   bool is_cut(NodeId from, NodeId to) const { return cuts_[raw(from)][raw(to)] > 0; }
   void wake_all();
+  void unlink(Bytes pages);
 
   World& world_;
   const Config& config_;
   std::vector<Port*> ports_;
+  std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent reply.
   int cuts_[kMostNodes][kMostNodes] = {};
   Duration extra_[kMostNodes][kMostNodes] = {};
 };

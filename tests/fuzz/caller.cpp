@@ -1,0 +1,72 @@
+#include "fuzz/caller.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/check.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+struct AbstractName {
+  sockaddr* address() { return reinterpret_cast<sockaddr*>(this); }
+
+  sa_family_t family = AF_UNIX;
+  char prefix[6] = {0, 'f', 'u', 'z', 'z', 0};
+  Endpoint endpoint;
+};
+
+}  // namespace
+
+Fd listen_tcp(Endpoint) {
+  static std::uint16_t last_port = 0;
+  Fd fd(or_throw(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0), "socket"));
+  AbstractName name{.endpoint = {std::uint32_t(getpid()), ++last_port}};
+  FERRY_CHECK(bind(fd.get(), name.address(), sizeof name) == 0 && listen(fd.get(), 1024) == 0);
+  return fd;
+}
+
+Endpoint local_endpoint(int fd) {
+  AbstractName name;
+  socklen_t size = sizeof name;
+  getsockname(fd, name.address(), &size);
+  return name.endpoint;
+}
+
+Fd dial_tcp(Endpoint to) {
+  Fd fd(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
+  AbstractName name{.endpoint = to};
+  return connect(fd.get(), name.address(), sizeof name) == 0 ? std::move(fd) : Fd();
+}
+
+Fd accept_tcp(int listener) { return Fd(accept4(listener, nullptr, nullptr, kSocketFlags)); }
+
+namespace fuzz {
+
+void Caller::send(Input& input) {
+  const std::size_t count = input.below(4) < 3 ? unsent.size() : input.below(255) % (unsent.size() + 1);
+  const ssize_t sent = ::send(socket.get(), unsent.data(), count, MSG_NOSIGNAL);
+  if (sent > 0) unsent.erase(unsent.begin(), unsent.begin() + sent);
+  if (sent < 0 && errno != EAGAIN) unsent.clear();
+}
+
+std::size_t Caller::receive(MutableBytes into, bool wait) {
+  std::size_t received = 0;
+  while (received < into.size()) {
+    pollfd readable{.fd = socket.get(), .events = POLLIN};
+    if (wait) TEMP_FAILURE_RETRY(poll(&readable, 1, -1));
+    const ssize_t count = recv(socket.get(), &into[received], into.size() - received, 0);
+    if (count <= 0) break;
+    received += count;
+  }
+  return received;
+}
+
+void settle(Poller& poller) {
+  for (int turns = 0; poller.wait({}, [] {}); ++turns) FERRY_CHECK(turns < 1000);
+}
+
+}  // namespace fuzz
+}  // namespace ferry
