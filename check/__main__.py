@@ -20,7 +20,10 @@ SOURCE = Path(__file__).resolve().parent.parent
 SKIPPED = 77
 
 SHORT_RUNS = {
-    "local": [["reset_connections", "pause_agent", "pause_rank", "pause_node", "kill_rank", "kill_node", "kill_agent"]],
+    "local": [
+        ["reset_connections", "pause_agent", "pause_rank", "pause_node", "kill_rank", "kill_node", "kill_agent"],
+        ["pause_in_phase", "kill_in_phase", "pause_in_phase", "kill_in_phase"],
+    ],
     "machines": [
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
         ["pause_machine", "split_in_halves", "kill_rank", "lose_etcd", "expel_by_cut"],
@@ -28,7 +31,7 @@ SHORT_RUNS = {
 }
 
 # A planted bug counts as caught only by a rule that it should break.
-WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex"}
+WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
 PLANTS = {
     "no_duplicate_filter": WRONG_DATA,
     "flush_without_mirror": WRONG_DATA,
@@ -111,7 +114,7 @@ def judge(options) -> bool:
         *(SECOND * value for value in (options.lease, options.timeout, options.expel, options.skew_ms / 1e3))
     )
     history = History.load(options.records, settings)
-    verdict = job.verdict_on(history)
+    verdict = job.verdict_on(history, options.jobs)
     print(f"records of {len(history.recorded)} of {len(history.ranks)} ranks, {len(history.whole)} of them whole")
     if not history.knows_faults:
         print("There is no faults.jsonl, so failed ranks, lost memory and timeouts are taken to have had a reason.")
@@ -150,6 +153,7 @@ def parse_arguments():
 
     judging = command("judge", judge, "checks records that were made elsewhere")
     judging.add_argument("records", type=Path, help="searched for rank-*.jsonl; may hold faults.jsonl")
+    judging.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))), help="rules at a time")
     judging.add_argument("--skew-ms", type=float, default=0, help="the most that two machines' clocks differed")
     for name, default in vars(Settings()).items():
         if name != "skew":

@@ -50,6 +50,8 @@ def draw_shape(seed: int, mode: str) -> Shape:
         restart_agents=dice.random() < 0.7,
         unmirrored=dice.random() < 0.5,
         pace_us=dice.choice([5_000, 10_000]),
+        direct_gets=seed % 2 == 1,
+        phase_nodes=8 if seed % 7 == 0 else 2,  # With 8, no job here keeps partial sums.
     )
 
 
@@ -62,11 +64,13 @@ def inject(nemesis: Nemesis, plan: Plan) -> None:
         time.sleep(nemesis.random.uniform(0, 0.3))
         fault(nemesis)
         nemesis.await_recovery()
+    if plan.faults and not nemesis.shape.restart_agents:
+        faults.aimed.leave_one_node(nemesis)
     nemesis.finish()
 
 
-def verdict_on(history: History) -> Verdict:
-    by_rule = group(judge(history), lambda violation: violation.rule)
+def verdict_on(history: History, processes: int = 1) -> Verdict:
+    by_rule = group(judge(history, processes), lambda violation: violation.rule)
     return Verdict(
         faults=Counter(fault.kind for fault in history.faults),
         statuses=Counter(call.status or "never returned" for call in history.calls),

@@ -1,10 +1,15 @@
 """Judges a recorded history against ferry's promises. PROMISES.md says which rule covers which."""
 
-from . import atomics, cells, collectives, failures, waiting
+from functools import partial
+from multiprocessing import get_context
+
+from . import atomics, cells, collectives, failures, groups, phases, waiting
 from .history import History, Violation
 
 RULES = (
-    cells.check,
+    cells.check_buffers,
+    phases.check,
+    groups.check,
     atomics.check_counters,
     atomics.check_swaps,
     atomics.check_mutexes,
@@ -13,10 +18,26 @@ RULES = (
     failures.check_failed_ranks,
     failures.check_lost,
     waiting.check_deadlines,
+    waiting.check_locks,
     waiting.check_takeover,
     waiting.check_progress,
 )
 
 
-def judge(history: History) -> list[Violation]:
-    return [violation for rule in RULES for violation in rule(history)]
+_tasks = []  # Forked workers inherit these, and with them the history.
+
+
+def _run(number: int) -> list[Violation]:
+    return [v._replace(evidence=tuple(str(e) for e in v.evidence if e is not None)) for v in _tasks[number]()]
+
+
+def judge(history: History, processes: int = 1) -> list[Violation]:
+    _tasks[:] = [partial(rule, history) for rule in RULES]
+    _tasks.extend(partial(cells.check, history, target) for target in history.ranks)
+    try:
+        if processes == 1:
+            return [violation for number in range(len(_tasks)) for violation in _run(number)]
+        with get_context("fork").Pool(processes) as pool:
+            return [violation for found in pool.imap(_run, range(len(_tasks))) for violation in found]
+    finally:
+        _tasks.clear()

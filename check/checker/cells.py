@@ -48,26 +48,27 @@ def accepted(write: Call) -> bool:
     return write.status in DONE or write.status == "TIMEOUT"
 
 
-def flushes(history: History) -> dict[tuple[int, int], Proofs]:
+def flushes(history: History, targets=None) -> dict[tuple[int, int], Proofs]:
     """By writer and target."""
-    proofs = defaultdict(list)
+    proofs, targets = defaultdict(list), history.ranks if targets is None else targets
     for call in history.of("flush", "fence", "unlock", "collective"):
         if carried_out(call) if call.op == "collective" else call.status in DONE:
-            for target in [call.target] if call.op == "flush" else history.ranks:
-                proofs[call.rank, target].append((call.start, call))
+            for target in [call.target] if call.op == "flush" else targets:
+                if target in targets:
+                    proofs[call.rank, target].append((call.start, call))
     return defaultdict(lambda: Proofs([]), {key: Proofs(calls) for key, calls in proofs.items()})
 
 
-def check(history: History):
-    writes = group(history.of("write"), lambda w: Cell(w.segment, w.block, w.target, w.rank))
+def check(history: History, target: int):
+    writes = group(history.at(target, "write"), lambda w: Cell(w.segment, w.block, w.target, w.rank))
     sights = defaultdict(list)
-    for get in history.of("read"):
+    for get in history.at(target, "read"):
         for writer, *found in get.seen or ():
             sights[get.segment, get.block, get.target, writer].append(Sight(get, *found))
     sights = {Cell(*cell): found for cell, found in sights.items()}
     issued = {cell: {w.version: w for w in ws if w.status not in REFUSED} for cell, ws in writes.items()}
 
-    flushed, ordered, reports = flushes(history), _later_writes_seen(issued, sights), first_reports(history)
+    flushed, ordered, reports = flushes(history, [target]), _later_writes_seen(issued, sights), first_reports(history)
     for cell, found in sights.items():
         yield from _check_contents(history, cell, found, issued.get(cell, {}))
         found = [sight for sight in found if not sight.invalid and not _is_last_copy(history, cell, sight, reports)]
@@ -79,6 +80,8 @@ def check(history: History):
         if cell.writer in reports:
             yield from _check_frozen(history, cell, found, reports)
 
+
+def check_buffers(history: History):
     for call in history.of("arithmetic"):
         if call.status in DONE and not call.same_bits:
             yield Violation(
@@ -91,8 +94,8 @@ def check(history: History):
 
 
 def _stream(cell: Cell):
-    """Unmirrored memory waits for its node while mirrored memory carries on, so each is ordered by itself."""
-    return cell.writer, cell.target, cell.segment == "unmirrored"
+    """Order holds across a target's segments, mirrored or not."""
+    return cell.writer, cell.target
 
 
 def _is_last_copy(history, cell, sight, reports) -> bool:

@@ -5,10 +5,15 @@ from .collectives import first_reports
 from .history import DONE, NEVER, Call, History, Violation, group
 
 ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", "EXPELLED"}
-COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section"}
+COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read"}
 
 
 def check_statuses(history: History):
+    for note in history.notes["alone"]:
+        lost = {call.target for call in history.of("read") if call.status == "LOST" and call.segment == "mirrored"}
+        for call in history.of("flush", "fence"):
+            if call.status == "OK" and call.start > note["t"] and call.target not in lost:
+                yield Violation("unprotected", "no second node was left, and it did not warn", (call,))
     for call in history.calls:
         if call.expect:
             if call.status not in (call.expect, None, "EXPELLED"):
@@ -20,7 +25,7 @@ def check_statuses(history: History):
             if history.knows_faults and _nodes_surely_there(history, call) > 1:
                 yield Violation("unprotected", "there were nodes left to mirror on", (call,))
         elif call.status not in ALWAYS_POSSIBLE:
-            if not (call.status == "RANKS_FAILED" and call.op in ("collective", "lock")):
+            if not (call.status == "RANKS_FAILED" and call.op in ("collective", "group", "lock")):
                 yield Violation("status", "nothing that the client did can explain this status", (call,))
 
 

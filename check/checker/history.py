@@ -19,6 +19,7 @@ class Call:
     """A call, with its arguments and results as attributes. Those that the record lacks are None."""
 
     end = NEVER
+    status = segment = target = name = expect = steps = None  # Often missing, and __getattr__ is slow.
 
     def __init__(self, rank: int, line: dict):
         self.__dict__ = line
@@ -76,7 +77,9 @@ class History:
             self._add_record(rank, lines)
         self.calls.sort(key=lambda call: call.start)
         self._by_op = group(self.calls, lambda call: call.op)
+        self._by_target = group(self.of("read", "write"), lambda call: (call.target, call.op))
         self.ends = {note["rank"]: note["how"] for note in self.notes["end"]}
+        self.last_heard = {call.rank: call.start for call in self.calls}
         self.recorded = set(records)
 
         # Without a list of the faults, the rules assume that whatever failed had a reason to.
@@ -124,6 +127,10 @@ class History:
 
     def of(self, *ops: str) -> list[Call]:
         return [call for op in ops for call in self._by_op.get(op, ())]
+
+    def at(self, target: int, op: str) -> list[Call]:
+        """The reads or the writes of one target."""
+        return self._by_target.get((target, op), [])
 
     @property
     def ranks(self) -> range:

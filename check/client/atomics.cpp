@@ -21,6 +21,36 @@ void complete(Worker& worker, const char* op, Json arguments, Issue issue) {
 
 Json describe(const Segment& segment, int target) { return {{"segment", segment.name}, {"target", target}}; }
 
+// Increments a word with a plain get and put. It is on another rank than its mutex, and only unlocking fences it.
+template <class Linger>
+void increment(Worker& worker, const Segment& segment, int target, std::chrono::nanoseconds keep, Linger linger) {
+  const ferry_address mutex = Memory::at(segment, target, Slot::mutex);
+  const ferry_address guarded = Memory::at(segment, opposite(target), Slot::guarded);
+  ferry_status locked;
+  do locked = recorded("lock", describe(segment, target), [&] { return ferry_lock(mutex); });
+  while (locked == FERRY_ERR_TIMEOUT || (locked == FERRY_ERR_UNREACHABLE && worker.one_in(2)));
+  if (!done(locked)) return;
+
+  const Call section("section", {{"mutex", target},
+                                 {"locked", locked == FERRY_ERR_RANKS_FAILED ? "taken over" : "free"},
+                                 {"keep", keep.count()},
+                                 {"steps", true}});
+  Word found = -1;
+  const Json where = describe(segment, guarded.rank);
+  bool wrote = false;
+  if (done(insist("get", where, [&] { return ferry_get(&found, guarded, sizeof found, nullptr); }))) {
+    linger();
+    const Word next = found + 1;
+    ferry_status status;
+    do status = recorded("put", where, [&] { return ferry_put(guarded, &next, sizeof next, nullptr); });
+    while (status == FERRY_ERR_UNREACHABLE);
+    wrote = status != FERRY_ERR_LOST;
+  }
+  const std::int64_t left = now_ns();
+  const ferry_status unlocked = insist("unlock", Json::object(), [&] { return ferry_unlock(mutex); });
+  section.returned(unlocked, {{"found", wrote ? Json(found) : Json()}, {"left", left}});
+}
+
 }  // namespace
 
 // A counter's low 32 bits count its updates, and the rest sums their random identities.
@@ -64,31 +94,17 @@ void use_swap(Worker& worker, const Segment& segment, Word& serial) {
   });
 }
 
-// Increments a word with a plain get and put. It is on another rank than its mutex, and only unlocking fences it.
 void use_mutex(Worker& worker, const Segment& segment) {
-  const int target = worker.one_in(2) ? 0 : ferry_size() - 1;
-  const ferry_address mutex = Memory::at(segment, target, Slot::mutex);
-  const ferry_address guarded = Memory::at(segment, opposite(target), Slot::guarded);
-  const ferry_status locked = insist("lock", describe(segment, target), [&] { return ferry_lock(mutex); });
-  if (!done(locked)) return;
+  increment(worker, segment, worker.one_in(2) ? 0 : ferry_size() - 1, {}, [&] { worker.nap(2000); });
+}
 
-  const Call section(
-      "section",
-      {{"mutex", target}, {"locked", locked == FERRY_ERR_RANKS_FAILED ? "taken over" : "free"}, {"steps", true}});
-  Word found = -1;
-  const Json where = describe(segment, guarded.rank);
-  bool wrote = false;
-  if (done(insist("get", where, [&] { return ferry_get(&found, guarded, sizeof found, nullptr); }))) {
-    worker.nap(2000);
-    const Word next = found + 1;
-    ferry_status status;
-    do status = recorded("put", where, [&] { return ferry_put(guarded, &next, sizeof next, nullptr); });
-    while (status == FERRY_ERR_UNREACHABLE);
-    wrote = status != FERRY_ERR_LOST;
-  }
-  const std::int64_t left = now_ns();
-  const ferry_status unlocked = insist("unlock", Json::object(), [&] { return ferry_unlock(mutex); });
-  section.returned(unlocked, {{"found", wrote ? Json(found) : Json()}, {"left", left}});
+// A third mutex is kept for so long that the others' locks must give up.
+void keep_mutex(Worker& worker, const Segment& segment, std::chrono::milliseconds keep, std::stop_token stop) {
+  if (ferry_size() < 3) return;
+  increment(worker, segment, 1, keep, [&] {
+    const auto until = std::chrono::steady_clock::now() + keep;
+    while (!stop.stop_requested() && std::chrono::steady_clock::now() < until) worker.nap(20'000);
+  });
 }
 
 }  // namespace check

@@ -13,6 +13,10 @@ std::uint64_t cell_key(const Block& block, int target, int writer) {
   return mix(mix(mix(block.segment->handle.id) + block.offset) + (std::uint64_t(target) << 24) + writer);
 }
 
+std::size_t slots(const Block& block) { return block.is_sum() ? 1 : block.two_writers ? 2 : ferry_size(); }
+
+}  // namespace
+
 Word encode(Update update, Word value) {
   if (update == Update::add_double) return std::bit_cast<Word>(static_cast<double>(value));
   if (update == Update::add_exact) return std::bit_cast<Word>((static_cast<double>(value) + 0.25) * kQuantum);
@@ -24,10 +28,6 @@ Word decode(Update update, Word bits) {
   const double value = std::bit_cast<double>(bits) / (update == Update::add_exact ? kQuantum : 1);
   return value >= 0 && value < 0x1p53 && value == std::floor(value) ? static_cast<Word>(value) : -1;
 }
-
-std::size_t slots(const Block& block) { return block.is_sum() ? 1 : block.two_writers ? 2 : ferry_size(); }
-
-}  // namespace
 
 std::vector<int> Block::writers(int target) const {
   if (two_writers && ferry_size() > 1) return {target, opposite(target)};
@@ -85,6 +85,9 @@ Memory::Memory() {
   }
   blocks.push_back({"small", &exact, Update::add_exact, 4 * ranks});
   blocks.push_back({"64KiB", &exact, Update::add_exact, 8192, 1, false, 10});
+  for (int tile = 0; tile < 16; ++tile)
+    blocks.push_back({"tile-" + std::to_string(tile), &sealed, Update::put, 8192, 1, true});
+  blocks.push_back({"large", &sealed, Update::put, 150'001, 1, true});
   blocks.push_back({"blocks", &sealed, Update::put, 20'000, 1, true});
   for (Block& block : blocks) {
     block.offset = block.segment->bytes;

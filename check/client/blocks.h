@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "pattern.h"
@@ -24,8 +25,12 @@ enum class Update {
   add_exact,   // The same, with a quarter of a quantum on top, which must be rounded away.
 };
 
+// Between a whole number and the bits that stand for it. Bits that stand for none give -1.
+Word encode(Update update, Word value);
+Word decode(Update update, Word bits);
+
 struct Block {
-  const char* name;
+  std::string name;
   Segment* segment;
   Update update;
   std::size_t row_words;

@@ -93,6 +93,10 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
       w.one_in(2) ? access_one(w, direct) : use_counter(w, memory.unmirrored);
     });
   }
+  threads.emplace_back([&memory, &options](std::stop_token stop) {
+    for (Worker worker(mix(options.seed) ^ ferry_rank()); !stop.stop_requested(); worker.nap(50 * options.pace_us))
+      keep_mutex(worker, memory.mirrored, std::chrono::milliseconds(options.keep_ms), stop);
+  });
   return threads;
 }
 

@@ -12,6 +12,7 @@ struct Options {
   std::uint64_t seed = 1;
   double seconds = 60;
   std::size_t pace_us = 10'000;
+  std::size_t keep_ms = 15'000;
   bool unmirrored = true;
   bool monotonic = false;
 };
@@ -24,5 +25,6 @@ void use_counter(Worker& worker, const Segment& segment);
 void read_counter(const Segment& segment, int target);
 void use_swap(Worker& worker, const Segment& segment, Word& serial);
 void use_mutex(Worker& worker, const Segment& segment);
+void keep_mutex(Worker& worker, const Segment& segment, std::chrono::milliseconds keep, std::stop_token stop);
 
 }  // namespace check

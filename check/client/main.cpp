@@ -67,6 +67,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--seconds", options.seconds, "When to stop");
   app.add_option("--pace-us", options.pace_us, "Mean pause of the busiest threads between steps");
+  app.add_option("--keep-ms", options.keep_ms, "How long one mutex is kept; make it 5 s more than FERRY_TIMEOUT");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
   CLI11_PARSE(app, argc, argv);

@@ -12,7 +12,10 @@ constexpr std::size_t kScratchBytes = kScratchWords * sizeof(double);
 }  // namespace
 
 Rounds::Rounds(Memory& memory, const Options& options)
-    : memory_(memory), options_(options), worker_(mix(options.seed) - ferry_rank()) {}
+    : memory_(memory),
+      options_(options),
+      worker_(mix(options.seed) - ferry_rank()),
+      phases_(worker_, std::bind_front(&Rounds::collective, this)) {}
 
 ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {
   const std::vector<int> failed_before = failed_;
@@ -68,8 +71,11 @@ bool Rounds::run_one(bool want_to_stop) {
     return status;
   });
   if (values.back() > 0) return false;
+  ++round_;
   reseal();
+  phases_.run_one(options_.pace_us);
   use_scratch_segment();
+  if (round_ % 2 == 0) use_group_segment();
   if (index_ % 7 == 0) disagree();
   worker_.nap(5 * options_.pace_us);
   return true;
@@ -87,13 +93,22 @@ void Rounds::reseal() {
   const Block& block = memory_.blocks.back();
   const ferry_segment segment = block.segment->handle;
   if (sealed_) collective("unseal", [&](Json&) { return ferry_unseal(segment); });
-  for (int target = 0; target < ferry_size(); ++target)
-    if (std::ranges::count(block.writers(target), ferry_rank())) worker_.write(block, target);
+  // Besides that block, one more of the segment's several MiB is rewritten. Three rounds running choose the same.
+  const auto first = std::ranges::find(memory_.blocks, &memory_.sealed, &Block::segment);
+  const Block& other = first[mix(round_ / 3) % (memory_.blocks.end() - first - 1)];
+  for (int target = 0; target < ferry_size(); ++target) {
+    if (!std::ranges::count(block.writers(target), ferry_rank())) continue;
+    worker_.write(block, target);
+    worker_.write(other, target);
+  }
   collective("seal", [&](Json&) { return ferry_seal(segment); });
   sealed_ = true;
   if (worker_.one_in(4)) worker_.write(block, ferry_rank(), true);
+  const int hot = static_cast<int>(round_ / 6 % ferry_size());
+  for (int i = 0; i < 4; ++i) worker_.read({&other, hot, hot});
   for (int i = 0; i < 3; ++i) {
     const int target = worker_.any_rank();
+    worker_.read({&first[worker_.below(memory_.blocks.end() - first)], target, opposite(target)});
     const Range range{&block, target, worker_.one_in(2) ? target : opposite(target)};
     worker_.read(range);
     worker_.nap(options_.pace_us);
@@ -117,6 +132,27 @@ void Rounds::use_scratch_segment() {
   collective("free", [&](Json&) { return ferry_free(segment); });
   Word word;
   recorded("get", {{"expect", "ARGUMENT"}}, [&] { return ferry_get(&word, {segment, me, 0}, sizeof word, nullptr); });
+}
+
+// Two groups, which differ from round to round and may name failed ranks, allocate at the same time.
+void Rounds::use_group_segment() {
+  const auto side = [&](int rank) { return mix(mix(round_) + rank) % 2; };
+  std::vector<int> members;
+  for (int rank = 0; rank < ferry_size(); ++rank)
+    if (side(rank) == side(ferry_rank())) members.push_back(rank);
+  const auto describe = [&](const char* name) { return Json{{"name", name}, {"index", index_}, {"members", members}}; };
+
+  ferry_segment segment{};
+  std::vector<std::size_t> sizes(ferry_size());
+  for (ferry_status status = FERRY_ERR_TIMEOUT; timed_out(status);) {
+    const Call call("group", describe("alloc"));
+    status = ferry_alloc_group(members.data(), static_cast<int>(members.size()), kScratchBytes, nullptr, &segment);
+    for (int rank = 0; segment.id != 0 && rank < ferry_size(); ++rank) ferry_segment_size(segment, rank, &sizes[rank]);
+    call.returned(status, {{"id", segment.id}, {"asked", kScratchBytes}, {"sizes", sizes}});
+  }
+  const int next = members[(std::ranges::find(members, ferry_rank()) - members.begin() + 1) % members.size()];
+  if (sizes[next] > 0) check_arithmetic({segment, next, 0});
+  insist("group", describe("free"), [&] { return ferry_free(segment); });
 }
 
 // Fresh memory plus scaled values that really round must give the bits that the same sums give here.

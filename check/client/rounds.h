@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "load.h"
+#include "phases.h"
 
 namespace check {
 
@@ -12,7 +13,7 @@ class Rounds {
   Rounds(Memory& memory, const Options& options);
 
   void allocate();
-  // Reduces, reseals, and allocates and frees. False once any rank has wanted to stop.
+  // Reduces, reseals, runs an accumulate-only phase, and allocates and frees. False once any rank has wanted to stop.
   bool run_one(bool want_to_stop);
   // After the load has stopped: reads everything, and leaves the job.
   void finish();
@@ -22,15 +23,18 @@ class Rounds {
   void disagree();
   void reseal();
   void use_scratch_segment();
+  void use_group_segment();
   void check_arithmetic(ferry_address at);
   void read_all(const std::function<bool(int writer)>& wanted);
 
   Memory& memory_;
   const Options& options_;
   Worker worker_;
+  Phases phases_;
   std::int64_t index_ = 0;
   std::vector<int> failed_;
   bool sealed_ = false;
+  std::uint64_t round_ = 0;
 };
 
 }  // namespace check

@@ -6,7 +6,7 @@ namespace check {
 namespace {
 
 constexpr Word kPoison = 0x7ead'beef'dead'beef;
-constexpr std::size_t kBuffersWatched = 16;
+constexpr std::size_t kBuffersWatched = 16, kPageWords = 512, kReachableWords = 160'000;
 
 ferry_type type_of(const Block& block) { return block.update == Update::add_int64 ? FERRY_INT64 : FERRY_DOUBLE; }
 
@@ -87,8 +87,7 @@ ferry_status Worker::write(const Block& block, int target, bool sealed) {
   return status;
 }
 
-ferry_status Worker::read(const Range& range) {
-  std::vector<Word> words(range.block->words(), kPoison);
+ferry_status Worker::read_into(const Range& range, std::span<Word> words) {
   ferry_request request{};
   const bool blocking = !one_in(4);
   const Call call("read", range.describe());
@@ -96,8 +95,29 @@ ferry_status Worker::read(const Range& range) {
   if (request.id != 0) status = ferry_wait(&request);
   if (done(status)) return call.returned(status, range.judge(words));
   call.returned(status);
-
   if (request.id != 0) recorded("abandon", Json::object(), [&] { return ferry_abandon(&request); });
+  return status;
+}
+
+ferry_status Worker::read_into_reachable(const Range& range) {
+  if (void* buffer = nullptr; reachable_.empty()) {
+    const auto allocate = [&] { return ferry_buffer_alloc(kReachableWords * sizeof(Word), &buffer); };
+    if (const ferry_status status = insist("buffer_alloc", Json::object(), allocate); !done(status)) return status;
+    reachable_ = {static_cast<Word*>(buffer), kReachableWords};
+    std::ranges::fill(reachable_, kPoison);
+  }
+  const std::span words = reachable_.first(range.block->words());
+  if (std::ranges::any_of(words, [](Word word) { return word != kPoison; })) note("late_reply");
+  const ferry_status status = read_into(range, words);
+  std::ranges::fill(words, kPoison);
+  return status;
+}
+
+ferry_status Worker::read(const Range& range) {
+  const std::size_t size = range.block->words();
+  if (size >= kPageWords && size <= kReachableWords && one_in(4)) return read_into_reachable(range);
+  std::vector<Word> words(size, kPoison);
+  const ferry_status status = read_into(range, words);
   if (timed_out(status)) {
     std::ranges::fill(words, kPoison);
     given_up_.push_back(std::move(words));

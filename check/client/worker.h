@@ -30,9 +30,12 @@ class Worker {
  private:
   ferry_status transfer(const Range& range, bool writing, std::span<Word> words, ferry_request* request);
   void retire_given_up();
+  ferry_status read_into(const Range& range, std::span<Word> words);
+  ferry_status read_into_reachable(const Range& range);
 
   std::mt19937_64 random_;
   std::map<std::pair<const Block*, int>, Version> versions_;
+  std::span<Word> reachable_;               // From ferry_buffer_alloc. Between gets it holds only poison.
   std::deque<std::vector<Word>> given_up_;  // Buffers of gets that timed out. Nothing may land in them any more.
 };
 

@@ -24,6 +24,8 @@ class Shape:
     restart_agents: bool
     unmirrored: bool
     pace_us: int
+    direct_gets: bool
+    phase_nodes: int
 
     @property
     def launchers(self) -> int:
@@ -75,10 +77,12 @@ class Cluster(ExitStack):
             command += ["--etcd", ",".join(self.etcd.urls)]
         command += ["--", self.build / "bin/ferry-check-client", self.directory, "--monotonic", "--seed", self.seed]
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
+        command += ["--keep-ms", round(1000 * shape.timeout) + 5000]
         settings = {
             f"FERRY_{name.upper()}": f"{round(1000 * getattr(shape, name))}ms" for name in ("lease", "timeout", "expel")
         }
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
+        settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
         )

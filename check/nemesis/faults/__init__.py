@@ -1,6 +1,6 @@
 """The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
 
-from . import deaths, overlapping, passing
+from . import aimed, deaths, overlapping, passing
 
 # How often each is drawn.
 ANYWHERE = {
@@ -20,6 +20,8 @@ ANYWHERE = {
     overlapping.pause_during_repair: 1,
     overlapping.pause_ranks_across_failover: 1.5,
     overlapping.pause_during_resets: 1.5,
+    aimed.kill_in_phase: 4,
+    aimed.pause_in_phase: 3,
 }
 ON_MACHINES = {
     passing.pause_machine: 1,

@@ -1,0 +1,31 @@
+"""The collectives of a group of ranks: the same outcome on its survivors, and a segment that is theirs alone."""
+
+from .collectives import carried_out
+from .history import History, Violation, group
+
+
+def check(history: History):
+    last = {call.rank: call.index for call in history.of("collective") if carried_out(call)}
+    for (index, name, members), attempts in group(history.of("group"), _meeting).items():
+        entered = {call.rank: call for call in attempts}
+        survivors = [call for call in entered.values() if carried_out(call) and last.get(call.rank, -1) >= index]
+        for call in survivors:
+            if (call.status, call.id, call.sizes) != (survivors[0].status, survivors[0].id, survivors[0].sizes):
+                yield Violation("group", "a group's survivors got different outcomes", (survivors[0], call))
+            for rank in history.whole & set(members):
+                late = rank not in entered or history.before(call.end, entered[rank])
+                if late and not history.doomed(rank, call.end):
+                    yield Violation("group", f"it returned before rank {rank} had entered", (call, entered.get(rank)))
+            for rank, size in enumerate(call.sizes or ()):
+                wanted = call.asked if rank in members else 0
+                if size != wanted and not (size == 0 and history.doomed(rank, call.end)):
+                    yield Violation("group", f"rank {rank}'s part has the wrong size", (call,))
+
+    for first, *others in group((c for c in history.of("group", "collective") if c.id), lambda c: c.id).values():
+        for call in others:
+            if "group" in (first.op, call.op) and _meeting(call) != _meeting(first):
+                yield Violation("group", "a segment's id was used again", (first, call))
+
+
+def _meeting(call):
+    return call.index, call.name, tuple(call.members or ())
