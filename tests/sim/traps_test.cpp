@@ -169,6 +169,25 @@ TEST_P(Trap, SealedGetShowsNoWriteOfAFailedNodeThatIsNotDurable) {
   job->crash(n0, true);
 }
 
+TEST_P(Trap, ExpelledNodeTakesNoLentReplyAfterAnUnsealing) {
+  start({.node_of = {0, 1, 2, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  all(seal);
+  job->network.cut(n0, n2);
+  issue(r2, get);
+  pass(kLease / 16);
+  job->network.cut(n2, n0);
+  job->store.cut_off(n2, kLong);
+  job->agent(n2).conductor.pause_until(kForever);
+  for (Rank rank : {r0, r1}) issue(rank, unseal);
+  await([&] { return is_idle(r0) && is_idle(r1); });
+  job->network.cut(n0, n1);
+  issue(r0, accumulate);  // It changes the lent bytes, and never reaches the mirror.
+  pass(kLease / 16);
+  job->network.mend(n0, n2);
+  pass(kLease / 16);
+  job->crash(n0, true);
+}
+
 TEST_P(Trap, MirrorGrantsNoLeaseWhileItsTakeoverIsOnItsWayToTheLog) {
   start();
   job->isolate(n0, kLease * 3 / 2);
