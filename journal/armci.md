@@ -91,10 +91,11 @@ Seconds from launch to exit, ferry and ARMCI-MPI in turn, with the load in brack
 | Input | ferry | ARMCI-MPI | Ratio of medians |
 |---|---|---|---|
 | `benzene_tce_ccsd` | 21.7 (26), 21.3 (25), 21.3 (25) | 31.2 (33), 29.4 (28), 44.1 (40) | 1.5 |
+| The same, later and quieter | 22.1 (19), 19.8 (22), 18.1 (20) | 32.0 (30), 30.5 (30), 26.6 (23) | 1.5 |
 | `benzene_scf_dft_mp2` | 19.4 (22), 22.9 (27), 21.6 (25) | 36.0 (28), 41.1 (32), 36.6 (29) | 1.7 |
 
-Other work hurts ARMCI-MPI more, since it spins. The best single runs were 19.4 s against 24.7 s for the first input, and
-14.4 s against 28.8 s for the second, so on a quiet machine the first ratio may be nearer 1.25.
+Other work hurts ARMCI-MPI more, since it spins. The best single runs were 18.1 s against 24.7 s for the first input, and
+14.4 s against 28.8 s for the second, so on a quiet machine the first ratio may be nearer 1.35.
 
 ARMCI-MPI's best was `osc=ucx` with its progress thread, which sleeps for 50 µs between polls. With a thread that never
 sleeps, neither input had finished after 30 s. With no thread, where a get waits for a busy target, the first input took
