@@ -29,3 +29,11 @@ lease after an expulsion. While the store is down, the cache misses and nothing 
 
 **A crash need not cost a lease.** When a launcher has reaped a node's agent and all its ranks, nobody is left to use the
 lease, and it says so. Mirrors then take over at once.
+
+**Load alone causes no failover.** At `21d718c`, with default settings, we ran this once:
+
+    ferry run --nodes 16 --ranks-per-node 16 --survive -- halcyon --seconds 600 --mib-per-rank 16
+
+It ended with `failovers=0` and `verified=yes`, and its longest stall was 205 ms. The simulator, the fuzzers and other work
+shared the 32 cores, which were idle for 1.3% of the time; the load average was 82 on the whole, and 107 at most. The job
+itself got about 8 cores, so its 106,038 operations a second say nothing about speed.

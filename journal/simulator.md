@@ -28,8 +28,9 @@ A thread runs only when it asked to or was woken, so a lost wake-up shows as a h
 of a call into the core; the ordering of memory between processors; floating-point sums; tables of sizes. Faults that
 never heal are covered only by scenarios, which is how bug 10 got past the random runs.
 
-400,000 seeds passed in 333 s on 8 processes of a heavily loaded machine: 43 million writes, 80 million reads and 2.6
-million failovers. When the machine was quiet, one core ran about 400 seeds a second. Each test run takes 5,000.
+At `21d718c`, seeds 1 to 1,000,000 passed in 660 s on 8 processes of a saturated machine: 108 million writes, 199 million
+reads, 6.6 million failovers and 974,117 failures of ranks or nodes. When the machine was quiet, one core ran about 400
+seeds a second. Each test run takes 5,000.
 
 ## What it found
 
@@ -54,19 +55,23 @@ lanes, and ranks that only read, then reached bug 5 at seed 12,635.
 
 ## Whether it would notice
 
-`scripts/sim-plants` builds in each planted bug. The first seeds that failed:
+`scripts/sim-plants` builds in each planted bug. The first seeds that failed at `21d718c`:
 
 | Planted bug | Seed | What was reported |
 |---|---|---|
 | `no_duplicate_filter` | 1 | A write was applied twice. |
-| `flush_without_mirror` | 6 | A confirmed write is missing. |
-| `no_direct_lease_check` | 36 | A confirmed write is missing. |
-| `repair_without_filter` | 1 | No progress: a get never finishes. |
+| `flush_without_mirror` | 1 | The two copies of a shard differ. |
+| `no_direct_lease_check` | 108 | A confirmed write is missing. |
+| `repair_without_filter` | 7 | No progress: a seal never finishes. |
 
 We also removed 27 safeguards by hand, one at a time. Random runs caught 18 within 20,000 seeds, and scenarios catch the
 other 9; five of those scenarios were written because nothing had. They include the lazy cut-off of failed nodes and
 withholding leases during a takeover, so the scenarios are no mere illustration. Two traps have no safeguard to remove:
 mirrors keep no queue, and leases have a thread of their own.
+
+Lent replies to sealed gets are reached, but random runs seldom put them to the test. 20,000 seeds passed without the
+check that their reader is still a member; a scenario fails without it on all ten of its seeds. Neither noticed when
+discarded pages were zeroed under a lent reply, so that a reply is lent only from whole huge pages rests on argument.
 
 ## The Spin model
 
@@ -78,7 +83,23 @@ leaves out the rule that mends bug 8.
 
 ## The fuzzers
 
-`tests/fuzz` feeds a real lane and conductor with bytes through the decoder, with ops and collective calls in shared
-memory, and with events, under AddressSanitizer and UBSan. They have found nothing, in minutes so far; `scripts/fuzz`
-runs for an hour. The first version also found nothing in 30 s with the bounds check removed, because hardly any input
-was well formed. Now most fields take a usual value three times in four, and all three targets find that within 20 s.
+`tests/fuzz` runs the shipped code under AddressSanitizer and UBSan. The first three targets feed a real lane and conductor.
+The other four run the shell on Unix sockets in place of TCP, and check besides that nothing passes without an intact
+signature, that a guest can only get, and that a seat is given out once.
+
+| Target | What it attacks |
+|---|---|
+| `wire` | A peer's bytes, through the decoder |
+| `ops` | Ops and collective calls in shared memory |
+| `events` | Events, into a view and a running agent |
+| `handshake` | The acceptor and the dialler |
+| `guests` | A rank's own connection to a lane |
+| `reception` | A rank's greeting and later requests |
+| `log` | The event log's server and client |
+
+The first version found nothing in 30 s with the bounds check removed, because hardly any input was well formed. Now
+most fields take a usual value three times in four, and the first three targets find that within 20 s. The other four
+found each of seven removed checks within 7 s: four of signatures, one of a guest's requests and two of greetings.
+
+**Not covered:** `Links`' own loop around the handshake and the decoder; the launcher's lines on the lifeline; and what
+an agent does with a request to dial, or with the time in the log's confirmations, once it has been read.
