@@ -30,7 +30,8 @@ estimate by only a quarter every few round trips. We did not trace it; we change
 | cubic everywhere | 3.1 s | 1.3 s | 318,000/s at 133 µs |
 | **BBR, and cubic from the start of a repair** | 3.9 s | 1.6 s | as BBR |
 
-In the first row the machine was destroyed; in the others its processes were stopped. We do not know why cubic cost more
+In the first row the machine was destroyed; in the others its processes were stopped. A later run with the third policy
+destroyed a machine that held four times as much: a stall of 6.6 s, and a repair of 4.4 s. We do not know why cubic cost more
 CPU, and chose the option that leaves a healthy job alone.
 
 ## Why Zipf misses 7,800 operations/s per node
