@@ -119,3 +119,9 @@ All three were checked by reading, by someone who had not written them. No remed
   refuse. Each write is lent once, so a refusal cannot repeat for that reason. Two costs remain. After a takeover with no
   node left to mirror, the old primary keeps its log, up to 32 MiB a shard, until a repair. And a lent write to an
   expelled node reports `FERRY_ERR_LOST` up to a lease late, as do the writes behind it.
+
+## The check's exemption for a kept mutex (`ab9552e`)
+
+No older rule became weaker. The new exemption, `_was_kept`, is wider than the promise, and has not been narrowed yet. It
+excuses a lock's `FERRY_ERR_UNREACHABLE` even if the holder was killed just after locking; without limit once any rank's
+record has ended early; and for a hold up to 3 s shorter than the timeout. The two other mutexes are judged as before.
