@@ -97,6 +97,10 @@ signature, that a guest can only get, and that a seat is given out once.
 | `reception` | A rank's greeting and later requests |
 | `log` | The event log's server and client |
 
+They have found nothing. At `21d718c` all seven ran side by side for 1,376 s, on 9,452,694 inputs. That was 126 minutes of
+processor time in all: 7 for `log`, which mostly waits, and about 20 for each of the others. No target has yet had the
+whole hour that `scripts/fuzz` gives by default.
+
 The first version found nothing in 30 s with the bounds check removed, because hardly any input was well formed. Now
 most fields take a usual value three times in four, and the first three targets find that within 20 s. The other four
 found each of seven removed checks within 7 s: four of signatures, one of a guest's requests and two of greetings.
