@@ -8,6 +8,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [addressing](addressing.md) | Addresses, and metadata that does not grow with the job |
 | [locking](locking.md) | How ranks and the agent write to the same mirrored memory |
 | [buffers](buffers.md) | Who owns a payload, and until when |
+| [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |
