@@ -9,6 +9,7 @@ from typing import Iterable, NamedTuple
 
 SECOND = 1_000_000_000
 NEVER = math.inf
+SLACK = 3 * SECOND  # For scheduling on a busy machine, and for what progress a call made before it stalled.
 
 DONE = {"OK", "UNPROTECTED", "INEXACT", "RANKS_FAILED"}
 REFUSED = {"ARGUMENT", "BOUNDS", "STATE", "NO_MEMORY", "UNREACHABLE"}

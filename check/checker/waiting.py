@@ -1,8 +1,8 @@
 """The promises about time. A process is never blamed for time in which it did not run."""
 
-from .history import DONE, NEVER, SECOND, TIMED_OUT, History, Violation, group
+from .history import DONE, NEVER, SECOND, SLACK, TIMED_OUT, History, Violation, group
+from .holds import KeptMutexes
 
-SLACK = 3 * SECOND  # For scheduling on a busy machine, and for what progress a call made before it stalled.
 MAY_WAIT_FOR_RANKS = {"collective", "group", "lock"}
 WAITS_TWICE = {"read", "unlock"}  # To be accepted and then to complete; for the fence and then for the mutex.
 
@@ -14,7 +14,7 @@ def _time_awake(stalls, start, end) -> float:
 def check_deadlines(history: History):
     timeout = history.settings.timeout
     stalls = group(history.notes["stall"], lambda note: note["rank"])
-    kept = _kept_sections(history)
+    kept = KeptMutexes(history)
     for call in history.calls:
         if call.steps:  # Its steps are recorded too.
             continue
@@ -23,24 +23,8 @@ def check_deadlines(history: History):
             if _time_awake(stalls[call.rank], call.start, call.end) > limit:
                 yield Violation("deadline", f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
-            if not (call.op == "lock" and call.status == "UNREACHABLE" and _was_kept(history, kept, call)):
+            if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
-
-
-def _kept_sections(history):
-    return [section for section in history.of("section") if section.keep]
-
-
-def _was_kept(history, kept, lock) -> bool:
-    """Whether one holder may have had the mutex for a whole timeout of this lock."""
-    timeout, skew = history.settings.timeout, history.settings.skew
-    kept = [section for section in kept if section.mutex == lock.target]
-    if not kept or lock.end - lock.start < timeout:
-        return False
-    if any(history.last_heard.get(rank, 0) < lock.end for rank in set(history.ranks) - history.whole):
-        return True  # The holder's record may be gone.
-    held = ((s.start - SLACK, s.end if s.end < NEVER else s.start + s.keep + SLACK) for s in kept)
-    return any(min(end + skew, lock.end) - max(start, lock.start) >= timeout for start, end in held)
 
 
 def check_locks(history: History):
