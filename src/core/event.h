@@ -22,7 +22,7 @@ enum class EventKind : std::uint32_t {
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
   hand_over,    // The author, its primary, has stopped serving and changes places with the mirror.
   repaired,     // The author, its mirror, now holds a whole copy.
-  decline,      // The author, its mirror, has no room for it.
+  decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.
   // Appended by launchers.
   agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
   node_gone,     // So have all its ranks: nobody needs to wait out its leases.
@@ -36,7 +36,8 @@ struct JobRules {
   Duration lease = 2s, expel = 30s;
 };
 
-// Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent.
+// Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
+// decline for that reason.
 inline constexpr std::int32_t kOutOfTouch = 1;
 
 struct Event {

@@ -1,12 +1,19 @@
 #include "core/failover.h"
 
+#include <utility>
+
 namespace ferry {
 
 void Failover::on_view() {
   shards_.clear();
+  const auto known = std::exchange(standing_by_, {});
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     if (shard.led_by(self_) || shard.heir() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
+    if (shard.previous != self_ || shard.mirror == kNoNode || shard.mirror == self_) continue;
+    const auto found = known.find(Rank{rank});
+    const bool same = found != known.end() && found->second.epoch == shard.epoch;
+    standing_by_[Rank{rank}] = {shard.epoch, same ? found->second.since : outbox_.now()};
   }
   std::erase_if(proposed_, [&](const auto& entry) {
     const auto& [rank, proposal] = entry;
@@ -83,8 +90,10 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   const auto propose = [&](EventKind kind, NodeId mirror) {
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
     const NodeId rival = shard.led_by(self_) ? shard.heir() : shard.primary;
-    const bool out_of_touch = mirror == kNoNode && shard.phase != Phase::orphaned && liveness_.is_silent(rival, now);
-    if (out_of_touch && view_.serves_alone(rival)) return;
+    // A mirror that is still being filled may be the heir by the time that this lands.
+    const bool out_of_touch = mirror == kNoNode && shard.phase != Phase::orphaned &&
+                              liveness_.is_silent(rival == kNoNode ? shard.mirror : rival, now);
+    if (out_of_touch && view_.holds_only_copy(rival)) return;
     proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
     outbox_.propose({.kind = kind,
                      .subject = mirror,
@@ -94,7 +103,13 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   };
 
   if (!shard.led_by(self_)) {
-    if (shard.heir() != self_) return;
+    if (shard.heir() != self_) {
+      // Only the new mirror can tell the previous holder that a repair has stopped.
+      if (shard.previous == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
+      proposed_[rank] = {shard.epoch, kNoNode};
+      return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
+    }
+    if (was_out_of_touch(rank, shard.primary, now)) return;
     const NodeInfo& primary = view_.node(shard.primary);
     const bool orphaned = shard.phase == Phase::orphaned;
     const bool lease_is_unused = orphaned && primary.gone && primary.incarnation == primary.first_incarnation;
@@ -112,6 +127,13 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   if (home != self_ && liveness_.is_steady(home, now) && has_room(home, now)) return propose(EventKind::remirror, home);
   if (shard.mirror != kNoNode) return;
   if (const NodeId mirror = choose_mirror(rank, now); mirror != kNoNode) propose(EventKind::remirror, mirror);
+}
+
+// A primary that began a repair when we could no longer hear it was alive then, so its silence tells us nothing. If we
+// took the shard it would take it back, and no repair would ever end.
+bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
+  const auto found = standing_by_.find(rank);
+  return found != standing_by_.end() && liveness_.silence(primary, now) > now - found->second.since;
 }
 
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {

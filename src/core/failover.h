@@ -29,8 +29,14 @@ class Failover {
     NodeId deposes;  // The primary, if this is a takeover.
   };
 
+  struct Standby {
+    std::uint32_t epoch;
+    Instant since;
+  };
+
   bool trusts_own_hearing(Instant now, bool store_is_up);
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
+  bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
   NodeId choose_mirror(Rank rank, Instant now) const;
   bool has_room(NodeId node, Instant now) const;
   bool is_overdue(NodeId node, Instant now) const;
@@ -40,8 +46,9 @@ class Failover {
   const View& view_;
   Liveness& liveness_;
   Outbox& outbox_;
-  std::vector<Rank> shards_;           // Those that this node leads or is heir to.
-  std::map<Rank, Proposal> proposed_;  // Those that may still take effect.
+  std::vector<Rank> shards_;             // Those that this node leads or is heir to.
+  std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
+  std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   std::set<std::pair<NodeId, Incarnation>> accused_;
   std::map<NodeId, Instant> full_until_;
   Instant doubt_from_ = kNever, doubt_until_;

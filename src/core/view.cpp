@@ -129,7 +129,7 @@ bool View::move_shard(const Event& event) {
   const auto begin_with_choice = [&](NodeId previous) {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
-    if (mirror == kNoNode && event.status == kOutOfTouch && is_live(previous) && serves_alone(previous))
+    if (mirror == kNoNode && event.status == kOutOfTouch && is_live(previous) && holds_only_copy(previous))
       return void(shard = {shard.epoch + 1, Phase::repairing, author, kNoNode, previous});
     begin_epoch(shard, author, mirror, previous);
     if (mirror != kNoNode && (mirror == author || !is_live(mirror))) shard.mirror = kNoNode;
@@ -188,6 +188,11 @@ Placement View::placement(ShardId shard) const {
   if (!is_pinned(shard)) return placements_[raw(owner_of(shard))];
   const NodeId home = layout_->home(owner_of(shard));
   return node(home).original ? Placement{1, Phase::serving, home} : Placement{2, Phase::lost};
+}
+
+bool View::holds_only_copy(NodeId id) const {
+  return std::ranges::any_of(placements_,
+                             [id](const Placement& shard) { return shard.led_by(id) && shard.heir() == kNoNode; });
 }
 
 bool View::serves_alone(NodeId id) const {

@@ -62,7 +62,8 @@ class View {
   bool is_live(NodeId id) const { return raw(id) < nodes_.size() && node(id).state == NodeState::live; }
   bool is_live(NodeId id, Incarnation incarnation) const { return is_live(id) && node(id).incarnation == incarnation; }
   Placement placement(ShardId shard) const;
-  bool serves_alone(NodeId id) const;  // It holds the only copy of some mirrored shard.
+  bool holds_only_copy(NodeId id) const;  // Of some mirrored shard, even one that it is copying to a new mirror.
+  bool serves_alone(NodeId id) const;     // It holds one, and has gone on without a mirror.
 
   // Counts the events by which ranks failed. failed_at is the count that first included the rank, or 0.
   std::uint32_t failures() const { return failures_; }

@@ -91,6 +91,75 @@ TEST_P(Regression, TwoNodesThatLoseTouchForGoodLoseNoMirroredMemory) {
   for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).phase, Phase::lost);
 }
 
+TEST_P(Regression, TwoNodesThatLoseTouchAgainDuringTheirRepairsLoseNoMirroredMemory) {
+  start({.node_of = {0, 0, 1, 1}, .rules = {.lanes = 2, .lease = kLease, .expel = 6 * kLease}});
+  job->network.cut(n0, n1);
+  await([&] { return placement(r0).mirror == kNoNode && placement(r0).phase == Phase::serving; });
+  pass(kLease / 2);
+  const NodeId alone = placement(r0).primary, other{1 - raw(alone)};
+  job->agent(alone).thread(0).pause_until(kForever);  // So only the other lane's shards get their second copy back.
+  job->network.mend(n0, n1);
+  await([&] { return placement(r1).mirror != kNoNode && placement(r1).phase == Phase::serving; });
+  ASSERT_EQ(placement(r0).heir(), kNoNode);
+  job->cut(n0, n1, kLong);
+  job->store.cut_off(alone, 2 * kLease);  // The other is the first to notice.
+  await([&] { return job->view().failures() > 0; });
+  EXPECT_FALSE(job->view().is_live(other));
+  for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).phase, Phase::lost);
+}
+
+TEST_P(Regression, NodeThatMissedTheEndOfARepairDoesNotGoOnAloneAfterTheOtherHas) {
+  start({.node_of = {0, 0, 1}, .rules = {.lanes = 2, .lease = kLease, .expel = 6 * kLease}});
+  Actor &log0 = job->agent(n0).conductor.log, &log1 = job->agent(n1).conductor.log, &lane = job->agent(n1).thread(1);
+  job->pause(n1, 2 * kLease);
+  await([&] { return placement(r1).heir() == kNoNode; });
+  lane.pause_until(kForever);
+  await_primary(r2, [&](NodeId node) { return node == n1 && placement(r0).heir() == n1; });
+  pass(kLease / 4);
+  job->cut(n1, n0, kLong);
+  pass(kLease * 6 / 10);
+  log0.pause_until(kForever);  // So what n0 proposes for r1 lands after that repair has ended, and n1 has taken r0.
+  lane.resume();
+  const auto on_change = job->store.on_change;
+  job->store.on_change = [&](const Event& event, const View& before) {
+    on_change(event, before);
+    if (placement(r0).primary == n1) log1.pause_until(kForever);
+  };
+  await_move();
+  job->store.on_change = on_change;
+  pass(kLease / 2);
+  log0.resume();
+  pass(kLease / 4);
+  log1.resume();
+  await([&] { return job->view().failures() > 0; });
+  for (Rank rank : {r0, r1, r2}) EXPECT_NE(placement(rank).phase, Phase::lost);
+}
+
+// Each is the other's heir until a repair ends, and neither hears the other.
+TEST_P(Regression, HoldersThatLoseTouchDoNotTakeAShardBackAndForthWhileItsRepairLasts) {
+  start({.node_of = {0, 1, 2}});
+  Actor& new_mirror = job->agent(n2).thread(0);
+  new_mirror.pause_until(kForever);
+  job->cut(n0, n1, kLong);
+  pass(6 * kLease);
+  EXPECT_EQ(placement(r0).epoch, 2);
+  new_mirror.resume();
+  complete(r2, accumulate);
+}
+
+TEST_P(Regression, PreviousHolderTakesAShardBackFromAPrimaryThatTheNewMirrorCannotHearEither) {
+  start({.node_of = {0, 1, 2, 3, 4}});
+  for (NodeId node : {n0, n1}) job->agent(node).thread(0).pause_until(kForever);  // Neither sends a copy.
+  job->cut(n0, n1, kLong);
+  await([&] { return placement(r0).epoch > 1; });
+  const Placement contested = placement(r0);
+  job->pause(contested.primary, kLong);
+  job->agent(contested.previous).thread(0).resume();
+  pass(3 * kLease);
+  EXPECT_EQ(placement(r0).primary, contested.previous);
+  EXPECT_EQ(placement(r0).phase, Phase::serving);
+}
+
 TEST_P(Regression, ShardIsNotSentHomeToANodeThatCannotReachTheLog) {
   start();
   job->isolate(n0, 3 * kLease);
