@@ -32,10 +32,10 @@ class DirectPath {
 
   // Fails during a write, and while the stripes hold another rank's write that is not durable.
   [[nodiscard]] bool begin_read(StripeSet stripes, bool sealed) {
-    stripes_ = sealed && gate_->cut_off ? 0 : stripes;
+    reading_ = sealed && gate_->cut_off ? 0 : stripes;
     versions_ = 0;
     bool readable = true;
-    gate_->each(stripes_, [&](Stripe& stripe) {
+    gate_->each(reading_, [&](Stripe& stripe) {
       const std::uint64_t version = stripe.version.load(std::memory_order_acquire);
       readable &= version % 2 == 0 && (!is_logged() || stripe.settled == version || stripe.author == me_);
       versions_ += version;
@@ -45,7 +45,7 @@ class DirectPath {
   [[nodiscard]] bool end_read() {
     std::atomic_thread_fence(std::memory_order_acquire);
     std::uint64_t versions = 0;
-    gate_->each(stripes_, [&](Stripe& stripe) { versions += stripe.version.load(std::memory_order_relaxed); });
+    gate_->each(reading_, [&](Stripe& stripe) { versions += stripe.version.load(std::memory_order_relaxed); });
     return versions == versions_;
   }
   // The lease is read before the gate, since a lease that was granted after a takeover comes after the closing.
@@ -59,10 +59,10 @@ class DirectPath {
   // ---- Writing: try_lock, begin_write, apply, end_write. ----
 
   [[nodiscard]] bool try_lock(StripeSet stripes) {
-    stripes_ = stripes;
+    locked_ = stripes;
     return gate_->try_lock(stripes, me_);
   }
-  void unlock() { gate_->unlock(stripes_); }
+  void unlock() { gate_->unlock(locked_); }
 
   // Where writes are logged, `op` describes this one and joins the log; an atomic's result must be in it already.
   // From then on the agent owns the write, and replays it elsewhere if this copy is deposed.
@@ -72,11 +72,11 @@ class DirectPath {
       unlock();
       return false;
     }
-    gate_->begin_write(stripes_, me_);
+    gate_->begin_write(locked_, me_);
     return true;
   }
   void end_write() {
-    gate_->end_write(stripes_);
+    gate_->end_write(locked_);
     unlock();
   }
 
@@ -87,7 +87,7 @@ class DirectPath {
   std::byte* base_ = nullptr;
   std::uint64_t opening_ = 0;
   NodeId mirror_ = kNoNode;
-  StripeSet stripes_ = 0;
+  StripeSet reading_ = 0, locked_ = 0;  // Apart, since a read may be made under the lock, and need fewer stripes.
   std::uint64_t versions_ = 0;
 };
 

@@ -200,6 +200,34 @@ TEST(Pause, BeyondExpelTheCacheAnswersNothing) {
   job.finish(1);
 }
 
+// Rank 0 stops inside a get from its own memory, which has no mirror then, and has one again when the get goes on.
+TEST(Pause, AGetOfSealedMemoryThatOutlastsARepairLeavesNoLock) {
+  Job job(ring(2, 1));
+  const ferry_address memory = {job.allocate(MiB), 0, 0}, word = {job.allocate(8), 0, 0};
+  job.on(0, [=] { put_pattern(memory, MiB, 1); });
+  job.on_all([=] { EXPECT_OK(patiently([&] { return ferry_seal(memory.segment); })); });
+  job.pause_node(1);
+  await("a warning", [&] { return job.on(0, [] { return ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
+  job.start(0, [=] {
+    alignas(4096) static uint64_t words[MiB / 8];
+    get(memory);
+    stop_at_first_store(words);
+    EXPECT_OK(patiently([&] { return ferry_get(words, memory, MiB, nullptr); }));
+    EXPECT_TRUE(std::ranges::equal(words, pattern(MiB, 1)));
+  });
+  job.await_paused(0);
+  job.resume(1);
+  await("a mirror", [&] { return job.on(1, [=] { return put(word, 1), ferry_flush(0); }) == FERRY_OK; });
+  job.resume(0);
+  job.finish(0);
+  job.on_all([=] { EXPECT_PRED1(is_done, patiently([&] { return ferry_unseal(memory.segment); })); });
+  job.on(1, [=] {
+    add_pattern(memory, MiB, 2);
+    EXPECT_OK(ferry_flush(0));
+    EXPECT_TRUE(holds_pattern(memory, MiB, 3));
+  });
+}
+
 TEST(Restart, AnEmptyAgentEndsTheLackOfProtection) {
   Shape shape = ring(2, 1);
   shape.restart_agents = true;

@@ -69,9 +69,15 @@ ferry_counters node_counters() {
 }
 
 void stop_at_first_store(ferry_address page) {
-  static void* address;
+  void* address;
   EXPECT_OK(patiently([&] { return ferry_access_begin(page, 4096, FERRY_READ, &address); }));
   EXPECT_OK(ferry_access_end(address));
+  stop_at_first_store(address);
+}
+
+void stop_at_first_store(void* page) {
+  static void* address;
+  address = page;
   std::signal(SIGSEGV, [](int) {
     std::signal(SIGSEGV, SIG_DFL);
     mprotect(address, 4096, PROT_READ | PROT_WRITE);

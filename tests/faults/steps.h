@@ -47,5 +47,6 @@ ferry_counters node_counters();
 // The process stops itself, as if by SIGSTOP, when it first stores into this page of memory on its own node. In an
 // accumulate it then holds the stripe's lock, and has applied what comes before the page.
 void stop_at_first_store(ferry_address page);
+void stop_at_first_store(void* page);  // The same for a page of its own, such as one that a get will fill.
 
 }  // namespace ferry::test
