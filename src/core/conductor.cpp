@@ -116,7 +116,9 @@ void Conductor::publish_view() {
       entry.epoch[pinned].store(view_.placement(shard_of(Rank{rank}, pinned)).epoch, std::memory_order_relaxed);
     entry.lost[false].store(shard.phase == Phase::lost, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
-    const bool unprotected = shard.phase == Phase::serving && shard.mirror == kNoNode && view_.layout().nodes() > 1;
+    // What was written without a mirror has none until a repair has ended.
+    const bool unprotected = shard.phase == Phase::serving ? shard.mirror == kNoNode && view_.layout().nodes() > 1
+                                                           : shard.phase == Phase::repairing && entry.unprotected;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     any_unprotected |= unprotected;
     at_risk += shard.phase == Phase::repairing || shard.phase == Phase::orphaned;
