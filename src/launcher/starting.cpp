@@ -11,6 +11,8 @@
 namespace ferry {
 namespace {
 
+constexpr Duration kRetryDelay = 5s;  // After an agent could not be started again.
+
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = plan.secret, .machine = plan.machine, .store = store.endpoint()};
   config.listen.address = store.agents_address();
@@ -90,13 +92,22 @@ Node& Supervisor::start_agent(NodeId id) {
 
 void Supervisor::restart_agents() {
   if (ending_ || is_finished()) restarts_.clear();
-  const auto restart_if_due = [&](const auto& entry) {
-    if (Clock::now() < entry.second) return false;
-    spdlog::warn("starting an empty agent for node {}", raw(entry.first));
-    start_agent(entry.first).finish_starting();
-    return true;
-  };
-  if (std::erase_if(restarts_, restart_if_due) > 0) write_pid_file();
+  bool restarted = false;
+  for (const auto& [node, due] : std::exchange(restarts_, {})) {
+    if (Clock::now() < due) {
+      restarts_[node] = due;
+      continue;
+    }
+    try {
+      spdlog::warn("starting an empty agent for node {}", raw(node));
+      start_agent(node).finish_starting();
+      restarted = true;
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}; the job goes on without it for now", error.what());
+      restarts_[node] = Clock::now() + kRetryDelay;
+    }
+  }
+  if (restarted) write_pid_file();
 }
 
 // Nobody expels a node that has never joined, so the job would wait for it for ever.

@@ -60,6 +60,22 @@ TEST_F(Survive, AnAgentIsRestartedEachTime) {
   job.expect_end(0, "ranks 2-3 did not survive");
 }
 
+TEST_F(Survive, AnAgentThatCannotBeRestartedIsTriedAgain) {
+  const Scratch scratch;
+  const std::string link = scratch / "ferry-agent";
+  const auto agent = std::filesystem::path(FERRY_PROGRAM).replace_filename("ferry-agent");
+  std::filesystem::create_symlink(agent, link);
+  Launcher& job = start("--restart-agents", "FERRY_AGENT=" + link);
+  const pid_t before = job.node(1)["agent"];
+  std::filesystem::remove(link);
+  job.signal_node(1, SIGKILL);
+  job.await_output("cannot start " + link);
+  std::filesystem::create_symlink(agent, link);
+  await("a new agent", [&] { return job.node(1)["agent"] != before; });
+  program.finish();
+  job.expect_end(0, "ranks 2-3 did not survive");
+}
+
 TEST_F(Survive, NoSurvivorIsAFailure) {
   Launcher& job = start("--restart-agents");
   const std::array nodes{job.node(0), job.node(1), job.node(2)};
