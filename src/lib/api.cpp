@@ -26,7 +26,7 @@ constexpr ferry_bootstrap kAlone{
 
 Status join(const ferry_bootstrap* bootstrap) {
   if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
-  const Settings settings = Settings::from_environment();
+  const Settings settings = bootstrap ? read_settings_together(*bootstrap) : Settings::from_environment();
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
   the_client = new Client(
       launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);

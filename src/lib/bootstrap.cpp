@@ -62,6 +62,7 @@ class Peers {
   }
 
   // Runs `step` here if `mine`. If it throws on any rank, every rank throws the first such message.
+  template <class Error = std::runtime_error>
   void together(bool mine, const std::function<void()>& step) const {
     char message[512] = "";
     try {
@@ -73,7 +74,7 @@ class Peers {
     const auto first = std::ranges::find(failed, 1);
     if (first == failed.end()) return;
     broadcast(message, first - failed.begin());
-    throw std::runtime_error(message);
+    throw Error(message);
   }
 
  private:
@@ -187,6 +188,12 @@ Endpoint receive_store(const Fd& lifeline) {
 }
 
 }  // namespace
+
+Settings read_settings_together(const ferry_bootstrap& bootstrap) {
+  Settings settings{};
+  Peers(bootstrap).together<std::invalid_argument>(true, [&] { settings = Settings::from_environment(); });
+  return settings;
+}
 
 Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) {
   const Peers peers(bootstrap);

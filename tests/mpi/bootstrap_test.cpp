@@ -31,6 +31,13 @@ TEST(Bootstrap, AFailureOnOneNodeReachesEveryRankAndLeavesNoAgent) {
   wait_for_agent_to_go();
 }
 
+TEST(Bootstrap, AMistypedSettingOnOneRankReachesEveryRank) {
+  if (mpi_rank() == 3) setenv("FERRY_TIMEOUT", "soon", 1);
+  EXPECT_EQ(ferry_init_mpi(MPI_COMM_WORLD), FERRY_ERR_ARGUMENT);
+  EXPECT_THAT(ferry_last_error(), HasSubstr("rank 3: FERRY_TIMEOUT=soon"));
+  unsetenv("FERRY_TIMEOUT");
+}
+
 TEST(Bootstrap, StartsOneAgentOnEachNodeThatInheritsNothingAndEndsWithTheJob) {
   int pipe_ends[2];
   ASSERT_EQ(pipe(pipe_ends), 0);
