@@ -73,6 +73,7 @@ void broadcast(const ARMCI_Group& group, void* data, int bytes, int root) {
 void select(const ARMCI_Group& group, void* record, int bytes, std::string_view name, int type, bool contribute) {
   if (group.rank < 0) return;
   if (!name.starts_with("min") && !name.starts_with("max")) fail("there is no selection " + std::string(name));
+  fence_all();
   struct {
     long double key;  // Holds every type exactly.
     int rank;

@@ -252,6 +252,22 @@ TEST(Fault, Pause) {
   });
 }
 
+TEST(Fault, ASelectionWaitsForEverybodysWrites) {
+  const Shared<int> word(1);
+  std::jthread resume;
+  if (me == 2) {
+    const pid_t agent = own_agent();
+    ASSERT_NE(agent, 0);
+    kill(agent, SIGSTOP);
+    resume = std::jthread([agent] { usleep(500'000), kill(agent, SIGCONT); });
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (me == 1) ARMCI_PutValueInt(7, word[3], 3);
+  int record = me;
+  armci_msg_sel(&record, sizeof record, "max", ARMCI_INT, true);
+  EXPECT_EQ(*word[me], me == 3 ? 7 : 0);
+}
+
 TEST(Fault, SilentNodeDuringABarrier) {
   ARMCI_Barrier();
   if (me == 2) {

@@ -1,4 +1,5 @@
-/* ARMCI's messages and collectives. They travel through MPI, and each begins with a fence. Roots are world ranks. */
+/* ARMCI's messages and collectives. They travel through MPI, and all but receiving begin with a fence.
+ * Roots are world ranks. */
 #ifndef FERRY_ARMCI_MESSAGE_H
 #define FERRY_ARMCI_MESSAGE_H
 
