@@ -1,5 +1,6 @@
 """Every rank runs the same tests in the same order. Name one class on the command line."""
 import os
+import pathlib
 import signal
 import threading
 import unittest
@@ -136,6 +137,28 @@ class Survival(unittest.TestCase):
             assert_array_equal(segment[1], [2, 2, 2])
 
 
+class Loss(unittest.TestCase):
+    def test_what_was_lost_is_never_returned_and_what_was_done_is(self):
+        with ferry.session():
+            segment = ferry.alloc(3, mirrored=False)
+            agent = ferry.allreduce(os.getpgrp() * (ferry.rank() == 1))  # It leads its node's process group.
+            if ferry.rank() == 1:
+                os.killpg(0, signal.SIGSTOP)
+            for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
+                while (thread / "stat").read_text().split()[2] != "T":
+                    pass
+            request = segment[1].get(wait=False)
+            segment[1].put(1)
+            os.killpg(agent, signal.SIGKILL)
+            with self.assertRaises(ferry.Lost):
+                while not request.test():
+                    pass
+            self.assertRaises(ferry.Lost, request.wait)
+            with self.assertRaises(ferry.Lost) as caught:
+                ferry.allreduce(7)
+            self.assertEqual(caught.exception.result, 7)
+
+
 class Communicator(unittest.TestCase):
     """This class is itself a communicator of one process."""
     rank, size = 0, 1
@@ -149,6 +172,15 @@ class Communicator(unittest.TestCase):
     def test_starts_its_own_agent(self):
         with ferry.session(self):
             self.assertEqual(ferry.allreduce(7), 7)
+
+    def test_a_buffer_of_an_earlier_job_frees_nothing_of_this_one(self):
+        with ferry.session(self):
+            old = ferry.buffer(512)
+        with ferry.session(self):
+            new = ferry.buffer(512)
+            new[:] = 1
+            del old
+            assert_array_equal(new, 1)
 
 
 if __name__ == "__main__":

@@ -69,7 +69,7 @@ def check(status, result=None):
     if kind is Unprotected:
         warnings.warn(error, stacklevel=3)
         return result
-    if kind in (Inexact, RanksFailed):
+    if kind in (Inexact, RanksFailed, Lost):  # Only collectives pass a result, and Lost does not stop those.
         error.result = result
     raise error
 

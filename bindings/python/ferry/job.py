@@ -10,12 +10,17 @@ from . import _c
 from ._c import lib
 from .errors import RanksFailed, check, persist
 
+jobs_joined = 0
+
 
 def init(comm=None):
     """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
-    if comm is None:
-        return check(lib.ferry_init())
+    global jobs_joined
+    check(lib.ferry_init() if comm is None else _init_with(comm))
+    jobs_joined += 1
 
+
+def _init_with(comm):
     def deliver(destination, exchange):
         try:
             data = exchange()
@@ -33,8 +38,8 @@ def init(comm=None):
     def broadcast(_, data, nbytes, root):
         return deliver(data, lambda: comm.bcast(ctypes.string_at(data, nbytes), root))
 
-    return check(lib.ferry_init_with(
-        _c.Bootstrap(ctypes.sizeof(_c.Bootstrap), comm.rank, comm.size, None, allgather, broadcast)))
+    return lib.ferry_init_with(
+        _c.Bootstrap(ctypes.sizeof(_c.Bootstrap), comm.rank, comm.size, None, allgather, broadcast))
 
 
 def finalize():

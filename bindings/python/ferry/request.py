@@ -4,7 +4,7 @@ import ctypes
 
 from . import _c
 from ._c import lib
-from .errors import Timeout, check
+from .errors import Error, Timeout, check
 
 
 class Request:
@@ -14,15 +14,11 @@ class Request:
         self._handle = _c.Handle()
         self._local = local
         self._returns = returns
+        self._failure = None
 
     def wait(self):
         """Returns what a get or an atomic fetched. After Timeout, wait again."""
-        try:
-            if self._handle.id:
-                check(lib.ferry_wait(self._handle))
-        except Timeout as timeout:
-            timeout.request = self
-            raise
+        self._advance(lib.ferry_wait)
         if not self._returns:
             return None
         return self._local if self._local.ndim else self._local[()]
@@ -30,8 +26,7 @@ class Request:
     def test(self):
         """Whether wait() would return at once."""
         done = ctypes.c_int(1)
-        if self._handle.id:
-            check(lib.ferry_test(self._handle, done))
+        self._advance(lib.ferry_test, done)
         return bool(done.value)
 
     def abandon(self):
@@ -39,6 +34,20 @@ class Request:
         if self._handle.id:
             self._returns = False
             check(lib.ferry_abandon(self._handle))
+
+    def _advance(self, call, *arguments):
+        """The library reports a failure once. It is raised every time here, since the array was never filled."""
+        if self._failure:
+            raise self._failure
+        try:
+            if self._handle.id:
+                check(call(self._handle, *arguments))
+        except Timeout as timeout:
+            timeout.request = self
+            raise
+        except Error as error:
+            self._failure = error
+            raise
 
     def __del__(self, abandon=lib.ferry_abandon):
         if self._handle.id:

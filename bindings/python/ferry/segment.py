@@ -7,7 +7,7 @@ import weakref
 
 import numpy as np
 
-from . import _c
+from . import _c, job
 from ._c import lib
 from .errors import check
 from .remote import RemoteArray
@@ -93,5 +93,10 @@ def buffer(shape, dtype=float):
     pointer = ctypes.c_void_p()
     check(lib.ferry_buffer_alloc(max(nbytes, 1), pointer))
     array = _c.array_at(pointer.value, shape, dtype)
-    weakref.finalize(array.base, lib.ferry_buffer_free, pointer).atexit = False
+    weakref.finalize(array.base, _free_buffer, pointer, job.jobs_joined).atexit = False
     return array
+
+
+def _free_buffer(pointer, jobs_joined):
+    if jobs_joined == job.jobs_joined:  # A later job may have given the same address to another buffer.
+        lib.ferry_buffer_free(pointer)
