@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <set>
 
 #include "agent/notices.h"
 #include "store/embedded.h"
@@ -21,10 +22,16 @@ std::uint32_t kernel_id() {
   return std::hash<std::string>{}(boot_id);
 }
 
+// Nodes are numbered from 0, each has a rank, and this is one of them.
+bool has_sound_layout(const AgentConfig& config) {
+  const std::set<std::uint32_t> nodes(config.node_of.begin(), config.node_of.end());
+  return config.node < nodes.size() && *nodes.rbegin() == nodes.size() - 1;
+}
+
 }  // namespace
 
 Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view,
-             NodeFile& file, Lifeline& lifeline)
+             NodeFile& file, Lifeline& lifeline, Fd rank_listener)
     : Worker(file, secret, {NodeId{config.node}, NodeHeader::kConductor, Incarnation{config.incarnation}}),
       config_(config),
       settings_(settings),
@@ -38,7 +45,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                            },
                            [this](Instant asked) { post([this, asked] { on_confirmed(asked); }); }})),
       conductor_(file.memory(), file.heap(), *this, view, join_event()),
-      reception_(poller_, Fd(kRankListenerFd), file.memory(), view.layout(),
+      reception_(poller_, std::move(rank_listener), file.memory(), view.layout(),
                  std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   put_up_nameplate(file.memory(), config.job, secret, settings.lease);
@@ -155,6 +162,19 @@ bool Agent::is_abandoned(Instant now) {
   if (config_.node == 0 || store_silence_ < limit) return false;
   if (!ranks_have_gone) spdlog::error("the job ends: node 0, which keeps its view, does not answer");
   return true;
+}
+
+int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener) {
+  if (!has_sound_layout(config)) throw std::runtime_error("its configuration names a node without ranks");
+  const Secret secret(config.secret, config.job);
+  std::optional<LogServer> store;
+  if (config.store.port == 0) {
+    config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
+    lifeline.write({{"store", config.store}});
+  }
+  const View view(config.node_of);
+  NodeFile file(NodeId{config.node}, view.layout(), settings);
+  return Agent(config, settings, secret, view, file, lifeline, std::move(rank_listener)).run();
 }
 
 }  // namespace ferry

@@ -15,7 +15,7 @@ namespace ferry {
 class Agent final : public Worker {
  public:
   Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view, NodeFile& file,
-        Lifeline& lifeline);
+        Lifeline& lifeline, Fd rank_listener);
   ~Agent() override;
 
   int run();  // Returns the exit status.
@@ -53,5 +53,8 @@ class Agent final : public Worker {
   Instant leave_at_ = kNever, looked_at_ = started_at_;
   Duration store_silence_{};  // Time for which this process was itself stopped does not count.
 };
+
+// An agent's whole life, once its configuration has been read. Returns the exit status, or throws if it cannot run.
+int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener);
 
 }  // namespace ferry

@@ -27,7 +27,7 @@ class Lifeline {
       if (count <= 0) return std::nullopt;
       received_.append(part, count);
     }
-    auto line = nlohmann::json::parse(received_.begin(), received_.begin() + end);
+    auto line = nlohmann::json::parse(received_.begin(), received_.begin() + end, refuse_odd_numbers);
     received_.erase(0, end + 1);
     return line;
   }
@@ -38,6 +38,12 @@ class Lifeline {
   }
 
  private:
+  // Every number on a lifeline is unsigned, and converting another to such a type may be undefined.
+  static bool refuse_odd_numbers(int, nlohmann::json::parse_event_t, const nlohmann::json& value) {
+    if (value.is_number() && !value.is_number_unsigned()) throw std::runtime_error("a bad number on the lifeline");
+    return true;
+  }
+
   Fd socket_;
   std::string received_;
   bool cut_ = false;

@@ -7,7 +7,6 @@
 #include <csignal>
 
 #include "agent/agent.h"
-#include "store/embedded.h"
 
 namespace ferry {
 namespace {
@@ -24,7 +23,7 @@ void prepare_process() {
   mallopt(M_TOP_PAD, 1 * MiB);
 }
 
-int run_agent() {
+int run() {
   Lifeline lifeline{Fd(kLifelineFd)};
   const auto first_line = lifeline.read(true);
   if (!first_line) throw std::runtime_error("this program is started by `ferry run` and by libferry, not by hand");
@@ -34,15 +33,7 @@ int run_agent() {
   spdlog::set_level(spdlog::level::from_str(settings.log));
   prepare_process();
 
-  const Secret secret(config.secret, config.job);
-  std::optional<LogServer> store;
-  if (config.store.port == 0) {
-    config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
-    lifeline.write({{"store", config.store}});
-  }
-  const View view(config.node_of);
-  NodeFile file(NodeId{config.node}, view.layout(), settings);
-  return Agent(config, settings, secret, view, file, lifeline).run();
+  return run_agent(std::move(config), settings, lifeline, Fd(kRankListenerFd));
 }
 
 }  // namespace
@@ -51,7 +42,7 @@ int run_agent() {
 int main() try {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("agent"));
   spdlog::set_pattern("ferry-agent: %v");
-  return ferry::run_agent();
+  return ferry::run();
 } catch (const std::exception& error) {
   spdlog::error("{}", error.what());
   return 1;

@@ -32,6 +32,7 @@ void Conductor::on_events(std::span<const Event> events) {
 }
 
 void Conductor::on_confirmed(Instant asked) {
+  if (asked > outbox_.now()) return;  // No question of ours, and it would make this node a member for too long.
   confirmed_at_ = std::max(confirmed_at_, asked);
   // A restarted agent's first join was void: it did not know of its predecessors.
   if (!joined_ && std::exchange(join_.epoch, view_.node(self_).joins) != join_.epoch) outbox_.propose(join_);

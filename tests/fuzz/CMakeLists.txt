@@ -1,5 +1,8 @@
 # libFuzzer comes with clang, so the targets are a project of their own, which scripts/fuzz builds and runs.
 if(NOT CMAKE_CURRENT_SOURCE_DIR STREQUAL CMAKE_SOURCE_DIR)
+  find_package(Python3 3.9 REQUIRED COMPONENTS Interpreter)
+  add_test(NAME fuzz.bad_lifelines
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/bad_lifelines.py $<TARGET_FILE:ferry_agent>)
   find_program(CLANGXX clang++)
   if(CLANGXX)
     add_test(NAME fuzz COMMAND ${PROJECT_SOURCE_DIR}/scripts/fuzz 10 ${CMAKE_CURRENT_BINARY_DIR}/clang)
@@ -18,20 +21,27 @@ include_directories(${root}/src ${root}/include ${root}/tests)
 
 file(GLOB shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp)
 list(FILTER shipped EXCLUDE REGEX "/pages.cpp$")
-add_library(victim OBJECT ${shipped} ${root}/src/net/decoder.cpp ../sim/pages.cpp input.cpp victim.cpp)
+add_library(core OBJECT ${shipped} ${root}/src/net/decoder.cpp input.cpp)
+add_library(victim OBJECT ../sim/pages.cpp victim.cpp)
 foreach(target wire ops events)
   add_executable(${target} ${target}.cpp)
-  target_link_libraries(${target} PRIVATE victim)
+  target_link_libraries(${target} PRIVATE core victim)
 endforeach()
 
 # The shell, on the sockets of caller.cpp in place of TCP.
 find_package(spdlog REQUIRED)
-set(shell net/acceptor net/dialler net/guests net/handshake net/secret net/send_queue agent/reception store/log_client
-          store/log_server)
-list(TRANSFORM shell REPLACE ".+" "${root}/src/\\0.cpp")
+file(GLOB shell CONFIGURE_DEPENDS ${root}/src/net/*.cpp ${root}/src/agent/*.cpp ${root}/src/store/log_*.cpp
+     ${root}/src/store/memory_log.cpp)
+list(FILTER shell EXCLUDE REGEX "/(decoder|socket|main).cpp$")
 add_library(shell OBJECT ${shell} caller.cpp)
 target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
 foreach(target handshake guests reception log)
   add_executable(${target} ${target}.cpp)
-  target_link_libraries(${target} PRIVATE victim shell)
+  target_link_libraries(${target} PRIVATE core victim shell)
+endforeach()
+
+# These have a real file as the node's memory.
+foreach(target links lifeline)
+  add_executable(${target} ${target}.cpp ${root}/src/memory/pages.cpp)
+  target_link_libraries(${target} PRIVATE core shell)
 endforeach()

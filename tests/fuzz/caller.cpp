@@ -21,9 +21,9 @@ struct AbstractName {
 }  // namespace
 
 Fd listen_tcp(Endpoint) {
-  static std::uint16_t last_port = 0;
+  static std::atomic<std::uint64_t> last_port = 0;
   Fd fd(or_throw(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0), "socket"));
-  AbstractName name{.endpoint = {std::uint32_t(getpid()), ++last_port}};
+  AbstractName name{.endpoint = {std::uint32_t(getpid()), std::uint16_t(1 + last_port++ % UINT16_MAX)}};
   FERRY_CHECK(bind(fd.get(), name.address(), sizeof name) == 0 && listen(fd.get(), 1024) == 0);
   return fd;
 }
@@ -45,8 +45,9 @@ Fd accept_tcp(int listener) { return Fd(accept4(listener, nullptr, nullptr, kSoc
 
 namespace fuzz {
 
-void Caller::send(Input& input) {
-  const std::size_t count = input.below(4) < 3 ? unsent.size() : input.below(255) % (unsent.size() + 1);
+void Caller::send(Input& input) { send(input.below(4) < 3 ? unsent.size() : input.below(255) % (unsent.size() + 1)); }
+
+void Caller::send(std::size_t count) {
   const ssize_t sent = ::send(socket.get(), unsent.data(), count, MSG_NOSIGNAL);
   if (sent > 0) unsent.erase(unsent.begin(), unsent.begin() + sent);
   if (sent < 0 && errno != EAGAIN) unsent.clear();

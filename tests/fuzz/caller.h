@@ -28,7 +28,9 @@ struct Caller {
     unsent[unsent.size() - 1 - input.below(sizeof record)] ^= change;
     return change == std::byte{0};
   }
-  void send(Input& input);  // All that is queued, or any first part of it.
+  void send(Input& input);                  // All that is queued, or any first part of it.
+  void send_all() { send(unsent.size()); }  // As far as the socket takes it.
+  void send(std::size_t count);
   // Returns how much came: less only if the connection has ended or, unless `wait`, there is no more yet.
   std::size_t receive(MutableBytes into, bool wait = false);
   template <class Record>

@@ -1,4 +1,5 @@
-// What an agent reads from the event log: into a view from its first event on, and into a running agent.
+// What an agent reads from the event log: into a view from its first event on, and into a running agent,
+// which also gets confirmations with any time in them.
 #include "base/check.h"
 #include "fuzz/victim.h"
 
@@ -23,6 +24,7 @@ void check(const View& view) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   View view(std::array{0u, 0u, 1u, 2u});
   return run(data, size, [&](Victim& victim, Input& input) {
+    if (input.below(8) == 7) return victim.confirm_at(Instant(Duration(input.number())));
     Event event = input.event();
     if (input.ConsumeBool()) {
       // Only this agent speaks in its name.

@@ -87,6 +87,11 @@ void Victim::apply(const Event& event) {
   lane->on_view(shown_ = std::make_shared<const View>(conductor_->view()));
 }
 
+void Victim::confirm_at(Instant asked) {
+  conductor_->on_confirmed(asked);
+  FERRY_CHECK(memory.header().member_until.load() <= now_ + view().rules().lease);
+}
+
 Op* Victim::take_op() {
   for (std::uint32_t i = 0; i < kOps; ++i) {
     Op& op = memory.ops(0)[i];

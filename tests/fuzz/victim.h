@@ -37,6 +37,7 @@ class Victim : Outbox {
   // Gives the message to the lane and to the conductor, since a peer may send anything on either connection.
   void deliver(NodeId from, const Message& message, Payload payload);
   void apply(const Event& event);
+  void confirm_at(Instant asked);  // The log's answer to a question that may never have been put.
   // An op that the agent does not own, with its staging as payload and landing; or null.
   Op* take_op();
   void submit(Op& op, std::uint32_t inbox);

@@ -160,6 +160,15 @@ TEST_P(Regression, PreviousHolderTakesAShardBackFromAPrimaryThatTheNewMirrorCann
   EXPECT_EQ(placement(r0).phase, Phase::serving);
 }
 
+TEST_P(Regression, ConfirmationFromTheFutureExtendsNoMembership) {
+  start();
+  ConductorThread& conductor = job->agent(n0).conductor;
+  conductor.log.confirmed = conductor.now() + kLong;
+  conductor.ring();
+  pass(kLease / 4);
+  EXPECT_LT(job->agent(n0).memory.header().member_until.load(), conductor.now() + kLease);
+}
+
 TEST_P(Regression, ShardIsNotSentHomeToANodeThatCannotReachTheLog) {
   start();
   job->isolate(n0, 3 * kLease);

@@ -1,0 +1,257 @@
+// The links' own loop, on connections of both directions: handshakes, then messages that are cut anywhere, with resets,
+// full sockets, newer connections, failures of the peer, and handlers that answer.
+// A connection delivers exactly the whole messages that were sent on it, in order, and ends only for a reason.
+#include "net/links.h"
+
+#include <sys/socket.h>
+
+#include <csignal>
+#include <deque>
+#include <map>
+
+#include "base/check.h"
+#include "fuzz/caller.h"
+
+namespace ferry::fuzz {
+namespace {
+
+constexpr std::uint32_t kNodeOf[] = {0, 1, 2};
+constexpr std::size_t kShifts = 251, kLargest = kMaxPayload + 64 * KiB;
+
+// Every payload is a piece of one pattern, which lies in the node's file so that it can be lent.
+struct Node {
+  Node() {
+    std::signal(SIGPIPE, SIG_IGN);  // As the agent does.
+    for (std::size_t at = 0; at < kLargest + kShifts; ++at) pattern[at] = std::byte(at % kShifts);
+  }
+  Bytes payload_of(const Message& message) const { return {pattern + message.index % kShifts, message.payload_bytes}; }
+  bool is_payload_of(const Message& message, Bytes bytes) const {
+    return bytes.size() == message.payload_bytes &&
+           (bytes.empty() || std::memcmp(bytes.data(), payload_of(message).data(), bytes.size()) == 0);
+  }
+
+  NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{16 * MiB}}};
+  std::byte* pattern = file.memory().at(file.heap().allocate_books(kLargest + kShifts));
+};
+
+// The peer's end of one connection.
+struct End : Caller {
+  enum class Stage { new_call, challenged, open };
+
+  std::size_t number;
+  NodeId node;
+  bool dialled;  // By the links.
+  Stage stage;
+  bool may_end = false, spoilt = false, ended = false;
+  std::deque<Message> due;  // Queued or sent, and not yet delivered. `attempt` is the number.
+  std::vector<std::byte> heard, landing;
+  std::uint64_t last_heard = 0;
+};
+
+class Host : Links::Listener {
+ public:
+  Host(Node& node, Input& input) : node_(node), input_(input) {
+    for (std::uint32_t id : kNodeOf) {
+      listeners_[id] = listen_tcp({});
+      view_.apply({.kind = EventKind::join,
+                   .author = NodeId{id},
+                   .incarnation = Incarnation{1},
+                   .endpoint = local_endpoint(listeners_[id].get())});
+    }
+    links_.on_view(view_);
+  }
+
+  void attack() {
+    const std::uint8_t choice = input_.below(16);
+    if (ends_.empty() || choice == 0) adopt();
+    if (choice == 1 || choice == 2) send(input_.peer());
+    if (choice == 3 && input_.below(8) == 7) expel(input_.peer());
+    answer_calls();
+    End& end = ends_[ends_.size() - 1 - input_.below(std::min<std::size_t>(ends_.size(), 6))];
+    if (choice == 4) {
+      end.may_end = true;
+      input_.ConsumeBool() ? void(end.socket = Fd()) : void(shutdown(end.socket.get(), input_.below(3)));
+    }
+    if (choice == 5 || choice == 6) hear(end);
+    if (choice >= 7) speak(end);
+    const std::size_t part = input_.number() % (end.unsent.size() + 1);
+    end.send(input_.PickValueInArray({end.unsent.size(), end.unsent.size() - part, part}));
+    if (input_.ConsumeBool()) settle(poller_);
+    if (input_.ConsumeBool()) links_.flush();
+  }
+
+  void finish() {
+    answering_ = false;
+    for (bool moved = true; std::exchange(moved, false);) {
+      moved = links_.flush();
+      answer_calls();
+      for (End& end : ends_) {
+        const std::size_t unsent = end.unsent.size();
+        end.send_all();
+        moved |= hear(end) || end.unsent.size() < unsent;
+      }
+      moved |= poller_.wait({}, [] {});
+    }
+    for (const End& end : ends_) {
+      FERRY_CHECK(end.may_end || (!end.ended && end.heard.empty() && std::ranges::all_of(end.due, is_unwanted)));
+      FERRY_CHECK(!end.spoilt || end.ended);
+    }
+    // Every connection that the links dialled is reported once when it ends.
+    for (End& end : ends_) end.socket = Fd();
+    settle(poller_);
+    links_.flush();
+    for (const NodeId peer : {NodeId{1}, NodeId{2}})
+      FERRY_CHECK(resets_[peer] ==
+                  std::ranges::count_if(ends_, [&](const End& end) { return end.node == peer && end.dialled; }));
+  }
+
+ private:
+  static bool is_unwanted(const Message& message) { return message.kind == Kind::data && message.acked != 0; }
+
+  // ---- The peers ----
+
+  void adopt() {
+    int pair[2];
+    FERRY_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair) == 0);
+    const int least = 1;
+    if (input_.ConsumeBool()) setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &least, sizeof least);
+    const Hello hello{.from = {input_.peer(), 0, Incarnation{input_.mostly(1)}}, .dial = input_.mostly(++serial_)};
+    const bool live = view_.is_live(hello.from.node, hello.from.incarnation);
+    const bool refused = !live || hello.dial < newest_dial_[hello.from.node];
+    if (live) newest_dial_[hello.from.node] = std::max(newest_dial_[hello.from.node], hello.dial);
+    for (End& older : ends_) older.may_end |= live && !older.dialled && older.node == hello.from.node;
+    ends_.push_back({{Fd(pair[1])}, ends_.size(), hello.from.node, false, End::Stage::open, refused, !live});
+    links_.adopt(Fd(pair[0]), hello);
+  }
+
+  void answer_calls() {
+    for (const NodeId peer : {NodeId{1}, NodeId{2}})
+      while (Fd socket = accept_tcp(listeners_[raw(peer)].get()))
+        ends_.push_back({{std::move(socket)}, ends_.size(), peer, true, End::Stage::new_call, !view_.is_live(peer)});
+  }
+
+  void expel(NodeId peer) {
+    view_.apply({.kind = EventKind::node_gone, .subject = peer, .subject_incarnation = Incarnation{1}});
+    links_.on_view(view_);
+    for (End& end : ends_)
+      if (end.node == peer) end.may_end = true, end.due.clear();
+  }
+
+  Message draw() {
+    Message message{.kind = Kind(input_.below(raw(Kind::pong) + 1)),
+                    .acked = input_.below(8) == 7,
+                    .index = ++serial_,
+                    .lent = input_.ConsumeBool()};
+    const std::size_t bytes =
+        input_.below(8) == 7 ? input_.ConsumeIntegralInRange<std::size_t>(0, kLargest) : input_.number() % (64 * KiB);
+    message.payload_bytes = std::min({bytes, max_payload(message.kind), budget_});
+    budget_ -= message.payload_bytes;
+    return message;
+  }
+
+  void speak(End& end) {
+    if (end.stage == End::Stage::new_call) {
+      end.put(Nonce{});
+      end.stage = End::Stage::challenged;
+      return;
+    }
+    if (end.stage == End::Stage::challenged) {
+      const auto hello = end.take<Hello>();
+      if (!hello) return;
+      FERRY_CHECK(hello->to.node == end.node && job_secret().verify(hello->signed_part(), hello->signature));
+      end.may_end |= end.spoilt = !end.put_or_spoil(job_secret().sign(bytes_of(*hello)), input_);
+      end.stage = End::Stage::open;
+    }
+    for (int count = input_.below(4); count > 0; --count) {
+      Message message = draw();
+      message.attempt = end.number;
+      const Bytes payload = node_.payload_of(message);
+      if (input_.below(32) == 31) {
+        const std::uint32_t excess = 1 + input_.number() % (1u << 31);
+        input_.ConsumeBool() ? void(message.kind = Kind(raw(Kind::pong) + excess))
+                             : void(message.payload_bytes = max_payload(message.kind) + excess);
+        end.may_end = end.spoilt = true;
+      }
+      end.put(message);
+      end.append(payload);
+      if (!end.spoilt && view_.is_live(end.node)) end.due.push_back(message);
+    }
+  }
+
+  // What the links sent must be whole and in order too. Returns whether there was anything.
+  bool hear(End& end) {
+    if (end.stage != End::Stage::open || end.ended) return false;
+    static std::byte part[64 * KiB];
+    const ssize_t count = recv(end.socket.get(), part, sizeof part, 0);
+    end.ended = count == 0 || (count < 0 && errno != EAGAIN);
+    if (count <= 0) return false;
+    end.heard.insert(end.heard.end(), part, part + count);
+    Bytes rest = end.heard;
+    while (rest.size() >= sizeof(Message)) {
+      const Message message = load<Message>(rest.data());
+      FERRY_CHECK(is_reply(message.kind) != end.dialled && message.index > end.last_heard);
+      if (rest.size() < sizeof message + message.payload_bytes) break;
+      FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
+      end.last_heard = message.index;
+      rest = rest.subspan(sizeof message + message.payload_bytes);
+    }
+    end.heard.erase(end.heard.begin(), end.heard.end() - rest.size());
+    return true;
+  }
+
+  // ---- The links' owner ----
+
+  void send(NodeId to) {
+    const Message message = draw();
+    links_.congested(to);
+    links_.send(to, message, node_.payload_of(message));
+  }
+
+  MutableBytes landing(NodeId, const Message& message) override {
+    std::vector<std::byte>& landing = ends_.at(message.attempt).landing;
+    if (is_unwanted(message) && input_.ConsumeBool()) return landing = std::vector<std::byte>();  // Withdrawn.
+    if (landing.size() != message.payload_bytes) landing = std::vector<std::byte>(message.payload_bytes);
+    return landing;
+  }
+
+  void on_message(NodeId from, const Message& message, Payload payload) override {
+    End& end = ends_.at(message.attempt);
+    while (!end.due.empty() && is_unwanted(end.due.front()) && end.due.front().index < message.index)
+      end.due.pop_front();
+    FERRY_CHECK(from == end.node && !end.due.empty() && std::memcmp(&end.due.front(), &message, sizeof message) == 0);
+    FERRY_CHECK(node_.is_payload_of(message, payload.bytes()));
+    end.due.pop_front();
+    if (answering_ && input_.ConsumeBool()) send(input_.ConsumeBool() ? from : input_.peer());
+  }
+
+  void on_reset(NodeId peer) override {
+    ++resets_[peer];
+    if (answering_ && input_.ConsumeBool()) send(peer);
+  }
+
+  Node& node_;
+  Input& input_;
+  View view_{kNodeOf};
+  Fd listeners_[std::size(kNodeOf)];
+  Poller poller_;
+  Links links_{poller_, job_secret(), {NodeId{0}, 0, Incarnation{1}}, node_.file, *this};
+  std::deque<End> ends_;
+  std::map<NodeId, std::uint64_t> newest_dial_;
+  std::map<NodeId, std::uint32_t> resets_;
+  std::uint64_t serial_ = 0;
+  std::size_t budget_ = 2 * MiB;  // Of payloads, so that an input is soon done.
+  bool answering_ = true;
+};
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  Input input(data, size);
+  Node node;
+  Host host(node, input);
+  while (input.remaining_bytes() > 0) host.attack();
+  host.finish();
+  return 0;
+}
+
+}  // namespace ferry::fuzz
