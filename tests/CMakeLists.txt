@@ -2,6 +2,7 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(store)
+add_subdirectory(lending)
 add_subdirectory(launcher)
 add_subdirectory(inspect)
 add_subdirectory(install)
