@@ -150,7 +150,7 @@ ferry_status ferry_free(ferry_segment segment);
  * While any rank has a FERRY_WRITE access to the segment open, sealing it or beginning an accumulate-only phase gives
  * FERRY_ERR_STATE on every rank. */
 ferry_status ferry_seal(ferry_segment segment);
-ferry_status ferry_unseal(ferry_segment segment);
+ferry_status ferry_unseal(ferry_segment segment); /* First waits for the caller's gets from it. */
 /* Collective, and a barrier: the twin of sealing, for sums that many nodes add to. In between, the segment takes only
  * accumulates, so each node may add up those to hot blocks in mirrored memory of its own. That applies to integer,
  * exact and relaxed sums; no element may be added to as two different types. Flushes make accumulates as safe as ever,

@@ -204,6 +204,12 @@ void Ledger::abandon(RequestId id) {
   close(id);
 }
 
+Status Ledger::await_reads(Lock& lock, SegmentId segment) {
+  return await(lock, Patience(attachment_.settings().timeout), [&](const Flight& flight) {
+    return flight.is_read() && flight.request != RequestId::none && op(flight).action.segment == segment;
+  });
+}
+
 // ---- Writes ----
 
 bool Ledger::has_writes(ShardId shard, bool relayed) {

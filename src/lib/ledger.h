@@ -68,6 +68,8 @@ class Ledger {
   void abandon(RequestId id);
   // From now on only `wait` stores the old value of this atomic, so a caller that never waits may let go of it.
   void withhold_old(RequestId id);
+  // Waits for the gets from that segment whose data somebody still wants. Their requests stay open.
+  Status await_reads(Lock& lock, SegmentId segment);
 
   // ---- Writes ----
 

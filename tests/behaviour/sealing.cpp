@@ -53,6 +53,25 @@ TEST_P(OnEveryPath, EachSealingShowsItsOwnBytes) {
   }
 }
 
+TEST_F(InJob, AGetThatIsCollectedAfterUnsealingGivesTheSealedBytes) {
+  constexpr size_t kBlock = 64 * KiB, kBlocks = 4;
+  const ferry_segment segment = allocate(4 * MiB);
+  const ferry_address far = {segment, (me + ranks_per_node()) % ranks, 0};
+  for (int round = 0; round < 20; ++round) {
+    const Bytes sealed = random_bytes(random, kBlocks * kBlock), later(sealed.size());
+    EXPECT_OK(ferry_put(far, sealed.data(), sealed.size(), nullptr));
+    EXPECT_OK(ferry_seal(segment));
+    Bytes seen(sealed.size());
+    ferry_request request;
+    EXPECT_OK(ferry_get(seen.data(), far, seen.size(), &request));
+    EXPECT_OK(ferry_unseal(segment));
+    EXPECT_OK(ferry_put(far, later.data(), later.size(), nullptr));
+    EXPECT_OK(ferry_barrier());
+    EXPECT_OK(ferry_wait(&request));
+    EXPECT_TRUE(same_bits(seen, sealed));
+  }
+}
+
 TEST_F(InJob, AllRanksReadSealedPartsOfUnevenSizes) {
   for (int generation = 0; generation < 3; ++generation) {
     const auto part_of = [&](int rank) {
