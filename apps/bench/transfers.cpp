@@ -45,6 +45,26 @@ class Target {
     });
   }
 
+  // Gets and plain copies take turns on the very same bytes, since a copy's speed depends on which pages it has, and
+  // changes from one millisecond to the next.
+  double gets_against_memcpy(Patch patch) {
+    void* from[2];
+    for (int which : {0, 1}) store(patch, which, Ramp{which * 1e9});
+    for (int which : {0, 1})
+      patient::issue([&] { return ferry_access_begin(at(patch, which), patch.row_bytes, FERRY_READ, &from[which]); });
+    void* (*volatile copy)(void*, const void*, std::size_t) = std::memcpy;
+    Histogram times[2];
+    sample(run_, [&](std::int64_t i) {
+      const int which = i % 2, plain = i / 2 % 2;
+      times[plain].record(
+          time_of([&] { plain ? void(copy(buffer_.data(), from[which], patch.row_bytes)) : get(patch, which); }));
+      run_.wrong += Ramp{which * 1e9}.differs(local(patch));
+      return Duration{};
+    });
+    for (void* pointer : from) patient::issue([&] { return ferry_access_end(pointer); });
+    return times[0].percentile_us(50) / times[1].percentile_us(50);
+  }
+
   // For a get that takes about as long as reading the clock.
   double nanoseconds_per_word() {
     for (int which : {0, 1}) store(kWord, which, Ramp{1.0 * which});
@@ -133,21 +153,6 @@ void with_targets(Run& run, Patch largest, auto&& visit) {
   barrier();
 }
 
-// Target::gets without ferry: the same kind of memory, the same layout and the same check.
-double memcpy_us(Run& run) {
-  const std::size_t length = kBlock.length();
-  const std::span<double> memory = patient::buffer(4 * length), to = memory.last(length);
-  const auto from = [&](int which) { return memory.subspan(2 * which * length, length); };
-  for (int which : {0, 1}) Ramp{which * 1e9}.fill(from(which));
-  void* (*volatile copy)(void*, const void*, std::size_t) = std::memcpy;
-  const auto step = [&](std::int64_t i) {
-    const Duration time = time_of([&] { copy(to.data(), from(i % 2).data(), to.size_bytes()); });
-    run.wrong += Ramp{i % 2 * 1e9}.differs(to);
-    return time;
-  };
-  return sample(run, step).percentile_us(50);
-}
-
 }  // namespace
 
 void latency(Run& run) {
@@ -158,9 +163,9 @@ void latency(Run& run) {
     const auto median = [](const Histogram& times) { return times.percentile_us(50); };
     const bool same = target.name == "same";
     add("get_8_us", same ? target.nanoseconds_per_word() / 1e3 : median(target.gets(kWord)), "get of 8 B");
-    const double block_us = median(target.gets(kBlock));
-    add("get_64k_us", block_us, "get of 64 KiB");
-    if (same) add("get_64k_to_memcpy_ratio", block_us / memcpy_us(run), "get of 64 KiB against memcpy");
+    add("get_64k_us", median(target.gets(kBlock)), "get of 64 KiB");
+    if (same) add("get_64k_to_memcpy_ratio", target.gets_against_memcpy(kBlock), "get of 64 KiB against memcpy");
+
     add("get_patch_us", median(target.gets(kSmallPatch)), "get of a 1 KiB patch in 16 rows");
     add("accumulate_8_us", median(target.accumulates(kWord)), "accumulate of 8 B, and flush");
     add("accumulate_64k_us", median(target.accumulates(kBlock)), "accumulate of 64 KiB, and flush");
