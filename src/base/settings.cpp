@@ -36,7 +36,7 @@ const SettingDefinition kDefinitions[] = {
      "The most that a node may hold in segments and mirrors. 0B means whatever the machine has free."},
     {"FERRY_MERGE", &Settings::merge, "on", "",
      "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
-    {"FERRY_PHASE_NODES", &Settings::phase_nodes, "8", "2..1000000",
+    {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},

@@ -1,4 +1,4 @@
-// Accumulate-only phases. Partial sums are used only in the jobs that set FERRY_PHASE_NODES.
+// Accumulate-only phases. FERRY_PHASE_NODES decides whether a job uses partial sums.
 #include "behaviour/fixture.h"
 
 namespace ferry::test {
