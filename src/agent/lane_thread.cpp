@@ -12,6 +12,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       log_(log),
       spin_(spin),
       ample_cores_(file.memory().header().ample_cores),
+      guests_(poller_, file, *this),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   links_.on_view(*view);
   guests_.on_view(*view);

@@ -33,7 +33,7 @@ class LaneThread final : public Worker {
   EventLog& log_;
   const Duration spin_;
   const unsigned ample_cores_;
-  Guests guests_{poller_, *this};
+  Guests guests_;
   Lane lane_;
   bool stopping_ = false;
   std::thread thread_;

@@ -18,7 +18,7 @@ enum class Kind : std::uint32_t {
   arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
   query,       // Has that round finished?
   outcome,     // It has. The payload is a Tally and values.
-  // Replies travel back on it.
+  // Replies travel back on it, or with requests that go their way.
   data,       // Answers the get `index`.
   durable,    // The stream is durable up to `sequence`. The payload holds the results that are not zero.
   retry,      // A request of this `attempt` was dropped. Send everything again, later.

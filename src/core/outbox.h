@@ -16,7 +16,8 @@ class Outbox {
   virtual Instant now() = 0;
 
   // To the same thread of another node. The payload is not needed after the call. Requests to one node arrive in
-  // order, and so do replies; if any is lost, the node that dialled gets on_reset.
+  // order, and a lane's replies in any. If either is lost, the node that asked gets on_reset, at the latest when it
+  // probes.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;

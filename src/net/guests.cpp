@@ -30,7 +30,8 @@ struct Guests::Guest final : Decoder::Sink {
   bool full = false;  // Waiting for the socket to take more.
 };
 
-Guests::Guests(Poller& poller, Links::Listener& listener) : poller_(poller), listener_(listener) {}
+Guests::Guests(Poller& poller, const NodeFile& file, Links::Listener& listener)
+    : poller_(poller), file_(file), listener_(listener) {}
 
 Guests::~Guests() = default;
 
@@ -68,11 +69,11 @@ void Guests::send(const Message& reply, Bytes payload) {
   Message header = reply;
   header.payload_bytes = payload.size();
   guest.queue.append(bytes_of(header));
-  guest.full ? guest.queue.append(payload) : transmit(guest, payload);
+  guest.full ? guest.queue.append(payload) : transmit(guest, payload, reply.lent);
 }
 
-void Guests::transmit(Guest& guest, Bytes tail) {
-  if (!guest.queue.flush(guest.socket.get(), tail)) return drop(guest);
+void Guests::transmit(Guest& guest, Bytes tail, bool lent) {
+  if (!guest.queue.flush(guest.socket.get(), tail, lent ? &file_ : nullptr)) return drop(guest);
   const bool full = guest.queue.size() > 0;
   if (std::exchange(guest.full, full) != full)
     poller_.change(guest.socket.get(), guest.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);

@@ -13,7 +13,7 @@ namespace ferry {
 class Guests {
  public:
   // The listener gets each request as one from the rank's node, with Message::guest set.
-  Guests(Poller& poller, Links::Listener& listener);
+  Guests(Poller& poller, const NodeFile& file, Links::Listener& listener);
   ~Guests();
 
   // As in Links.
@@ -27,10 +27,11 @@ class Guests {
  private:
   struct Guest;
   void receive(Guest& guest);
-  void transmit(Guest& guest, Bytes tail = {});
+  void transmit(Guest& guest, Bytes tail = {}, bool lent = false);
   void drop(Guest& guest);
 
   Poller& poller_;
+  const NodeFile& file_;
   Links::Listener& listener_;
   const View* view_ = nullptr;
   // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.

@@ -13,6 +13,7 @@ constexpr std::size_t kScratchBytes = 128 * KiB;
 constexpr std::size_t kBulkyLookAhead = 1 * KiB;
 constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
+constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up in a
@@ -58,8 +59,12 @@ struct Links::Connection final : Decoder::Sink {
   std::unique_ptr<Handshake> handshake;
   Decoder decoder;
   SendQueue queue;
-  bool listed = false;  // In unflushed_.
-  bool full = false;    // Waiting for the socket to take more.
+  bool listed = false;                       // In unflushed_.
+  bool full = false;                         // Waiting for the socket to take more.
+  std::size_t small_run = 0;                 // Messages sent since the last large one.
+  std::optional<std::uint64_t> carried_for;  // The dial of the accepted connection whose replies this one has taken.
+
+  bool is_writable() const { return state == State::open && !full; }
 };
 
 Links::Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener)
@@ -132,7 +137,8 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
 
   Message header = message;
   header.payload_bytes = payload.size();
-  const bool writable = connection->state == Connection::State::open && !connection->full;
+  const bool writable = connection->is_writable();
+  connection->small_run = payload.size() >= kSendAtOnce ? 0 : connection->small_run + 1;
   const bool at_once = writable && payload.size() >= kSendAtOnce;
   connection->queue.append(bytes_of(header));
   if (!at_once) connection->queue.append(payload);
@@ -143,9 +149,7 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
 
 void Links::transmit(Connection& connection, Bytes tail, bool lent) {
   backlog_ -= connection.queue.size();
-  const int fd = connection.socket.get();
-  const auto offset = lent && tail.size() >= kLendFrom ? file_.offset_of(tail.data()) : std::nullopt;
-  const bool alive = offset ? connection.queue.lend(fd, tail, file_.fd(), *offset) : connection.queue.flush(fd, tail);
+  const bool alive = connection.queue.flush(connection.socket.get(), tail, lent ? &file_ : nullptr);
   backlog_ += connection.queue.size();
   if (!alive) return drop(connection);
   const bool full = connection.queue.size() > 0;
@@ -159,15 +163,30 @@ bool Links::congested(NodeId node) {
   return accepted && accepted->queue.size() >= kPeerBacklog;
 }
 
+// A lane that is busy with small requests spends most of its time on system calls, and this halves them.
+void Links::carry_replies(Connection& dialled) {
+  Connection* accepted = peers_[dialled.node].accepted.get();
+  if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.queue.size() == 0) return;
+  if (accepted == nullptr || !accepted->is_writable() || accepted->queue.size() == 0) return;
+  dialled.queue.take(accepted->queue);
+  dialled.carried_for = accepted->dial;
+}
+
 bool Links::flush() {
+  for (Connection* connection : unflushed_)
+    if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   for (Connection* connection : unflushed_) {
     connection->listed = false;
-    if (connection->state == Connection::State::open && !connection->full) transmit(*connection);
+    if (connection->is_writable()) transmit(*connection);
   }
   unflushed_.clear();
   if (dropped_.empty()) return false;
-  for (const auto& connection : std::exchange(dropped_, {}))
-    if (connection->dialled) listener_.on_reset(connection->node);
+  for (const auto& connection : std::exchange(dropped_, {})) {
+    // The peer may never see this one end, but it probes its own while it lacks a reply.
+    Connection* accepted = peers_[connection->node].accepted.get();
+    if (accepted && accepted->dial == connection->carried_for) drop(*accepted);
+    listener_.on_reset(connection->node);
+  }
   return true;
 }
 

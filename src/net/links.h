@@ -1,5 +1,9 @@
 // One thread's connections to the same thread of other agents. Each side dials for its own requests, on demand, and
 // gets the replies on that connection. Nothing here blocks, and every socket is always read.
+//
+// A lane's small replies may instead ride along with its own requests. So the end of either connection can lose
+// replies, and is reported as a reset; and when one that has carried replies ends, the one that they belong to is ended
+// too.
 #pragma once
 
 #include <memory>
@@ -52,6 +56,7 @@ class Links {
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
   void transmit(Connection& connection, Bytes tail = {}, bool lent = false);
+  void carry_replies(Connection& dialled);
   void drop(Connection& connection);
 
   Poller& poller_;

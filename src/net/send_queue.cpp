@@ -5,6 +5,9 @@
 
 #include <cerrno>
 
+#include "base/check.h"
+#include "core/message.h"
+
 namespace ferry {
 
 void SendQueue::append(Bytes bytes) {
@@ -15,13 +18,20 @@ void SendQueue::append(Bytes bytes) {
   size_ += bytes.size();
 }
 
-bool SendQueue::flush(int fd, Bytes tail) { return send(fd, tail, 0); }
+void SendQueue::take(SendQueue& other) {
+  FERRY_CHECK(other.sent_ == 0);
+  chunks_.splice(chunks_.end(), other.chunks_);
+  size_ += std::exchange(other.size_, 0);
+}
 
-bool SendQueue::lend(int fd, Bytes tail, int file, off_t offset) {
-  if (!send(fd, {}, MSG_MORE)) return false;
-  const ssize_t taken = size_ == 0 ? sendfile(fd, file, &offset, tail.size()) : 0;
-  // Whatever stopped it, a plain send will meet again.
-  return flush(fd, tail.subspan(std::max<ssize_t>(taken, 0)));
+bool SendQueue::flush(int fd, Bytes tail, const NodeFile* lender) {
+  if (const auto place = lender && tail.size() >= kLendFrom ? lender->offset_of(tail.data()) : std::nullopt) {
+    if (!send(fd, {}, MSG_MORE)) return false;
+    off_t offset = *place;
+    const ssize_t taken = size_ == 0 ? sendfile(fd, lender->fd(), &offset, tail.size()) : 0;
+    tail = tail.subspan(std::max<ssize_t>(taken, 0));  // Whatever stopped it, a plain send will meet again.
+  }
+  return send(fd, tail, 0);
 }
 
 bool SendQueue::send(int fd, Bytes tail, int flags) {

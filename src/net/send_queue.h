@@ -1,23 +1,23 @@
 // The bytes that a connection has yet to send. It owns them all: what the socket does not take at once is copied.
 #pragma once
 
-#include <sys/types.h>
-
 #include <list>
 #include <vector>
 
 #include "base/bytes.h"
+#include "memory/node_file.h"
 
 namespace ferry {
 
 class SendQueue {
  public:
   void append(Bytes bytes);
+  // Moves all of `other`, none of which has been sent, to the end of this.
+  void take(SendQueue& other);
   // Sends what is queued and then `tail`, as far as the socket takes them, and queues the rest.
   // Returns false if the connection is broken.
-  [[nodiscard]] bool flush(int fd, Bytes tail = {});
-  // The same, but the kernel sends `tail` from where it lies in `file`, and may read it at any later time.
-  [[nodiscard]] bool lend(int fd, Bytes tail, int file, off_t offset);
+  // A large `tail` that lies in `lender` is sent from there, and the kernel may read it at any later time.
+  [[nodiscard]] bool flush(int fd, Bytes tail = {}, const NodeFile* lender = nullptr);
   std::size_t size() const { return size_; }
 
  private:

@@ -9,6 +9,13 @@
 namespace ferry::fuzz {
 namespace {
 
+// No reply of the victim's is large enough to be lent.
+const NodeFile& empty_file() {
+  static constexpr std::uint32_t kNodeOf[] = {0};
+  static const NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{MiB}}};
+  return file;
+}
+
 class Host : Links::Listener {
  public:
   explicit Host(Victim& victim) : victim_(victim) {
@@ -58,7 +65,7 @@ class Host : Links::Listener {
 
   Victim& victim_;
   Poller poller_;
-  Guests guests_{poller_, *this};
+  Guests guests_{poller_, empty_file(), *this};
   Caller callers_[3];
 };
 

@@ -42,10 +42,10 @@ struct End : Caller {
   NodeId node;
   bool dialled;  // By the links.
   Stage stage;
-  bool may_end = false, spoilt = false, ended = false;
+  bool refused = false, may_end = false, spoilt = false, ended = false;
   std::deque<Message> due;  // Queued or sent, and not yet delivered. `attempt` is the number.
   std::vector<std::byte> heard, landing;
-  std::uint64_t last_heard = 0;
+  std::uint64_t last_heard[2] = {};  // Of requests, and of replies.
 };
 
 class Host : Links::Listener {
@@ -64,7 +64,8 @@ class Host : Links::Listener {
   void attack() {
     const std::uint8_t choice = input_.below(16);
     if (ends_.empty() || choice == 0) adopt();
-    if (choice == 1 || choice == 2) send(input_.peer());
+    if (choice == 1) send(input_.peer());
+    if (choice == 2) chat(input_.peer());
     if (choice == 3 && input_.below(8) == 7) expel(input_.peer());
     answer_calls();
     End& end = ends_[ends_.size() - 1 - input_.below(std::min<std::size_t>(ends_.size(), 6))];
@@ -93,16 +94,20 @@ class Host : Links::Listener {
       moved |= poller_.wait({}, [] {});
     }
     for (const End& end : ends_) {
-      FERRY_CHECK(end.may_end || (!end.ended && end.heard.empty() && std::ranges::all_of(end.due, is_unwanted)));
+      const auto may_have_lost_its_replies = [&](const End& other) {
+        return other.node == end.node && other.dialled && other.may_end;
+      };
+      FERRY_CHECK(end.may_end || (!end.dialled && end.ended && std::ranges::any_of(ends_, may_have_lost_its_replies)) ||
+                  (!end.ended && end.heard.empty() && std::ranges::all_of(end.due, is_unwanted)));
       FERRY_CHECK(!end.spoilt || end.ended);
     }
-    // Every connection that the links dialled is reported once when it ends.
+    // Every connection that the links had is reported once when it ends.
     for (End& end : ends_) end.socket = Fd();
     settle(poller_);
     links_.flush();
     for (const NodeId peer : {NodeId{1}, NodeId{2}})
       FERRY_CHECK(resets_[peer] ==
-                  std::ranges::count_if(ends_, [&](const End& end) { return end.node == peer && end.dialled; }));
+                  std::ranges::count_if(ends_, [&](const End& end) { return end.node == peer && !end.refused; }));
   }
 
  private:
@@ -120,14 +125,17 @@ class Host : Links::Listener {
     const bool refused = !live || hello.dial < newest_dial_[hello.from.node];
     if (live) newest_dial_[hello.from.node] = std::max(newest_dial_[hello.from.node], hello.dial);
     for (End& older : ends_) older.may_end |= live && !older.dialled && older.node == hello.from.node;
-    ends_.push_back({{Fd(pair[1])}, ends_.size(), hello.from.node, false, End::Stage::open, refused, !live});
+    ends_.push_back({{Fd(pair[1])}, ends_.size(), hello.from.node, false, End::Stage::open, false, refused, !live});
     links_.adopt(Fd(pair[0]), hello);
+    char byte;
+    ends_.back().refused = recv(pair[1], &byte, 1, MSG_PEEK) == 0;
   }
 
   void answer_calls() {
     for (const NodeId peer : {NodeId{1}, NodeId{2}})
       while (Fd socket = accept_tcp(listeners_[raw(peer)].get()))
-        ends_.push_back({{std::move(socket)}, ends_.size(), peer, true, End::Stage::new_call, !view_.is_live(peer)});
+        ends_.push_back(
+            {{std::move(socket)}, ends_.size(), peer, true, End::Stage::new_call, false, !view_.is_live(peer)});
   }
 
   void expel(NodeId peer) {
@@ -189,10 +197,11 @@ class Host : Links::Listener {
     Bytes rest = end.heard;
     while (rest.size() >= sizeof(Message)) {
       const Message message = load<Message>(rest.data());
-      FERRY_CHECK(is_reply(message.kind) != end.dialled && message.index > end.last_heard);
+      std::uint64_t& last_heard = end.last_heard[is_reply(message.kind)];
+      FERRY_CHECK((is_reply(message.kind) || end.dialled) && message.index > last_heard);
       if (rest.size() < sizeof message + message.payload_bytes) break;
       FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
-      end.last_heard = message.index;
+      last_heard = message.index;
       rest = rest.subspan(sizeof message + message.payload_bytes);
     }
     end.heard.erase(end.heard.begin(), end.heard.end() - rest.size());
@@ -205,6 +214,12 @@ class Host : Links::Listener {
     const Message message = draw();
     links_.congested(to);
     links_.send(to, message, node_.payload_of(message));
+  }
+
+  // Enough small requests and replies for the latter to ride with the former.
+  void chat(NodeId to) {
+    for (int count = input_.below(64); count > 0; --count)
+      links_.send(to, {.kind = count % 2 == 0 ? Kind::get : Kind::durable, .index = ++serial_}, {});
   }
 
   MutableBytes landing(NodeId, const Message& message) override {

@@ -34,7 +34,7 @@ Instant AgentThread::now() { return agent_.machine().watch.read(around_.world.no
 void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
-  if (is_reply(message.kind)) return around_.network.reply(port, to, message, payload);
+  if (is_reply(message.kind)) return around_.network.reply(port, to, message, payload, message.kind != Kind::pong);
 
   Port* listener = nullptr;  // The agent that this thread believes to be there.
   for (const auto& agent : around_.machines[raw(to)].agents)

@@ -31,9 +31,14 @@ void Network::request(Port& from, NodeId to, Port* listener, const Message& mess
   push(connection->requests, from, *connection->acceptor, message, payload);
 }
 
-void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload) {
+void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride) {
   const auto& connection = from.answering[raw(to)];
   if (!connection || connection->broken) return;
+  if (const auto& carrier = from.dialled[raw(to)];
+      may_ride && !message.lent && carrier && carrier->acceptor == connection->dialler && world_.random.one_in(4)) {
+    carrier->carried_for = connection;
+    return carrier->broken ? notify(*carrier) : push(carrier->requests, from, *carrier->acceptor, message, payload);
+  }
   push(connection->replies, from, *connection->dialler, message, payload);
   if (message.lent && std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
 }
@@ -69,16 +74,21 @@ Time Network::receive(Port& port, Receiver& receiver) {
       receiver.on_packet(from, connection->requests.front());
       connection->requests.pop_front();
     }
-  std::erase_if(port.accepted, [](const auto& old) { return old->broken && old->requests.empty(); });
+  const auto has_ended = [](const auto& old) { return old->broken && old->requests.empty(); };
+  for (const auto& connection : port.accepted)
+    if (has_ended(connection) && connection->acceptor_knows) receiver.on_reset(connection->dialler->node);
+  std::erase_if(port.accepted, has_ended);
 
   for (auto& connection : port.dialled) {
     if (!connection) continue;
     for (; has_arrived(connection->replies, connection->to); connection->replies.pop_front())
       receiver.on_packet(*connection->acceptor, connection->replies.front());
-    if (connection->reset_at > now)
+    if (connection->reset_at > now) {
       next = std::min(next, connection->reset_at);
-    else
-      receiver.on_reset(std::exchange(connection, nullptr)->to);
+      continue;
+    }
+    if (const auto other = connection->carried_for.lock()) sever(*other, world_.random.one_in(2));
+    receiver.on_reset(std::exchange(connection, nullptr)->to);
   }
   return next;
 }
@@ -87,6 +97,11 @@ void Network::sever(Connection& connection, bool noticed) {
   if (!std::exchange(connection.broken, true))
     for (auto* pipe : {&connection.requests, &connection.replies}) pipe->resize(world_.random.below(pipe->size() + 1));
   if (noticed) notify(connection);
+  // If replies are lost, one end at least knows: the acceptor has hung up, or the dialler's bytes go unacknowledged.
+  const bool must_know = !noticed && !connection.carried_for.expired();
+  if (connection.acceptor == nullptr || !(must_know || world_.random.one_in(4))) return;
+  connection.acceptor_knows = true;
+  connection.acceptor->owner.wake_at(world_.now());
 }
 
 void Network::notify(Connection& connection) {

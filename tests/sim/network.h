@@ -1,4 +1,5 @@
 // TCP as the core sees it. Each thread dials the same thread of its peers, sends requests there and hears the replies.
+// A lane's reply may instead ride with its requests, as in net/links.h.
 // A cut stalls a connection, a reset loses any suffix of each direction, and either end may be slow to notice.
 #pragma once
 
@@ -25,7 +26,9 @@ struct Connection {
   NodeId to;
   std::deque<Packet> requests, replies;
   bool broken = false;
-  Time reset_at = kForever;  // When the dialler learns that it is broken.
+  Time reset_at = kForever;               // When the dialler learns that it is broken.
+  std::weak_ptr<Connection> carried_for;  // Whose replies have been among its requests.
+  bool acceptor_knows = false;            // That it is broken, once it has read what is left.
 };
 
 // One thread's sockets.
@@ -56,7 +59,7 @@ class Network {
   void close(Port& port, bool silently);
 
   void request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload);
-  void reply(Port& from, NodeId to, const Message& message, Bytes payload);
+  void reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride);
   std::size_t replies_in_flight(const Port& from, NodeId to) const;
   // Hands over what has arrived, and returns when more will have.
   Time receive(Port& port, Receiver& receiver);
