@@ -32,6 +32,6 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 |---|---|
 | [halcyon-check](halcyon-check.md) | Checking every element of a large result cheaply |
 | [real-process-tests](real-process-tests.md) | Stopping and killing real processes at the right moment |
-| [simulator](simulator.md) | The simulator, the Spin model and the fuzzers |
+| [simulator](simulator.md) | The simulator, the Spin models and the fuzzers |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
 | [reviews](reviews.md) | What people found in code that they had not written |

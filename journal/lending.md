@@ -45,3 +45,10 @@ bad. It now reads a lent payload when it arrives. Each of these has a scenario t
 
 A reply is lent only from whole huge pages, which the simulator's segments never fill. It sets `LaneLimits::unlinked_page`
 to one byte instead, and a reply whose pages are discarded on its way keeps the bytes that they held.
+
+**Whole huge pages, on the real kernel.** `tests/lending` lets a real lane lend replies from every edge of a 7 MiB segment
+into TCP sockets, frees the segment, fills its place with other bytes, and only then reads. The old bytes arrive with
+small pages, with huge ones, and with pages that were collapsed or split beforehand; also when that is attempted during
+the loan. Both halves of the rule are needed. With replies lent from the segment's tail, which shares a huge page, or
+with memory given back in steps of 3 MiB, wrong bytes arrive. This was on x86-64; a kernel whose huge pages exceed 2 MiB
+has not been tried.

@@ -122,6 +122,15 @@ All three were checked by reading, by someone who had not written them. No remed
 
 ## The check's exemption for a kept mutex (`ab9552e`)
 
-No older rule became weaker. The new exemption, `_was_kept`, is wider than the promise, and has not been narrowed yet. It
-excuses a lock's `FERRY_ERR_UNREACHABLE` even if the holder was killed just after locking; without limit once any rank's
-record has ended early; and for a hold up to 3 s shorter than the timeout. The two other mutexes are judged as before.
+No older rule became weaker, but the new exemption was wider than the promise. It excused a lock's
+`FERRY_ERR_UNREACHABLE` even if the holder was killed just after locking; without limit once any rank's record had ended
+early; and for a hold up to 3 s shorter than the timeout.
+
+41a51f1 narrowed it (`check/checker/holds.py`). One live rank must have been able to hold the mutex for a whole timeout of
+that lock. A hold begins within its own lock, after the last holder let go or died. It ends with its unlock, or one lease
+after its rank was killed and the view store was up: nothing promises how fast that news travels, so the lease is the one
+allowance left. A record that ends early hides a hold only until its rank dies, and while nobody else had the mutex.
+
+Twelve jobs with 159 faults passed, but only 6 of their 676 such locks needed the exemption, since a fault nearby
+explains any timeout. Three jobs with a timeout of 6 s, and mostly resets and killed ranks, needed it for all 43, and
+passed. A lock that was made to ignore a change of holder was caught 10 times in one job, as it was by the old rule.

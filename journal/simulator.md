@@ -1,4 +1,4 @@
-# The simulator, the Spin model and the fuzzers
+# The simulator, the Spin models and the fuzzers
 
 ## The problem
 
@@ -34,7 +34,7 @@ seeds a second. Each test run takes 5,000.
 
 ## What it found
 
-Each has a scenario in `regressions_test.cpp`, except the last.
+Each has a scenario in `regressions_test.cpp`, except the eleventh.
 
 | | Bug | Found by |
 |---|---|---|
@@ -49,6 +49,9 @@ Each has a scenario in `regressions_test.cpp`, except the last.
 | 9 | A copy that a dead rank had damaged during a repair answered gets until the lane's next poll. | Reading, then a scenario |
 | 10 | A healthy shard was sent home to a node that could not reach the log, and served nothing until it could. | A scenario written for something else |
 | 11 | A definition refused for lack of room dropped the slot's old segment on the primary only. | Reading |
+| 12 | Two holders that could not hear each other took a shard back and forth for as long as its repair was unfinished: over 100 epochs in six leases. See [failover](failover.md). | A draft scenario with a one-way cut and a paused lane |
+| 13 | Bug 8 again, if the two nodes met and lost touch once more. A copy whose repair had not ended did not count as an only copy. | Writing the second Spin model |
+| 14 | And again. A node that had missed the end of a repair dropped that mirror without saying that it was out of touch, so the log let it go on alone as well. | That model |
 
 We expected random runs to find nearly everything. Bugs 5 and 6 survived 30,000 seeds. A fault that stalls a node's
 lanes, and ranks that only read, then reached bug 5 at seed 12,635.
@@ -70,34 +73,41 @@ withholding leases during a takeover, so the scenarios are no mere illustration.
 mirrors keep no queue, and leases have a thread of their own.
 
 Lent replies to sealed gets are reached, but random runs seldom put them to the test. 20,000 seeds passed without the
-check that their reader is still a member; a scenario fails without it on all ten of its seeds. Neither noticed when
-discarded pages were zeroed under a lent reply, so that a reply is lent only from whole huge pages rests on argument.
+check that their reader is still a member; a scenario fails without it on all ten of its seeds. What the kernel does
+with lent pages that are discarded is tested on the real one: see [lending](lending.md).
 
-## The Spin model
+## The Spin models
 
 `model/failover.pml` has one shard, three nodes, one write, one failure with a restart, and views that lag by any amount.
 It holds in 1,490,558 states with three changes of view, which is what the tests run, and in 17,008,903 with four. Each of
 ten switches leaves out a safeguard and fails; one of them is bug 5. A first version let every lane lag behind its
-conductor and did not finish in 100 s, so only the lane whose reads are checked does. The model checks safety only, and
-leaves out the rule that mends bug 8.
+conductor and did not finish in 100 s, so only the lane whose reads are checked does. The model checks safety only.
+
+`model/last_two.pml` has the rule that mends bug 8, which needs two shards. Two nodes lose touch and meet again any number
+of times, on views and with proposals that lag by any amount, and then part for good. Whichever may expel the other must
+by then serve everything. That holds in 4,690,613 states, and fails without each of four safeguards; two of them are
+bugs 13 and 14. It assumes that both nodes reach the log long before an expulsion, and have room for every shard.
 
 ## The fuzzers
 
 `tests/fuzz` runs the shipped code under AddressSanitizer and UBSan. The first three targets feed a real lane and conductor.
-The other four run the shell on Unix sockets in place of TCP, and check besides that nothing passes without an intact
-signature, that a guest can only get, and that a seat is given out once.
+The others run the shell on Unix sockets in place of TCP, and check besides that nothing passes without an intact
+signature, that a guest can only get, that a seat is given out once, and that a link delivers exactly what was sent.
+The table is all that an agent reads from a socket or a rank. It never speaks to etcd; its launcher does.
 
 | Target | What it attacks |
 |---|---|
 | `wire` | A peer's bytes, through the decoder |
 | `ops` | Ops and collective calls in shared memory |
-| `events` | Events, into a view and a running agent |
+| `events` | Events, into a view and a running agent; the time in a confirmation |
 | `handshake` | The acceptor and the dialler |
 | `guests` | A rank's own connection to a lane |
 | `reception` | A rank's greeting and later requests |
 | `log` | The event log's server and client |
+| `links` | The links' own loop, in both directions: handshakes, messages cut anywhere, resets, full sockets, loans |
+| `lifeline` | A whole agent with its threads: the launcher's lines, and what it does with a rank's request to dial |
 
-They have found nothing. At `21d718c` all seven ran side by side for 1,376 s, on 9,452,694 inputs. That was 126 minutes of
+At `21d718c` the first seven ran side by side for 1,376 s, on 9,452,694 inputs, and found nothing. That was 126 minutes of
 processor time in all: 7 for `log`, which mostly waits, and about 20 for each of the others. No target has yet had the
 whole hour that `scripts/fuzz` gives by default.
 
@@ -105,5 +115,12 @@ The first version found nothing in 30 s with the bounds check removed, because h
 most fields take a usual value three times in four, and the first three targets find that within 20 s. The other four
 found each of seven removed checks within 7 s: four of signatures, one of a guest's requests and two of greetings.
 
-**Not covered:** `Links`' own loop around the handshake and the decoder; the launcher's lines on the lifeline; and what
-an agent does with a request to dial, or with the time in the log's confirmations, once it has been read.
+The last two targets and the confirmations came later, and found four faults within seconds. A configuration without
+ranks, or for a node that had none, was read out of bounds. A fraction on the lifeline was converted with undefined
+behaviour. A confirmation from the future overflowed the time until which a node counts itself a member. Only a broken
+launcher could send any of them, and all are now refused. Afterwards `lifeline` and `events` ran for four minutes, on
+56,254 and 177,580 inputs, and `links` for three, on 32,083. `links` caught four of five planted faults within 12 s. It
+missed a lost single byte until it learnt to cut just before the end of a message, and then took 2 s.
+
+**Not covered:** a lease or an expulsion time out of range in another agent's join; and a rank's wild stores outside its
+ops, against which nothing is promised.
