@@ -168,13 +168,13 @@ int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, 
   if (!has_sound_layout(config)) throw std::runtime_error("its configuration names a node without ranks");
   const Secret secret(config.secret, config.job);
   std::optional<LogServer> store;
-  if (config.store.port == 0) {
+  if (config.store.port == 0)
     config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
-    lifeline.write({{"store", config.store}});
-  }
   const View view(config.node_of);
   NodeFile file(NodeId{config.node}, view.layout(), settings);
-  return Agent(config, settings, secret, view, file, lifeline, std::move(rank_listener)).run();
+  Agent agent(config, settings, secret, view, file, lifeline, std::move(rank_listener));
+  if (!config.supervised) lifeline.write({{"store", config.store}});
+  return agent.run();
 }
 
 }  // namespace ferry

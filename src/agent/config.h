@@ -3,7 +3,8 @@
 // `ferry-agent` takes no arguments. Settings come from its environment, and it inherits:
 //   descriptor 3, the lifeline: a stream socket that carries one JSON object a line.
 //       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
-//       from the agent: {"store": {"address": A, "port": P}} once, if it hosts the store.
+//       from the agent: {"store": {"address": A, "port": P}} once it has its memory and its port, unless it is
+//                       supervised. Nobody else would notice an agent that never joins.
 //   descriptor 4: a listening SOCK_SEQPACKET Unix socket with an abstract name, on which its ranks arrive.
 // A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.
 //

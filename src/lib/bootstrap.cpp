@@ -21,7 +21,7 @@
 namespace ferry {
 namespace {
 
-constexpr int kStoreStartMs = 60'000;
+constexpr int kAgentStartMs = 60'000;
 
 // All that ranks learn about each other.
 struct Whereabouts {
@@ -174,7 +174,7 @@ Endpoint receive_store(const Fd& lifeline) {
   while (!line.ends_with('\n')) {
     pollfd readable{lifeline.get(), POLLIN};
     char letter;
-    const int ready = poll(&readable, 1, kStoreStartMs);
+    const int ready = poll(&readable, 1, kAgentStartMs);
     if (ready < 0 && errno == EINTR) continue;
     if (ready <= 0 || recv(lifeline.get(), &letter, 1, 0) != 1) throw std::runtime_error("ferry-agent did not start");
     line += letter;
@@ -215,12 +215,10 @@ Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) 
     lifeline = spawn_agent(settings, socket_name, bootstrap.ranks > 1 ? Binding::kLauncher : Binding::kOwn);
     if (!send_line(lifeline, json(charter, placement, all[bootstrap.rank].machine, listen, store)))
       throw std::runtime_error("ferry-agent did not start");
+    store = receive_store(lifeline);
   };
   try {
-    peers.together(bootstrap.rank == 0, [&] {
-      start_agent();
-      store = receive_store(lifeline);
-    });
+    peers.together(bootstrap.rank == 0, start_agent);
     peers.broadcast(store);
     peers.together(placement.leads && bootstrap.rank != 0, start_agent);
   } catch (...) {

@@ -31,6 +31,22 @@ TEST(Bootstrap, AFailureOnOneNodeReachesEveryRankAndLeavesNoAgent) {
   wait_for_agent_to_go();
 }
 
+// As an agent does that cannot map its memory.
+TEST(Bootstrap, AnAgentThatEndsAfterReadingItsConfigurationReachesEveryRank) {
+  const auto script = std::filesystem::temp_directory_path() / ("ferry-test-" + std::to_string(getpid()));
+  if (mpi_rank() == 2) {
+    std::ofstream(script) << "#!/bin/sh\nread line <&3\n";
+    std::filesystem::permissions(script, std::filesystem::perms::owner_all);
+    setenv("FERRY_AGENT", script.c_str(), 1);
+  }
+  EXPECT_NE(ferry_init_mpi(MPI_COMM_WORLD), FERRY_OK);
+  std::filesystem::remove(script);
+  unsetenv("FERRY_AGENT");
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT_THAT(ferry_last_error(), HasSubstr("rank 2: ferry-agent did not start"));
+  wait_for_agent_to_go();
+}
+
 TEST(Bootstrap, AMistypedSettingOnOneRankReachesEveryRank) {
   if (mpi_rank() == 3) setenv("FERRY_TIMEOUT", "soon", 1);
   EXPECT_EQ(ferry_init_mpi(MPI_COMM_WORLD), FERRY_ERR_ARGUMENT);
