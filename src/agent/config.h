@@ -18,10 +18,10 @@
 
 #include "base/endpoint.h"
 #include "base/ids.h"
+#include "net/local.h"
 
 namespace ferry {
 
-inline constexpr int kLifelineFd = 3, kRankListenerFd = 4;
 inline constexpr int kExpelledStatus = 3;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)

@@ -3,24 +3,10 @@
 #include <fmt/format.h>
 #include <signal.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
 
 namespace ferry {
-namespace {
-
-Fd listen_for_ranks(const std::string& name) {
-  const char* what = "cannot make a socket for the ranks";
-  Fd fd(or_throw(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(address.sun_path + 1, name.size());
-  or_throw(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), size), what);
-  or_throw(listen(fd.get(), SOMAXCONN), what);
-  return fd;
-}
-
-}  // namespace
 
 Node::Node(const AgentConfig& config, const std::string& agent_path, int input, Janitor& janitor)
     : id_{config.node},
@@ -29,10 +15,8 @@ Node::Node(const AgentConfig& config, const std::string& agent_path, int input, 
       socket_name_(fmt::format("{}-{:x}", janitor.mark(), config.incarnation)),
       listener_(listen_for_ranks(socket_name_)),
       unsent_(nlohmann::json(config).dump() + '\n') {
-  int ends[2];
-  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "cannot make an agent's lifeline");
-  lifeline_ = Fd(ends[0]);
-  const Fd far_end(ends[1]);
+  Fd far_end;
+  std::tie(lifeline_, far_end) = make_lifeline();
   feed_lifeline();
   group_ = spawn({.path = agent_path,
                   .arguments = {agent_path},

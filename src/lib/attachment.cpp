@@ -3,23 +3,13 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include "base/check.h"
 #include "base/descriptors.h"
+#include "net/local.h"
 
 namespace ferry {
 namespace {
-
-Fd connect_to_agent(const std::string& name) {
-  Fd socket(or_throw(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "cannot make a socket"));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const socklen_t size =
-      offsetof(sockaddr_un, sun_path) + 1 + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
-  or_throw(TEMP_FAILURE_RETRY(connect(socket.get(), reinterpret_cast<sockaddr*>(&address), size)),
-           "cannot reach this node's agent");
-  return socket;
-}
 
 Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
   static_assert(kMaxLanes + 2 <= kMaxDescriptors);

@@ -5,24 +5,22 @@
 #include <sched.h>
 #include <signal.h>
 #include <spawn.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <sys/wait.h>
 
-#include <cstddef>
 #include <cstdlib>
 #include <filesystem>
 #include <sstream>
 #include <stdexcept>
 #include <vector>
 
+#include "net/local.h"
+
 namespace ferry {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The descriptors of agent/config.h, which needs more than libferry links.
-constexpr int kLifeline = 3, kListener = 4, kFirstFree = 5;
+constexpr int kFirstFree = kRankListenerFd + 1;
 
 std::string find_agent(const Settings& settings) {
   const auto runnable = [](const fs::path& path) {
@@ -48,16 +46,6 @@ std::string find_agent(const Settings& settings) {
   for (const fs::path& folder : folders)
     if (runnable(folder / "ferry-agent")) return fs::absolute(folder / "ferry-agent");
   throw std::runtime_error("ferry-agent is neither beside libferry nor in PATH; set FERRY_AGENT to its path");
-}
-
-Fd listen_for_ranks(const std::string& name) {
-  Fd listener(or_throw(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "cannot make the agent's socket"));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t length = 1 + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
-  or_throw(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length),
-           "cannot name the agent's socket");
-  or_throw(listen(listener.get(), SOMAXCONN), "cannot listen on the agent's socket");
-  return listener;
 }
 
 // A copy that the child's descriptors 3 and 4 cannot overwrite.
@@ -89,8 +77,8 @@ class WiderAffinity {
 void start_detached(const std::string& program, const Fd& lifeline, const Fd& listener) {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_adddup2(&files, lifeline.get(), kLifeline);
-  posix_spawn_file_actions_adddup2(&files, listener.get(), kListener);
+  posix_spawn_file_actions_adddup2(&files, lifeline.get(), kLifelineFd);
+  posix_spawn_file_actions_adddup2(&files, listener.get(), kRankListenerFd);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   posix_spawn_file_actions_addclosefrom_np(&files, kFirstFree);
@@ -122,13 +110,11 @@ void start_detached(const std::string& program, const Fd& lifeline, const Fd& li
 Fd spawn_agent(const Settings& settings, const std::string& socket_name, Binding binding) {
   const std::string program = find_agent(settings);
   const Fd listener = out_of_the_way(listen_for_ranks(socket_name));
-  int ends[2];
-  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "cannot make the agent's lifeline");
-  Fd ours(ends[0]);
-  const Fd theirs = out_of_the_way(Fd(ends[1]));
+  auto [ours, far_end] = make_lifeline();
+  const Fd theirs = out_of_the_way(std::move(far_end));
   const WiderAffinity affinity(binding);
   start_detached(program, theirs, listener);
-  return ours;
+  return std::move(ours);
 }
 
 }  // namespace ferry

@@ -1,0 +1,21 @@
+// The Unix sockets within a node: the one on which ranks reach their agent, and the agent's lifeline.
+// All are blocking and close on exec. Every function throws std::system_error.
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "base/fd.h"
+
+namespace ferry {
+
+// Where an agent finds them when it starts; agent/config.h says what they carry.
+inline constexpr int kLifelineFd = 3, kRankListenerFd = 4;
+
+// The name is abstract, and is given without the leading NUL.
+Fd listen_for_ranks(const std::string& name);
+Fd connect_to_agent(const std::string& name);
+
+std::pair<Fd, Fd> make_lifeline();  // Its two ends.
+
+}  // namespace ferry
