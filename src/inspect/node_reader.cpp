@@ -1,5 +1,6 @@
 #include "inspect/node_reader.h"
 
+#include "base/programs.h"
 #include "inspect/processes.h"
 #include "memory/collective_call.h"
 

@@ -46,13 +46,6 @@ std::vector<Process> own_processes() {
   return processes;
 }
 
-std::uint64_t cpu_ns_of(pid_t pid) {
-  clockid_t clock;
-  timespec used{};
-  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);
-  return used.tv_sec * 1'000'000'000ull + used.tv_nsec;
-}
-
 Fd open_memory_file(pid_t pid, const std::string& name) {
   Fd file;
   for_each_entry(fmt::format("/proc/{}/fd", pid), [&](const fs::path& link) {

@@ -18,7 +18,6 @@ struct Process {
 
 std::optional<Process> find_process(pid_t pid);
 std::vector<Process> own_processes();
-std::uint64_t cpu_ns_of(pid_t pid);
 
 // The process's anonymous memory file of that name, for reading only. Empty if it has none.
 Fd open_memory_file(pid_t pid, const std::string& name);

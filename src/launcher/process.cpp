@@ -7,7 +7,6 @@
 #include <sys/wait.h>
 
 #include <filesystem>
-#include <sstream>
 #include <thread>
 
 #include "base/clock.h"
@@ -31,11 +30,6 @@ namespace {
   execvpe(command.path.c_str(), argv, envp);
   error = errno;
   _exit(127);
-}
-
-bool is_program(const std::string& path) {
-  std::error_code ignored;
-  return std::filesystem::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;
 }
 
 void relay_terminal(Fd to) {
@@ -69,16 +63,6 @@ pid_t spawn(const Command& command) {
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + command.path);
   setpgid(child, command.group);  // Where vfork is only fork, the child may not have got that far.
   return child;
-}
-
-std::string find_program(const std::string& name) {
-  if (name.find('/') != name.npos) return is_program(name) ? name : "";
-  const char* path = std::getenv("PATH");
-  std::istringstream directories(path ? path : "/usr/bin:/bin");
-  for (std::string directory; std::getline(directories, directory, ':');)
-    if (const std::string candidate = (directory.empty() ? "." : directory) + '/' + name; is_program(candidate))
-      return candidate;
-  return "";
 }
 
 std::string beside_this_program(const std::string& name) {

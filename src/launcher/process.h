@@ -22,8 +22,6 @@ struct Command {
 // The child is killed when the calling thread ends. Throws std::system_error.
 pid_t spawn(const Command& command);
 
-// Searches PATH as a shell would. Empty if there is no such program.
-std::string find_program(const std::string& name);
 std::string beside_this_program(const std::string& name);
 
 // Our standard input, in a form that a process outside the terminal's foreground group can read.

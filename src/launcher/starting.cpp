@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/programs.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
 

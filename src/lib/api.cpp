@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "base/programs.h"
 #include "lib/client.h"
 
 namespace ferry {
@@ -85,11 +86,10 @@ ferry_status ferry_node_counters(ferry_counters* counters) {
       return status;
     const NodeMemory& memory = client.attachment.memory();
     const NodeHeader& header = memory.header();
-    ferry_counters all{
-        .size = counters->size, .failovers = header.failovers.get(), .shards_at_risk = header.shards_at_risk.get()};
-    clockid_t agent;
-    if (timespec used; clock_getcpuclockid(header.agent_pid, &agent) == 0 && clock_gettime(agent, &used) == 0)
-      all.agent_cpu_ns = used.tv_sec * 1'000'000'000ull + used.tv_nsec;
+    ferry_counters all{.size = counters->size,
+                       .agent_cpu_ns = cpu_ns_of(header.agent_pid),
+                       .failovers = header.failovers.get(),
+                       .shards_at_risk = header.shards_at_risk.get()};
     for (const Inbox& inbox : header.inboxes) {
       all.requests_served += inbox.requests_served.get();
       all.bytes_sent += inbox.bytes_sent.get();

@@ -7,12 +7,11 @@
 #include <spawn.h>
 #include <sys/wait.h>
 
-#include <cstdlib>
 #include <filesystem>
-#include <sstream>
 #include <stdexcept>
 #include <vector>
 
+#include "base/programs.h"
 #include "net/local.h"
 
 namespace ferry {
@@ -23,12 +22,8 @@ namespace fs = std::filesystem;
 constexpr int kFirstFree = kRankListenerFd + 1;
 
 std::string find_agent(const Settings& settings) {
-  const auto runnable = [](const fs::path& path) {
-    std::error_code ignored;
-    return fs::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;
-  };
   if (!settings.agent.empty()) {
-    if (!runnable(settings.agent)) throw std::runtime_error("FERRY_AGENT=" + settings.agent + " is not a program");
+    if (!is_program(settings.agent)) throw std::runtime_error("FERRY_AGENT=" + settings.agent + " is not a program");
     return fs::absolute(settings.agent);
   }
   std::vector<fs::path> folders;
@@ -39,12 +34,10 @@ std::string find_agent(const Settings& settings) {
 #ifdef FERRY_INSTALLED_PROGRAMS
   folders.emplace_back(FERRY_INSTALLED_PROGRAMS);
 #endif
-  const char* search_path = std::getenv("PATH");
-  std::istringstream entries(search_path ? search_path : "");
-  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry);
 
   for (const fs::path& folder : folders)
-    if (runnable(folder / "ferry-agent")) return fs::absolute(folder / "ferry-agent");
+    if (is_program(folder / "ferry-agent")) return fs::absolute(folder / "ferry-agent");
+  if (const std::string found = find_program("ferry-agent"); !found.empty()) return fs::absolute(found);
   throw std::runtime_error("ferry-agent is neither beside libferry nor in PATH; set FERRY_AGENT to its path");
 }
 
