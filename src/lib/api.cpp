@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/programs.h"
-#include "lib/client.h"
+#include "lib/collective.h"
 
 namespace ferry {
 
@@ -55,12 +55,11 @@ ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
 
 ferry_status ferry_finalize() {
   const Status status = in_job(__func__, [](Client& client) {
-    Rounds rounds(client.attachment, client.ledger, client.history, client.world,
-                  std::hash<std::string_view>{}("finalize"));
-    if (const Status status = rounds.begin(client.transfers)) return status;
-    if (const Status status = rounds.run()) return status;
-    client.attachment.memory().seat(client.attachment.seat()).finalised = true;
-    return rounds.warning();
+    return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
+      const Status status = rounds.run();
+      if (status == FERRY_OK) client.attachment.memory().seat(client.attachment.seat()).finalised = true;
+      return status;
+    });
   });
   if (status == FERRY_OK || status > FERRY_ERR_TIMEOUT) delete std::exchange(the_client, nullptr);
   return status;

@@ -1,4 +1,4 @@
-// The C interface: everything that one rank does alone.
+// The C interface: transfers, atomics and mutexes, and waiting for them.
 #include "lib/client.h"
 
 namespace ferry {
@@ -51,13 +51,6 @@ Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& ta
   return Patch(&target, at.offset, bytes).check(target.size, bytes, bytes);
 }
 
-Status wait(Client& client, RequestId id) {
-  Lock lock = client.ledger.lock();
-  if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed"))
-    return status;
-  return client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
-}
-
 Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
               std::int64_t* old, ferry_request* request) {
   if (request) request->id = 0;
@@ -75,9 +68,10 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   Status status = client.transfers.atomic(target, action, operands, old, id);
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
-  if ((status = wait(client, id)) != FERRY_ERR_TIMEOUT) return status;
+  Lock lock = client.ledger.lock();
+  status = client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
+  if (status != FERRY_ERR_TIMEOUT) return status;
   // Until it is resumed, nobody may be there to take the old value.
-  const Lock lock = client.ledger.lock();
   if (client.ledger.is_open(interrupted_atomic)) client.ledger.abandon(interrupted_atomic);
   client.ledger.withhold_old(interrupted_atomic = id);
   return status;
@@ -242,60 +236,5 @@ ferry_status ferry_fence() {
   return in_job(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
     return client.transfers.flush_and_vouch(std::nullopt);
-  });
-}
-
-// ---- Memory ----
-
-ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) {
-  return in_job(__func__, [&](Client& client) {
-    Target target;
-    if (const Status status = require(bytes, "bytes is null")) return status;
-    if (const Status status = client.locate({segment, rank, 0}, target)) return status;
-    *bytes = target.size;
-    return FERRY_OK;
-  });
-}
-
-ferry_status ferry_buffer_alloc(size_t bytes, void** buffer) {
-  return in_job(__func__, [&](Client& client) {
-    return buffer ? client.buffers.allocate(bytes, buffer) : require(false, "the pointer to the buffer is null");
-  });
-}
-
-ferry_status ferry_buffer_free(void* buffer) {
-  return in_job(__func__, [&](Client& client) { return buffer ? client.buffers.free(buffer) : FERRY_OK; });
-}
-
-ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
-  return in_job(__func__, [&](Client& client) {
-    Target target;
-    if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
-    if (const Status status = require(pointer, "the pointer is null")) return status;
-    if (const Status status = client.find(at, access, target)) return status;
-    if (const Status status = Patch(pointer, at.offset, bytes).check(target.size, 1, 1)) return status;
-    return client.accesses.begin(target, at.offset, bytes, access, pointer);
-  });
-}
-
-ferry_status ferry_access_end(void* pointer) {
-  return in_job(__func__, [&](Client& client) { return client.accesses.end(pointer); });
-}
-
-ferry_status ferry_pointer(ferry_address at, void** pointer) {
-  return in_job(__func__, [&](Client& client) {
-    Target target;
-    if (const Status status = require(pointer, "the pointer is null")) return status;
-    if (const Status status = client.find(at, FERRY_READ, target)) return status;
-    if (const Status status = require(is_pinned(target.shard), "the segment is mirrored")) return status;
-    if (const Status status =
-            require(ferry_node_of(at.rank) == ferry_node_of(ferry_rank()), "the rank is on another node"))
-      return status;
-    if (const Status status = Patch(pointer, at.offset, 1).check(target.size, 1, 1)) return status;
-    const DirectPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
-                          client.attachment.seat());
-    if (!path) return FERRY_ERR_EXPELLED;  // Nothing else closes a pinned shard.
-    *pointer = path.base() + at.offset;
-    return FERRY_OK;
   });
 }
