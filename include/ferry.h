@@ -106,7 +106,8 @@ typedef struct ferry_bootstrap {
   int (*allgather)(void* context, const void* mine, void* all, size_t bytes);
   int (*broadcast)(void* context, void* data, size_t bytes, int root);
 } ferry_bootstrap;
-/* Collective. Finds the nodes and starts one agent on each. */
+/* Collective. Finds the nodes and starts one agent on each. If a setting is mistyped or an agent cannot start on any
+ * rank, every rank gets that error. */
 ferry_status ferry_init_with(const ferry_bootstrap* bootstrap);
 
 /* Collective, and a barrier. Frees every segment. A rank that exits without it has failed. */
@@ -237,11 +238,14 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
 
 /* A mutex is a zeroed, aligned 8-byte word of exposed memory. Unlocking begins with a fence.
  * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held.
- * Locking waits while the mutex changes hands. Once every attempt for FERRY_TIMEOUT has found the same live rank
- * holding it, locking gives FERRY_ERR_UNREACHABLE: nothing was taken, and the caller may call again or give up. After
- * FERRY_ERR_TIMEOUT from either call, or FERRY_ERR_UNREACHABLE from unlocking, the same thread must make the same call
- * again. A lock that gave FERRY_ERR_TIMEOUT may still take the mutex, and only calling again tells: a flush does not,
- * and giving up may leave the mutex held until the rank fails. */
+ * Locking waits while the mutex changes hands. What the caller must do when either call runs out of time:
+ *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT has found the same live
+ *    rank holding it. Nothing was taken: call again, or give up.
+ *  - ferry_lock gave FERRY_ERR_TIMEOUT. The attempt is still under way, and may take the mutex at any later time; a
+ *    flush does not tell. The same thread must call ferry_lock until it gives another status, which says whether the
+ *    mutex is held, and unlock it if it is no longer wanted. Otherwise it may stay held until this rank fails.
+ *  - ferry_unlock gave either. The mutex may still be held, but must not be relied on: the same thread must call
+ *    ferry_unlock until it gives another status. */
 ferry_status ferry_lock(ferry_address mutex);
 ferry_status ferry_unlock(ferry_address mutex);
 
