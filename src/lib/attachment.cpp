@@ -61,8 +61,10 @@ bool Attachment::has_lost_agent() const {
 std::string Attachment::describe(ShardId shard) const {
   const RankEntry& entry = memory_->entry(owner_of(shard));
   const NodeId primary = is_pinned(shard) ? entry.home : entry.primary.load();
-  return "rank " + std::to_string(raw(owner_of(shard))) + " (on node " +
-         std::to_string(raw(primary == kNoNode ? entry.home : primary)) + ")";
+  std::string where = "on node " + std::to_string(raw(primary == kNoNode ? entry.home : primary));
+  if (const Nameplate& agent = memory_->header().nameplate; Clock::now() - agent.heartbeat.load() > agent.lease / 4)
+    where += "; this rank's own agent, on node " + std::to_string(raw(memory_->shape().node)) + ", is silent";
+  return "rank " + std::to_string(raw(owner_of(shard))) + " (" + where + ")";
 }
 
 Status Patience::check(const Attachment& attachment) {

@@ -39,7 +39,7 @@ class Attachment {
   bool has_lost_agent() const;
   bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_pinned(shard)]; }
 
-  // "rank 5 (on node 1)"
+  // "rank 5 (on node 1)", and whether this node's agent has stopped, which makes every target seem silent.
   std::string describe(ShardId shard) const;
 
  private:

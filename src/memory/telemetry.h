@@ -1,4 +1,4 @@
-// What a node shows to observers. Nothing in a job depends on any of it, and observers never write.
+// What a node shows to observers, who never write. Nothing in a job depends on it but the wording of errors.
 #pragma once
 
 #include <array>

@@ -199,6 +199,18 @@ TEST(StoppedAgent, AnAtomicThatIsNotResumedLeavesItsOldValueAlone) {
   });
 }
 
+TEST(StoppedAgent, ItsOwnRanksDoNotJustBlameTheTarget) {
+  Job job({2, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=1s", "FERRY_EXPEL=10min", "FERRY_DIRECT_GETS=0"}});
+  const ferry_address word = {job.allocate(8, {.unmirrored = 1}), 0, 0};
+  job.pause_agent(1);
+  job.on(1, [=] {
+    uint64_t value;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&value, word, 8, nullptr); });
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "own agent, on node 1, is silent", ferry_last_error());
+  });
+  job.resume(1);
+}
+
 TEST(StoppedAgent, ALockThatTimedOutIsTakenByTheSameCall) {
   Job job(without_failover(2, 1));
   const ferry_address mutex = {job.allocate(8), 1, 0};
