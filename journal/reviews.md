@@ -134,3 +134,42 @@ allowance left. A record that ends early hides a hold only until its rank dies, 
 Twelve jobs with 159 faults passed, but only 6 of their 676 such locks needed the exemption, since a fault nearby
 explains any timeout. Three jobs with a timeout of 6 s, and mostly resets and killed ranks, needed it for all 43, and
 passed. A lock that was made to ignore a change of holder was caught 10 times in one job, as it was by the old rule.
+
+No older rule became weaker. The new exemption, `_was_kept`, is wider than the promise, and has not been narrowed yet. It
+excuses a lock's `FERRY_ERR_UNREACHABLE` even if the holder was killed just after locking; without limit once any rank's
+record has ended early; and for a hold up to 3 s shorter than the timeout. The two other mutexes are judged as before.
+
+## All of the code, from end to end
+
+`src/`, `include/`, `apps/` and `bindings/` were read in full, beside `ferry.h` and `docs/model.md`.
+
+**Fixed,** each with a test that was seen to fail first.
+
+- A get could leave stripes locked for good. A local get of sealed memory with no mirror met a gate that had just closed
+  for a repair, took the lock, and tried again. The second try noted that it needed no stripes, in the field that also said
+  which were locked, so none was unlocked. Every later write there hung.
+- Flushes gave `FERRY_OK` as soon as the repair of unprotected memory began, while it still had one copy.
+- Under `--survive --restart-agents`, an agent that could not be started again ended the whole job. It is now tried
+  again every 5 s.
+- In `ferry_init_with`, the other ranks waited for good if one had a mistyped setting, or if an agent other than node
+  0's ended before it had joined. Every agent now says that it is up.
+- `armci_msg_sel` fenced only after it had chosen, so its root could return before the others' writes had arrived.
+- A rank whose own agent had stopped named only its healthy target in the error. `mpich.armci.give_up` failed once for
+  that reason, when such a rank was the first to give up. The error now says that the rank's own agent is silent.
+- In Python, waiting for a get whose failure `test()` had reported returned an array that was never filled. And
+  collecting a buffer of an earlier job freed the current job's buffer at the same address, which zeroed it.
+
+With those, a Python collective that gives `Lost` now carries its result, since it was carried out. Its check is in the
+same test as the failed get's, and was not seen to fail by itself.
+
+**Not changed.**
+
+- A malformed group. Its member could guess the set that was meant, by dropping repeated and unknown ranks, and refuse the
+  call there. But where the guess is wrong, or it alone calls, it would wait for good instead of being told at once.
+- A lock that timed out. The library could send an undoing swap after it, but the word names a rank and not an attempt, so
+  that swap could release what another thread of the rank holds. `ferry.h` now lists what the caller must do in each case.
+- Without a launcher, an agent that is killed after it is up and before it has joined still leaves the others waiting.
+- `ARMCI_Malloc_local` memory of 16 KiB to 1 MiB ends with `ARMCI_Finalize`. `armci.h` now says so.
+
+**Written twice,** and now once: a node's Unix sockets (`net/local.h`), the search of `PATH` and a process's CPU time
+(`base/programs.h`), and the frame of a collective (`lib/collective.h`). Every setting is in use.
