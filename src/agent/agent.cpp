@@ -45,10 +45,14 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                            },
                            [this](Instant asked) { post([this, asked] { on_confirmed(asked); }); }})),
       conductor_(file.memory(), file.heap(), *this, view, join_event()),
+      datagrams_(poller_, secret, name_, acceptor_.endpoint(), conductor_.view(),
+                 [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),
       reception_(poller_, std::move(rank_listener), file.memory(), view.layout(),
                  std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   put_up_nameplate(file.memory(), config.job, secret, settings.lease);
+  if (!datagrams_.is_open())
+    spdlog::warn("cannot use UDP port {}, so a full link may cause needless failovers", acceptor_.endpoint().port);
 }
 
 // A rank that outlives its agent must not wait for it.
@@ -78,6 +82,10 @@ int Agent::run() {
     if (const auto status = exit_status(now)) return *status;
     sleep_until(conductor_.next_poll(), [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
   }
+}
+
+void Agent::send(NodeId to, const Message& message, Bytes payload) {
+  is_datagram(message) ? datagrams_.send(to, message) : Worker::send(to, message, payload);
 }
 
 void Agent::on_events(const std::vector<Event>& events) {

@@ -8,6 +8,7 @@
 #include "core/conductor.h"
 #include "memory/node_file.h"
 #include "net/acceptor.h"
+#include "net/datagrams.h"
 #include "net/dialler.h"
 
 namespace ferry {
@@ -31,6 +32,7 @@ class Agent final : public Worker {
   void read_lifeline();
   std::optional<int> exit_status(Instant now);
   bool is_abandoned(Instant now);
+  void send(NodeId to, const Message& message, Bytes payload) override;
   EventLog& event_log() override { return *log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     conductor_.on_message(from, message, payload.bytes());
@@ -46,6 +48,7 @@ class Agent final : public Worker {
   Dialler dialler_{poller_, secret_};
   std::unique_ptr<EventLog> log_;
   Conductor conductor_;
+  Datagrams datagrams_;
   Reception reception_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;

@@ -22,7 +22,8 @@ void Liveness::set_partners(const std::set<NodeId>& partners, Instant now) {
     Peer& partner = peer(node);
     if (partner.watched) continue;
     partner.watched = true;
-    partner.heard_at = now;
+    partner.heard_at = partner.connected_at = now;
+    partner.repeat_at = now + overdue_after();
   }
 }
 
@@ -37,22 +38,38 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
   for (auto& [node, peer] : peers_) {
     const bool may_be_starting = now < starting_until_ && peer.steady_from == kNever;
     peer.heard_at = may_be_starting ? now : std::min(now, peer.heard_at + absent);
+    peer.connected_at = std::min(now, peer.connected_at + absent);
     auto& held = memory_.entry(node).lease;
     if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
-    if (!peer.watched || now < peer.ping_at) continue;
-    peer.ping_at = now + lease / 4;
-    outbox_.send(node, {.kind = Kind::ping, .index = std::uint64_t(now.time_since_epoch().count())}, {});
+    if (!peer.watched) continue;
+    if (now >= peer.ping_at) {
+      peer.ping_at = now + lease / 4;
+      ping(node, now, false);
+    }
+    // A node that only datagrams reach is of no use, and must fall silent in the end.
+    if (now >= peer.repeat_at && now - peer.heard_at < lease && now - peer.connected_at < view_.rules().expel) {
+      peer.repeat_at = now + lease / 16;
+      ping(node, now, true);
+    }
   }
+}
+
+void Liveness::ping(NodeId node, Instant now, bool repeat) {
+  const std::uint64_t time = now.time_since_epoch().count();
+  outbox_.send(node, {.kind = Kind::ping, .attempt = repeat, .index = time}, {});
 }
 
 void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log) {
   Peer& pinger = peer(from);
   const Instant now = outbox_.now();
-  // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever.
-  const bool grant = may_grant && !is_silent(from, now);
+  // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
+  // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
+  const Duration lease = view_.rules().lease;
+  const bool grant = may_grant && silence(from, now) < (is_datagram(ping) ? lease / 4 : lease);
   if (grant) pinger.granted_at = now;
   outbox_.send(from,
                {.kind = Kind::pong,
+                .attempt = ping.attempt,
                 .sequence = pinger.must_have_seen,
                 .acked = follows_log,
                 .index = ping.index,
@@ -64,11 +81,16 @@ void Liveness::on_pong(NodeId from, const Message& pong) {
   Peer& ponger = peer(from);
   const Instant now = outbox_.now(), asked{Duration(pong.index)};
   if (asked > now || asked < Instant{}) return;
+  if (is_datagram(pong) && asked <= ponger.answered) return;  // A replay is no sign of life.
+  if (!is_datagram(pong)) ponger.connected_at = now;
+  ponger.answered = std::max(ponger.answered, asked);
   if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
   ponger.heard_at = now;
   ponger.follows_log = pong.acked != 0;
-  if (pong.result.value == 0) return;
-  ponger.offer_until = asked + trusted_part(view_.rules().lease);
+  const Instant until = asked + trusted_part(view_.rules().lease);
+  if (pong.result.value == 0 || until < ponger.offer_until) return;
+  ponger.offer_until = until;
+  ponger.repeat_at = std::max(ponger.repeat_at, asked + overdue_after());
   // A restarted agent does not know what its predecessors took from us, but all that is older than its joining.
   ponger.offer_version = std::max(pong.sequence, ponger.met_in);
 }

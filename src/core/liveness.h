@@ -3,6 +3,9 @@
 // A lease is a promise from one node to another: "I will take no shard from you until a lease has passed since your
 // ping." One covers all shards of the pair. Its holder counts from before the ping was sent, and takes a tenth off for
 // clock drift, so it always gives up before the grantor moves.
+//
+// Pings go over a connection. While a lease is overdue they are also repeated as datagrams, since one packet lost on a
+// busy link can hold up a connection for longer than a lease.
 #pragma once
 
 #include <map>
@@ -42,12 +45,17 @@ class Liveness {
     Incarnation incarnation;
     bool watched = false, follows_log = false;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
+    Instant repeat_at;
+    Instant answered;          // The time in the newest ping that it has answered.
+    Instant connected_at;      // When it last answered over the connection.
     std::uint64_t met_in = 0;  // A view in which this agent of the node had joined.
     std::uint64_t must_have_seen = 0;
     Instant offer_until;  // A lease from it, which waits for the lanes to reach offer_version.
     std::uint64_t offer_version = 0;
   };
   Peer& peer(NodeId node);
+  void ping(NodeId node, Instant now, bool repeat);
+  Duration overdue_after() const { return view_.rules().lease * 3 / 8; }
 
   NodeMemory memory_;
   const View& view_;

@@ -14,7 +14,7 @@ enum class Kind : std::uint32_t {
   log_filter,  // In a repair: `origin` is applied up to `sequence`. The payload holds its SavedResults.
   log_end,     // The repair is complete.
   probe,       // Ignored. It makes a connection that the other end has forgotten fail.
-  ping,        // `index` is the sender's time.
+  ping,        // `index` is the sender's time. `attempt` is set in a repeat, and in the pong to one.
   arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
   query,       // Has that round finished?
   outcome,     // It has. The payload is a Tally and values.
@@ -46,6 +46,11 @@ struct Message {
   Action action;
 };
 static_assert(std::has_unique_object_representations_v<Message>, "messages are sent as their bytes");
+
+// These travel outside any connection, and may be lost, duplicated or overtaken without notice.
+constexpr bool is_datagram(const Message& message) {
+  return (message.kind == Kind::ping || message.kind == Kind::pong) && message.attempt != 0;
+}
 
 inline constexpr std::size_t kLendFrom = 32 * KiB;  // From here on, a second system call is cheaper than a copy.
 

@@ -17,7 +17,7 @@ class Outbox {
 
   // To the same thread of another node. The payload is not needed after the call. Requests to one node arrive in
   // order, and a lane's replies in any. If either is lost, the node that asked gets on_reset, at the latest when it
-  // probes.
+  // probes. But see is_datagram.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;

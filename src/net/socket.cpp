@@ -68,6 +68,18 @@ Fd accept_tcp(int listener) {
   }
 }
 
+Fd bind_udp(Endpoint at) {
+  Fd fd(socket(AF_INET, SOCK_DGRAM | kSocketFlags, 0));
+  const sockaddr_in address = address_of(at);
+  if (!fd || bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) return {};
+  return fd;
+}
+
+void send_udp(int fd, Endpoint to, Bytes datagram) {
+  const sockaddr_in address = address_of(to);
+  sendto(fd, datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
 std::string to_string(Endpoint endpoint) {
   const in_addr address{htonl(endpoint.address)};
   char text[INET_ADDRSTRLEN];

@@ -1,8 +1,9 @@
-// TCP sockets. All are non-blocking and close on exec, and connections send without delay.
+// Sockets. All are non-blocking and close on exec, and connections send without delay.
 #pragma once
 
 #include <string>
 
+#include "base/bytes.h"
 #include "base/endpoint.h"
 #include "base/fd.h"
 
@@ -15,6 +16,9 @@ Endpoint local_endpoint(int fd);
 // The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
 Fd dial_tcp(Endpoint to);
 Fd accept_tcp(int listener);  // Empty, with errno set, if there is nobody to accept.
+
+Fd bind_udp(Endpoint at);  // Empty if the port is taken.
+void send_udp(int fd, Endpoint to, Bytes datagram);
 
 std::string to_string(Endpoint endpoint);
 

@@ -12,3 +12,8 @@ target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nloh
 add_dependencies(faults_test resets)
 gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES TIMEOUT 600 PROCESSORS 2)
+
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/stalled_connections.py
+                                                 ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set_tests_properties(faults.stalled_connections PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)

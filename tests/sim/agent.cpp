@@ -34,11 +34,13 @@ Instant AgentThread::now() { return agent_.machine().watch.read(around_.world.no
 void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
-  if (is_reply(message.kind)) return around_.network.reply(port, to, message, payload, message.kind != Kind::pong);
+  if (is_reply(message.kind) && !is_datagram(message))
+    return around_.network.reply(port, to, message, payload, message.kind != Kind::pong);
 
   Port* listener = nullptr;  // The agent that this thread believes to be there.
   for (const auto& agent : around_.machines[raw(to)].agents)
     if (view().is_live(to, agent->incarnation)) listener = &agent->thread(index_).port;
+  if (is_datagram(message)) return listener ? around_.network.send_datagram(port, *listener, message) : void();
   around_.network.request(port, to, listener, message, payload);
   if (message.kind == Kind::write) around_.world.on_moment(Moment::data_sent);
   if (message.kind == Kind::log_write) around_.world.on_moment(Moment::log_sent);
@@ -61,7 +63,8 @@ bool AgentThread::admit(const Port& from, const Packet& packet) {
   if (around_.world.is_tracing())
     around_.world.trace("  {} <- {}: {}{}", describe(agent_.node), describe(from.node), describe(packet.message),
                         known ? "" : " (from a stranger)");
-  if (!known && !is_reply(packet.message.kind))  // The shell hangs up. The sender may be news to us, and must retry.
+  // The shell hangs up. The sender may be news to us, and must retry.
+  if (!known && !is_reply(packet.message.kind) && !is_datagram(packet.message))
     around_.world.after(1ns, [this, node = from.node] { around_.network.reset(node, agent_.node, true); });
   return known;
 }

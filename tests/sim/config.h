@@ -17,6 +17,7 @@ struct Config {
   LaneLimits limits;
   Duration latency = 200us;      // The most that a message usually takes.
   Duration store_latency = 1ms;  // The same to and from the event log.
+  Duration replay = 4 * kLease;  // The latest that a stray copy of a datagram arrives.
   Duration reaction = 20us;      // The most that a woken thread takes to run.
   double drift = 0;              // Clocks run this much fast or slow.
   bool may_expel_the_living = true;

@@ -19,9 +19,10 @@ std::string describe(const Message& message) {
                                     "ping",  "arrive", "query",     "outcome",    "data",    "durable",
                                     "retry", "logged", "log_retry", "pong"};
   const char* kind = raw(message.kind) < std::size(kKinds) ? kKinds[raw(message.kind)] : "message";
+  if (is_datagram(message)) kind = message.kind == Kind::ping ? "repeated ping" : "pong to a repeat";
   if (message.kind == Kind::ping || message.kind == Kind::probe) return kind;
   if (message.kind == Kind::pong)
-    return fmt::format("pong, lease {} after view {}", message.result.value, message.sequence);
+    return fmt::format("{}, lease {} after view {}", kind, message.result.value, message.sequence);
   if (message.kind >= Kind::arrive && message.kind <= Kind::outcome)
     return fmt::format("{} team {:x} round {} failures {}", kind, message.index, message.sequence, message.failures);
   return fmt::format("{} {} epoch {} sequence {} index {} attempt {}{}", kind, describe(message.shard), message.epoch,

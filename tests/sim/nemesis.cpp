@@ -94,6 +94,13 @@ void Nemesis::inject(Fault fault, NodeId node) {
       cluster_.network.slow_down(node, to, random_.up_to(2 * kLease));
       return world_.after(duration, [=, this] { cluster_.network.slow_down(node, to, {}); });
     }
+    case Fault::back_off:
+      world_.trace("FAULT: connections of n{} back off for up to {} ms", raw(node), duration / 1.0ms);
+      for (std::uint32_t other = 0; other < cluster_.nodes(); ++other) {
+        if (random_.one_in(2)) cluster_.network.back_off(node, NodeId{other}, random_.up_to(duration));
+        if (random_.one_in(2)) cluster_.network.back_off(NodeId{other}, node, duration);
+      }
+      return;
     case Fault::pause_node:
       return cluster_.pause(node, duration);
     case Fault::pause_thread:

@@ -17,6 +17,7 @@ class Nemesis {
   enum class Fault {
     reset,
     delay,
+    back_off,
     pause_node,
     pause_thread,
     pause_rank,

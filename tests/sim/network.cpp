@@ -43,6 +43,17 @@ void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload
   if (message.lent && std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
 }
 
+void Network::send_datagram(const Port& from, Port& to, const Message& message) {
+  Random& random = world_.random;
+  if (is_cut(from.node, to.node) || to.closed) return;
+  const auto arrive_after = [&](Duration delay) {
+    to.datagrams.insert({world_.now() + delay, {&from, message}});
+    to.owner.wake_at(world_.now() + delay);
+  };
+  if (!random.one_in(16)) arrive_after(random.up_to(config_.latency) + extra_[raw(from.node)][raw(to.node)]);
+  if (random.one_in(8)) arrive_after(random.any_scale_up_to(config_.replay));
+}
+
 std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
   const auto& connection = from.answering[raw(to)];
   return connection && !connection->broken ? connection->replies.size() : 0;
@@ -54,14 +65,14 @@ void Network::push(std::deque<Packet>& pipe, const Port& from, Port& to, const M
   pipe.back().message.payload_bytes = payload.size();
   const bool in_file = std::uintptr_t(payload.data()) - std::uintptr_t(from.file.data()) < from.file.size();
   if (message.lent && in_file) pipe.back().lent = payload;
-  if (pipe.size() == 1 && !is_cut(from.node, to.node)) to.owner.wake_at(arrival);
+  if (pipe.size() == 1 && !is_stalled(from.node, to.node)) to.owner.wake_at(arrival);
 }
 
 Time Network::receive(Port& port, Receiver& receiver) {
   const Time now = world_.now();
   Time next = kForever;
   const auto has_arrived = [&](std::deque<Packet>& pipe, NodeId from) {
-    if (pipe.empty() || is_cut(from, port.node)) return false;
+    if (pipe.empty() || is_stalled(from, port.node)) return false;
     if (pipe.front().arrival > now) next = std::min(next, pipe.front().arrival);
     std::ranges::copy(pipe.front().lent, pipe.front().payload.begin());
     return pipe.front().arrival <= now;
@@ -90,7 +101,12 @@ Time Network::receive(Port& port, Receiver& receiver) {
     if (const auto other = connection->carried_for.lock()) sever(*other, world_.random.one_in(2));
     receiver.on_reset(std::exchange(connection, nullptr)->to);
   }
-  return next;
+
+  for (auto& waiting = port.datagrams; !waiting.empty() && waiting.begin()->first <= now;) {
+    const auto [from, message] = waiting.extract(waiting.begin()).mapped();
+    receiver.on_packet(*from, {now, message});
+  }
+  return port.datagrams.empty() ? next : std::min(next, port.datagrams.begin()->first);
 }
 
 void Network::sever(Connection& connection, bool noticed) {
@@ -126,7 +142,14 @@ void Network::mend(NodeId from, NodeId to) {
   if (cuts > 0 && --cuts == 0) wake_all();
 }
 
+void Network::back_off(NodeId from, NodeId to, Duration duration) {
+  Time& resend_at = resend_at_[raw(from)][raw(to)];
+  resend_at = std::max(resend_at, world_.now() + duration);
+  world_.after(duration, [this] { wake_all(); });
+}
+
 void Network::heal() {
+  for (auto& row : resend_at_) std::ranges::fill(row, Time{});
   std::memset(cuts_, 0, sizeof cuts_);
   for (auto& row : extra_) std::ranges::fill(row, Duration{});
   wake_all();

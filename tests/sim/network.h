@@ -1,9 +1,11 @@
 // TCP as the core sees it. Each thread dials the same thread of its peers, sends requests there and hears the replies.
 // A lane's reply may instead ride with its requests, as in net/links.h.
 // A cut stalls a connection, a reset loses any suffix of each direction, and either end may be slow to notice.
+// Datagrams are lost in a cut and by chance, and may come twice, late and out of order.
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "core/message.h"
@@ -41,6 +43,7 @@ struct Port {
   std::shared_ptr<Connection> dialled[kMostNodes];
   std::shared_ptr<Connection> answering[kMostNodes];  // Where replies go: the last on which a request arrived.
   std::vector<std::shared_ptr<Connection>> accepted;
+  std::multimap<Time, std::pair<const Port*, Message>> datagrams;  // By arrival.
 };
 
 class Network {
@@ -60,6 +63,7 @@ class Network {
 
   void request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload);
   void reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride);
+  void send_datagram(const Port& from, Port& to, const Message& message);
   std::size_t replies_in_flight(const Port& from, NodeId to) const;
   // Hands over what has arrived, and returns when more will have.
   Time receive(Port& port, Receiver& receiver);
@@ -68,6 +72,8 @@ class Network {
   void reset(NodeId dialler, NodeId acceptor, bool noticed);
   void cut(NodeId from, NodeId to) { ++cuts_[raw(from)][raw(to)]; }
   void mend(NodeId from, NodeId to);
+  // Holds up connections and not datagrams, as TCP's back-off does after losses.
+  void back_off(NodeId from, NodeId to, Duration duration);
   void slow_down(NodeId from, NodeId to, Duration extra) { extra_[raw(from)][raw(to)] = extra; }
   void heal();
 
@@ -76,6 +82,9 @@ class Network {
   void sever(Connection& connection, bool noticed);
   void notify(Connection& connection);
   bool is_cut(NodeId from, NodeId to) const { return cuts_[raw(from)][raw(to)] > 0; }
+  bool is_stalled(NodeId from, NodeId to) const {
+    return is_cut(from, to) || world_.now() < resend_at_[raw(from)][raw(to)];
+  }
   void wake_all();
   void unlink(Bytes pages);
 
@@ -84,6 +93,7 @@ class Network {
   std::vector<Port*> ports_;
   std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent reply.
   int cuts_[kMostNodes][kMostNodes] = {};
+  Time resend_at_[kMostNodes][kMostNodes] = {};
   Duration extra_[kMostNodes][kMostNodes] = {};
 };
 

@@ -264,5 +264,32 @@ TEST_P(Regression, ExpelledNodeAppliesNoReusedBufferToItsUnmirroredMemory) {
   complete(r0, get);
 }
 
+TEST_P(Regression, NodeWhoseConnectionsBackOffKeepsItsShardsAndLeases) {
+  start();
+  for (NodeId other : {n1, n2}) job->network.back_off(n0, other, 6 * kLease);
+  for (int step = 0; step < 48; ++step) {
+    pass(kLease / 8);
+    EXPECT_GT(job->agent(n0).memory.entry(n1).lease.load(), job->agent(n0).conductor.now());
+  }
+  EXPECT_EQ(job->view().failovers(), 0u);
+}
+
+TEST_P(Regression, RepeatedPingsHardlyPutOffATakeoverInAOneWayCut) {
+  start();
+  pass(kLease * GetParam() / 40);
+  for (NodeId other : {n1, n2}) {
+    job->cut(other, n0, kLong);
+    job->network.back_off(n0, other, kLong);  // Nothing that it sends is acknowledged.
+  }
+  pass(kLease * 3 / 2);
+  EXPECT_NE(placement(r0).primary, n0);
+}
+
+TEST_P(Regression, NodeThatOnlyDatagramsReachIsExpelled) {
+  start({.node_of = {0, 1, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  for (NodeId other : {n1, n2}) job->network.back_off(n0, other, kLong);
+  await([&] { return !job->view().is_live(n0); });
+}
+
 }  // namespace
 }  // namespace ferry::sim
