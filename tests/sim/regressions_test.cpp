@@ -264,6 +264,21 @@ TEST_P(Regression, ExpelledNodeAppliesNoReusedBufferToItsUnmirroredMemory) {
   complete(r0, get);
 }
 
+TEST_P(Regression, NodeThatIsStillSharingItsOnlyCopiesIsNotExpelledEarly) {
+  start({.node_of = {0, 1}, .rules = {.lease = kLease, .expel = 3 * kLease}});
+  job->pause(n0, 2 * kLease);
+  await_move();
+  const auto on_change = job->store.on_change;
+  job->store.on_change = [&](const Event& event, const View& before) {
+    on_change(event, before);
+    if (placement(r0).mirror == n0 && placement(r1).mirror == n0) job->pause(n1, 5 * kLease);
+  };
+  await([&] { return placement(r0).mirror == n0 && placement(r1).mirror == n0; });
+  job->store.on_change = on_change;
+  pass(6 * kLease);
+  EXPECT_NE(placement(r0).phase, Phase::lost);
+}
+
 TEST_P(Regression, NodeWhoseConnectionsBackOffKeepsItsShardsAndLeases) {
   start();
   for (NodeId other : {n1, n2}) job->network.back_off(n0, other, 6 * kLease);
