@@ -62,7 +62,7 @@ void Failover::poll(Instant now, bool store_is_up) {
 // Expelling a node that holds only copies would lose them, so it gets the time to expel us instead.
 bool Failover::is_overdue(NodeId node, Instant now) const {
   const Duration silence = liveness_.silence(node, now), expel = view_.rules().expel;
-  return silence >= expel && (silence >= 2 * expel || !view_.serves_alone(node) || view_.serves_alone(self_));
+  return silence >= expel && (silence >= 2 * expel || !view_.holds_only_copy(node) || view_.serves_alone(self_));
 }
 
 // A node that hears fewer than half of its partners is more likely cut off than they are dead.
