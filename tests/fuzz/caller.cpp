@@ -43,6 +43,17 @@ Fd dial_tcp(Endpoint to) {
 
 Fd accept_tcp(int listener) { return Fd(accept4(listener, nullptr, nullptr, kSocketFlags)); }
 
+Fd bind_udp(Endpoint at) {
+  Fd fd(socket(AF_UNIX, SOCK_DGRAM | kSocketFlags, 0));
+  AbstractName name{.endpoint = at};
+  return bind(fd.get(), name.address(), sizeof name) == 0 ? std::move(fd) : Fd();
+}
+
+void send_udp(int fd, Endpoint to, Bytes datagram) {
+  AbstractName name{.endpoint = to};
+  sendto(fd, datagram.data(), datagram.size(), 0, name.address(), sizeof name);
+}
+
 namespace fuzz {
 
 void Caller::send(Input& input) { send(input.below(4) < 3 ? unsent.size() : input.below(255) % (unsent.size() + 1)); }

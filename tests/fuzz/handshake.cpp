@@ -1,8 +1,11 @@
-// What an agent reads before it knows who is speaking: callers at its port, and whoever answers when it dials.
+// What an agent reads before it knows who is speaking: callers at its port, datagrams, and whoever answers its dials.
 // Only an intact proof may let a connection through, and every dial must be answered once.
+#include <sys/socket.h>
+
 #include "base/check.h"
 #include "fuzz/caller.h"
 #include "net/acceptor.h"
+#include "net/datagrams.h"
 #include "net/dialler.h"
 
 namespace ferry::fuzz {
@@ -54,6 +57,35 @@ void attack_acceptor(Input& input) {
   }
 }
 
+// The attacker sits between two agents, and may change or repeat what passes.
+void attack_datagrams(Input& input) {
+  const auto at = [](std::uint16_t n) { return Endpoint{std::uint32_t(getpid()) * 4 + n, n}; };
+  View view(std::vector<std::uint32_t>{0, 1});
+  for (const AgentName& name : {kSelf, kPeer})
+    view.apply({.kind = EventKind::join, .author = name.node, .incarnation = name.incarnation, .endpoint = at(2)});
+  Poller poller;
+  int expected = 0;
+  const Fd middle = bind_udp(at(2));
+  const Datagrams receiver(poller, job_secret(), kSelf, at(0), view,
+                           [&](NodeId from, const Message&) { FERRY_CHECK(from == kPeer.node && expected-- == 1); });
+  const AgentName name{kPeer.node, kPeer.channel, Incarnation{input.mostly(raw(kPeer.incarnation))}};
+  Datagrams sender(poller, job_secret(), name, at(1), view, [](NodeId, const Message&) { FERRY_CHECK(false); });
+  while (input.remaining_bytes() > 0) {
+    const Message message{.kind = Kind(input.mostly(raw(Kind::ping))), .attempt = std::uint32_t(input.mostly(1))};
+    const NodeId to = input.ConsumeBool() ? kPeer.node : kSelf.node;
+    sender.send(to, message);
+    std::vector<std::byte> genuine(1 * KiB);
+    genuine.resize(recv(middle.get(), genuine.data(), genuine.size(), 0));
+    std::vector<std::byte> passed = genuine;
+    if (input.below(4) == 3) passed[input.below(passed.size())] ^= std::byte(input.below(255));
+    if (input.below(4) == 3) passed.resize(input.below(255));
+    expected = passed == genuine && name == kPeer && to == kSelf.node && is_datagram(message);
+    send_udp(middle.get(), at(0), passed);
+    settle(poller);
+    FERRY_CHECK(expected == 0);
+  }
+}
+
 void attack_dialler(Input& input) {
   struct Callee : Caller {
     bool challenged = false, proved = false, babbled = false;
@@ -96,7 +128,8 @@ void attack_dialler(Input& input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Input input(data, size);
-  input.ConsumeBool() ? attack_acceptor(input) : attack_dialler(input);
+  constexpr std::array kAttacks{attack_acceptor, attack_dialler, attack_datagrams};
+  kAttacks[input.below(kAttacks.size())](input);
   return 0;
 }
 
