@@ -10,6 +10,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [buffers](buffers.md) | Who owns a payload, and until when |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
+| [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |

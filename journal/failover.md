@@ -43,4 +43,5 @@ paper a repair of 10 s would then not have ended before the expulsion.
 
 It ended with `failovers=0` and `verified=yes`, and its longest stall was 205 ms. The simulator, the fuzzers and other work
 shared the 32 cores, which were idle for 1.3% of the time; the load average was 82 on the whole, and 107 at most. The job
-itself got about 8 cores, so its 106,038 operations a second say nothing about speed.
+itself got about 8 cores, so its 106,038 operations a second say nothing about speed. Links that lose packets
+were [another matter](busy-links.md).

@@ -100,7 +100,7 @@ The table is all that an agent reads from a socket or a rank. It never speaks to
 | `wire` | A peer's bytes, through the decoder |
 | `ops` | Ops and collective calls in shared memory |
 | `events` | Events, into a view and a running agent; the time in a confirmation |
-| `handshake` | The acceptor and the dialler |
+| `handshake` | The acceptor, the dialler and datagrams |
 | `guests` | A rank's own connection to a lane |
 | `reception` | A rank's greeting and later requests |
 | `log` | The event log's server and client |
