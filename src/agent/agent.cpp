@@ -11,9 +11,11 @@
 namespace ferry {
 namespace {
 
-std::uint32_t usable_cores() {
+// For all of the job's nodes on this machine. A launcher may have bound this one to its share.
+std::uint32_t usable_cores(bool supervised) {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
+  const bool known = sched_getaffinity(supervised ? getppid() : 0, sizeof cores, &cores) == 0;
+  return known ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
 }
 
 std::uint32_t kernel_id() {
@@ -65,7 +67,7 @@ Event Agent::join_event() const {
           .endpoint = acceptor_.endpoint(),
           .machine = config_.machine,
           .kernel = kernel_id(),
-          .cores = usable_cores(),
+          .cores = usable_cores(config_.supervised),
           .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel}};
 }
 

@@ -31,7 +31,7 @@ const Job kJobs[] = {
     {"latency", "latency", "latency", 2, 2},
     {"bandwidth", "bandwidth", "bandwidth", 2, 2},
     {"agent", "agent_4k", "agent-small", 9, 16},
-    {"agent", "agent_64k", "agent-large", 9, 16, "FERRY_LANES=4"},
+    {"agent", "agent_64k", "agent-large", 9, 16, "FERRY_LANES=16"},
     {"idle", "idle", "idle", 9, 16},
     {"hot", "hot_unmerged", "hot", 16, 16, "FERRY_MERGE=off"},
     {"hot", "hot", "hot", 16, 16},

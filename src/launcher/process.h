@@ -1,8 +1,10 @@
 // Starting processes, and saying how they ended.
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,6 +19,7 @@ struct Command {
   std::string connect;                           // The child's FERRY_CONNECT, if any. Otherwise it has our environment.
   std::vector<std::pair<int, int>> descriptors;  // Ours, and its number in the child.
   pid_t group = 0;                               // 0 starts a new one.
+  std::optional<cpu_set_t> cores;                // Otherwise it has ours.
 };
 
 // The child is killed when the calling thread ends. Throws std::system_error.

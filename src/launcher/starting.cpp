@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/programs.h"
+#include "launcher/binding.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
 
@@ -84,7 +85,9 @@ Node& Supervisor::start_agent(NodeId id) {
   config_.node = raw(id);
   config_.incarnation = load<std::uint64_t>(random_nonce().data()) | 1;
   config_.listen.port = plan_.settings.port ? plan_.settings.port + raw(id) - raw(plan_.first_node()) : 0;
-  Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
+  std::optional<cpu_set_t> cores;
+  if (plan_.bind) cores = share_of_cores(raw(id) - raw(plan_.first_node()), plan_.nodes);
+  Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), cores, janitor_);
   owners_[node.group()] = &node;
   pid_records_[id] = {
       {"node", raw(id)}, {"group", node.group()}, {"agent", node.group()}, {"port", 0}, {"ranks", node.rank_pids()}};

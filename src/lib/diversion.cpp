@@ -19,11 +19,7 @@ bool Transfers::divert(const Write& write, const Piece& piece, Partials& partial
   const std::uint64_t start = piece.rows[0].remote.offset, end = start + piece.bytes;
 
   if (!piece.is_contiguous() || start % size_of(type) != 0) {
-    const bool in_one_block = std::ranges::all_of(piece.rows, [block = start / kBlockBytes](const Rows& rows) {
-      const Run& run = rows.remote;
-      return run.offset / kBlockBytes == block && (run.offset + run.span() - 1) / kBlockBytes == block;
-    });
-    const auto slot = in_one_block ? slot_at(start) : std::nullopt;
+    const auto slot = piece.lies_in_one(kBlockBytes) ? slot_at(start) : std::nullopt;
     if (!slot) return emit(write, piece);
     std::vector<Rows> rows(piece.rows.begin(), piece.rows.end());
     return emit_to(*slot, rows, piece.bytes);

@@ -1,6 +1,7 @@
 // The bytes that one call moves, and how they are cut into pieces that fit an op.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <span>
@@ -27,6 +28,12 @@ struct Piece {
   explicit Piece(const Rows& only) : Piece({&only, 1}, only.remote.bytes * only.remote.count) {}
 
   bool is_contiguous() const { return rows.size() == 1 && rows[0].remote.count == 1; }
+  // Whether all of it lies within one aligned block of that size.
+  bool lies_in_one(std::uint64_t block) const {
+    return std::ranges::all_of(rows, [&, first = rows[0].remote.offset / block](const Rows& some) {
+      return some.remote.offset / block == first && (some.remote.offset + some.remote.span() - 1) / block == first;
+    });
+  }
   // `model`, with this piece's range or number of runs.
   Action describe(Action model) const {
     model.bytes = bytes;

@@ -52,12 +52,9 @@ Status Transfers::get_piece(const Target& target, const Action& model, const Pie
 Status Transfers::get_sealed(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
   constexpr std::uint64_t kLine = Cache::kLineBytes;
   const Rows& first = piece.rows[0];
-  if (!piece.is_contiguous()) {
-    const bool in_one_line = std::ranges::all_of(piece.rows, [line = first.remote.offset / kLine](const Rows& rows) {
-      return rows.remote.offset / kLine == line && (rows.remote.offset + rows.remote.span() - 1) / kLine == line;
-    });
-    return in_one_line ? get_from_line(target, model, piece, request) : fetch(target, model, piece, request);
-  }
+  if (!piece.is_contiguous())
+    return piece.lies_in_one(kLine) ? get_from_line(target, model, piece, request)
+                                    : fetch(target, model, piece, request);
   for (std::uint32_t at = 0, bytes; at < piece.bytes; at += bytes) {
     const std::uint64_t offset = first.remote.offset + at;
     bytes = std::min<std::uint64_t>(piece.bytes - at, kLine - offset % kLine);
