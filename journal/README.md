@@ -22,6 +22,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [cache](cache.md) | The cache of sealed segments |
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [lending](lending.md) | Sending payloads without copying them |
+| [riding-replies](riding-replies.md) | Half as many system calls for small requests |
+| [binding](binding.md) | Keeping a node on its own cores, and why that is not the default |
 | [epoll-or-io-uring](epoll-or-io-uring.md) | Why lanes stay on epoll |
 | [mirror-operations-or-bytes](mirror-operations-or-bytes.md) | Sending the mirror each accumulate, or an image of a hot block |
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |

@@ -45,3 +45,18 @@ It ended with `failovers=0` and `verified=yes`, and its longest stall was 205 ms
 shared the 32 cores, which were idle for 1.3% of the time; the load average was 82 on the whole, and 107 at most. The job
 itself got about 8 cores, so its 106,038 operations a second say nothing about speed. Links that lose packets
 were [another matter](busy-links.md).
+
+## Why a repair took longer after a silence than after a crash
+
+With 512 MiB a rank the repair took 3.6 s after a node was stopped, and 1.4 s after it was killed. The protocol does the
+same in both. A profile put 59% of the lanes' time in the kernel's clearing of new pages: on a virtual machine, the first
+touch of a page must be served by the host. A killed node frees pages that the host has provided already, and a stopped one
+does not. To check that, we had another process free 12 GiB just before the takeover (8×4, 256 MiB a rank, a Xeon, in turn):
+
+| | Repair, s | Longest stall, s |
+|---|---|---|
+| Stopped | 3.7, 2.9 | 5.5, 4.6 |
+| Stopped, with pages just freed | 1.5, 1.1 | 3.4, 2.6 |
+
+Holding spare memory for repairs would cure that at the price of the memory. Serving during a repair would hide it. Neither
+is built, so a silent node with much data still costs more than the goal of 3 s.

@@ -100,3 +100,19 @@ slots start as +0. Each of those was tried.
 - **Filling the caches.** A node's concurrent misses share one fetch, and an empty line takes a block at its first miss. So
   a hot block leaves its home about once per node: 17 MB at 256 nodes, however hot it is. The runs above began with cold
   caches, so their "out of it" includes this.
+
+## Later: small jobs gain too
+
+The threshold of 8 nodes was a wrong guess. A small job has no overloaded link, but its lanes are its bottleneck, and an
+accumulate into a slot costs them one hop instead of two. On a quiet 32-core EPYC, six runs each in turn, with the fold
+included; medians in thousands of operations/s, and the fence's p99 in ms:
+
+| Job | Tasks | No slots | Slots |
+|---|--:|--:|--:|
+| 4×4, Zipf | 400,000 | 245 (3.7) | **285** (2.4) |
+| 2×8, Zipf | 200,000 | 236 (4.7) | **288** (3.0) |
+| 4×4, uniform | 200,000 | 238 (1.4) | 230 (1.5) |
+| 4×4, Zipf, over in 0.3 s | 20,000 | 214 (2.6) | 195 (2.6) |
+
+So the default is now 2. It costs uniform traffic about 3%, which is within the runs' spread, and a phase too short to
+repay its fold 9%. Four times as many sets gained nothing (282; commit `3bfb165`).

@@ -52,3 +52,13 @@ small pages, with huge ones, and with pages that were collapsed or split beforeh
 the loan. Both halves of the rule are needed. With replies lent from the segment's tail, which shares a huge page, or
 with memory given back in steps of 3 MiB, wrong bytes arrive. This was on x86-64; a kernel whose huge pages exceed 2 MiB
 has not been tried.
+
+## Later: lending to direct gets, and a get that outlived its seal
+
+Replies on a rank's own connection were still copied, by the lane, which is the busy party, while the rank polled. Lending
+sealed blocks there too took 4×4 from 285 to 302 thousand operations/s (medians of six; it won five of six rounds clearly,
+and tied one). The rank makes the same check of membership as a lane does.
+
+A rank may leave such a reply unread for as long as it likes, which showed an older bug. `ferry_unseal` waited for the
+caller's writes but not for its gets, so an unfinished get could show bytes written after the unsealing, before they were
+mirrored. The test for it failed on the relayed path too. `ferry_unseal` now waits for the caller's gets from the segment.
