@@ -89,6 +89,12 @@ std::string Meter::summarise(double operations) {
       operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, (gets_[0] + gets_[1]).percentile_us(99),
       (fences_[0] + fences_[1]).percentile_us(99), stall_ns / 1e6, hits / std::max<double>(hits + misses, 1), merges,
       failovers, repair_ns / 1e6);
+  for (auto* h : {&gets_[0], &fences_[0]}) {
+    double m = 0;
+    for (double p = 0.05; p < 100; p += 0.1) m += h->percentile_us(p) / 1000;
+    line += fmt::format(" X_mean={:.0f}/{:.0f}/{:.0f}/{:.0f}/{:.0f}", m, h->percentile_us(50), h->percentile_us(90),
+                        h->percentile_us(99), h->percentile_us(99.9));
+  }
   const double mean = std::max<double>(sent, 1) / nodes;  // The busiest nodes' bytes are given as multiples of it.
   line += fmt::format(" wire_kib_per_op={:.1f} busiest_in={:.2f} busiest_out={:.2f}", sent / 1024.0 / operations,
                       most_received / mean, most_sent / mean);
