@@ -1,4 +1,5 @@
 #include "agent/lane_thread.h"
+#include "base/x.h"
 
 #include <fmt/format.h>
 
@@ -13,6 +14,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       spin_(spin),
       ample_cores_(file.memory().header().ample_cores),
       lane_(file.memory(), file.heap(), *this, name.channel) {
+  guests_.file = &file;
   links_.on_view(*view);
   guests_.on_view(*view);
   lane_.on_view(std::move(view));

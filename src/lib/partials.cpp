@@ -1,4 +1,5 @@
 #include "lib/partials.h"
+#include "base/x.h"
 
 #include <map>
 
@@ -28,13 +29,14 @@ std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team,
 PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures)
     : failures(failures) {
   const std::vector<Hosts> nodes = hosts_by_node(attachment, segment.team, failures);
-  if (nodes.size() < attachment.settings().phase_nodes) return;
+  if (nodes.size() < (XK("ph") ? 2 : attachment.settings().phase_nodes)) return;
   std::uint64_t share = 0;
   for (const Hosts& some : nodes) {
     for (const Rank rank : some) share += segment.sizes.of(rank) / nodes.size();
     if (std::ranges::binary_search(some, attachment.rank())) hosts = some;
   }
-  sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
+  sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1},
+                    std::clamp<std::uint64_t>(nodes.size(), XK("sets") ? 256 : kFewestSets, kMostSets));
   const std::uint64_t seat = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
   if (seat < std::min<std::uint64_t>(hosts.size(), sets) && !attachment.is_lost(shard_of(attachment.rank(), false)))
     bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - seat) / hosts.size() * SetPlace::kBytes;

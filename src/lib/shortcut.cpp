@@ -1,4 +1,5 @@
 #include "lib/shortcut.h"
+#include "base/x.h"
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -50,6 +51,7 @@ bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
               .epoch = epoch,
               .failures = memory.header().failures,
               .index = ++last_tag_,
+              .lent = XK("gl") && op.action.has(Action::sealed),
               .action = op.action};
   iovec parts[] = {{&get, sizeof get}, {memory.at(op.payload), get.payload_bytes}};
   const msghdr message{.msg_iov = parts, .msg_iovlen = 2};

@@ -1,4 +1,6 @@
 // The part of Transfers that writes.
+#include <emmintrin.h>
+#include "base/x.h"
 #include "lib/stripe_locks.h"
 #include "lib/transfers.h"
 #include "memory/arithmetic.h"
@@ -95,7 +97,11 @@ Status Transfers::write_piece(const Write& write, const Piece& piece) {
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
     if (write.scale)
       scale_elements(ferry_type(action.type), write.scale->data(), data, from, bytes);
-    else
+    else if (XK("nt") && bytes % 64 == 0 && bytes >= 32768 && !path_to(write.shard, action.segment, piece.reach())) {
+      for (std::size_t i = 0; i < bytes; i += 16)
+        _mm_stream_si128((__m128i*)(data + i), _mm_loadu_si128((const __m128i*)(from + i)));
+      _mm_sfence();
+    } else
       std::memcpy(data, from, bytes);
     data += bytes;
   });

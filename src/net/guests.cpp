@@ -1,4 +1,5 @@
 #include "net/guests.h"
+#include "base/x.h"
 
 #include <sys/socket.h>
 
@@ -68,11 +69,14 @@ void Guests::send(const Message& reply, Bytes payload) {
   Message header = reply;
   header.payload_bytes = payload.size();
   guest.queue.append(bytes_of(header));
-  guest.full ? guest.queue.append(payload) : transmit(guest, payload);
+  guest.full ? guest.queue.append(payload) : transmit(guest, payload, reply.lent);
 }
 
-void Guests::transmit(Guest& guest, Bytes tail) {
-  if (!guest.queue.flush(guest.socket.get(), tail)) return drop(guest);
+void Guests::transmit(Guest& guest, Bytes tail, bool lent) {
+  const auto offset = lent && tail.size() >= kLendFrom ? file->offset_of(tail.data()) : std::nullopt;
+  if (!(offset ? guest.queue.lend(guest.socket.get(), tail, file->fd(), *offset)
+               : guest.queue.flush(guest.socket.get(), tail)))
+    return drop(guest);
   const bool full = guest.queue.size() > 0;
   if (std::exchange(guest.full, full) != full)
     poller_.change(guest.socket.get(), guest.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);

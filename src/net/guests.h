@@ -14,6 +14,7 @@ class Guests {
  public:
   // The listener gets each request as one from the rank's node, with Message::guest set.
   Guests(Poller& poller, Links::Listener& listener);
+  const NodeFile* file = nullptr;
   ~Guests();
 
   // As in Links.
@@ -27,7 +28,7 @@ class Guests {
  private:
   struct Guest;
   void receive(Guest& guest);
-  void transmit(Guest& guest, Bytes tail = {});
+  void transmit(Guest& guest, Bytes tail = {}, bool lent = false);
   void drop(Guest& guest);
 
   Poller& poller_;

@@ -1,4 +1,5 @@
 #include "net/links.h"
+#include "base/x.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -125,6 +126,8 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
     peer.dialled->socket ? keep_alive(peer.dialled->socket, true) : drop(*peer.dialled);
   }
   Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
+  if (XK("one") && peer.accepted && peer.dialled && peer.dialled->state == Connection::State::open)
+    connection = (to < self_.node ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 
   if (message.kind == Kind::log_write && message.index == 1 && message.origin == kNoNode)
