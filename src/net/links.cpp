@@ -128,6 +128,7 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
   Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
   if (XK("one") && peer.accepted && peer.dialled && peer.dialled->state == Connection::State::open)
     connection = (to < self_.node ? peer.accepted : peer.dialled).get();
+  if (connection == nullptr && XK("one")) connection = peer.dialled.get();
   if (connection == nullptr) return;
 
   if (message.kind == Kind::log_write && message.index == 1 && message.origin == kNoNode)
