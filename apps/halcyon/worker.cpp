@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "../../src/base/x.h"
 #include "common/patient.h"
 
 namespace halcyon {
@@ -51,6 +52,7 @@ Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
 
 std::int64_t Worker::run(const Problem& problem) {
   Progress progress(options_.tasks);
+  if (XK("pin")) xpin(ferry_node_of(ferry_rank()), atoi(getenv("NN")));
   const auto deadline =
       options_.seconds > 0 ? Clock::now() + apps::from_seconds(options_.seconds) : Clock::time_point::max();
   std::int64_t done = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/spinner.h"
+#include "base/x.h"
 
 namespace ferry {
 
@@ -50,6 +51,7 @@ void LaneThread::run() {
   const auto look = [this] { return poller_.wait({}, [] {}); };
   const auto has_work = [this] { return lane_.has_work(); };
   Spinner spinner;
+  if (XK("pin")) xpin(raw(name_.node), atoi(getenv("NN")));
   // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.
   Duration usual_gap = spin_;
   while (!stopping_) {
