@@ -50,7 +50,7 @@ bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
               .epoch = epoch,
               .failures = memory.header().failures,
               .index = ++last_tag_,
-              .lent = op.action.has(Action::sealed),
+              .lent = op.action.has(Action::sealed) && is_member(),
               .action = op.action};
   iovec parts[] = {{&get, sizeof get}, {memory.at(op.payload), get.payload_bytes}};
   const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
@@ -113,7 +113,7 @@ void Shortcut::deliver(const Message& reply, Payload payload) {
   const Bytes data = payload.bytes();
   if (reply.kind != Kind::data || reply.result.status != FERRY_OK || data.size() != into.size()) return recall(*op);
   // As in Stream::on_data: lent bytes are read as they arrive, and only a member knows that they were still sealed.
-  if (reply.lent && Clock::now() >= attachment_.memory().header().member_until.load()) return recall(*op);
+  if (reply.lent && !is_member()) return recall(*op);
   if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
   if (op->finish({})) wake_all(op->state);

@@ -150,6 +150,12 @@ void Cluster::pause_rank(int rank) {
   await_paused(rank);
 }
 
+void Cluster::pause_store() {
+  kill(launcher_, SIGSTOP);
+  await_stop(launcher_);
+}
+
+void Cluster::resume_store() { kill(launcher_, SIGCONT); }
 void Cluster::resume(int node) { killpg(entry(node).at("group"), SIGCONT); }
 void Cluster::await_paused(int rank) const { await_stop(process_of(rank)); }
 

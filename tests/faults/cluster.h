@@ -43,6 +43,8 @@ class Cluster {
   void pause_node(int node);
   void pause_agent(int node);
   void pause_rank(int rank);
+  void pause_store();
+  void resume_store();
   void resume(int node);      // Every process of the node.
   void note_crash(int node);  // For a node that the job has given up, though nobody killed it.
   void await_paused(int rank) const;

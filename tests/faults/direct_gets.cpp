@@ -162,5 +162,46 @@ TEST(DirectGets, TheyGoOnAfterTheirTargetCrashes) {
   await_connection(job, 0, memory);
 }
 
+// The reply waits in the rank's socket, and borrows pages that the others write to once they have gone on without it.
+TEST(DirectGets, AnExpelledRankTakesNoLentReply) {
+  static std::vector<uint64_t> buffer;
+  static ferry_request request;
+  Job job({3, 1, {"FERRY_DIRECT_GETS=64", "FERRY_LEASE=500ms", "FERRY_EXPEL=3s", "FERRY_LANES=1"}});
+  const ferry_address memory = filled(job, 1, 4 * MiB);
+  await_connection(job, 0, memory);
+  job.on_all([=] { EXPECT_OK(ferry_seal(memory.segment)); });
+  job.on(0, [=] {
+    buffer.resize(64 * KiB / 8);
+    EXPECT_OK(ferry_get(buffer.data(), memory, 64 * KiB, &request));
+  });
+  job.pause_agent(0);
+  job.note_crash(0);
+  job.on_all([=] { EXPECT_STATUS(patiently([&] { return ferry_unseal(memory.segment); }), FERRY_ERR_RANKS_FAILED); });
+  job.on(2, [=] { put_pattern(memory, 64 * KiB, 8), flush(1); });
+  job.on(0, [] {
+    int done = 0;
+    if (ferry_test(&request, &done) == FERRY_OK && done) {
+      EXPECT_TRUE(buffer == pattern(64 * KiB, 7));
+    }
+  });
+  job.crash_node(0);
+}
+
+// Without the store no node knows that it is a member, so none can use a lent reply.
+TEST(DirectGets, SealedOnesAreNotFetchedTwiceWhileTheStoreIsDown) {
+  Job job(with_direct_gets(2, 1, "2s"));
+  const ferry_address memory = filled(job, 1, 4 * MiB);
+  await_connection(job, 0, memory);
+  job.on_all([=] { EXPECT_OK(patiently([&] { return ferry_seal(memory.segment); })); });
+  job.pause_store();
+  std::this_thread::sleep_for(2s);
+  await("a sealed get that is served once", [&] {
+    const uint64_t before = job.counter(1, &ferry_counters::requests_served);
+    job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, 64 * KiB, 7)); });
+    return job.counter(1, &ferry_counters::requests_served) == before + 1;
+  });
+  job.resume_store();
+}
+
 }  // namespace
 }  // namespace ferry::test
