@@ -15,8 +15,11 @@ using testing::Not;
 // The busy time makes an iteration last at least a third of a second, however fast the machine is.
 class Halcyon : public Cluster {
  public:
-  Halcyon(int iterations, bool restart_agents = false)
-      : Cluster({4, 2, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}, restart_agents},
+  Halcyon(int phase_nodes, int iterations, bool restart_agents = false)
+      : Cluster({4,
+                 2,
+                 {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_PHASE_NODES=" + std::to_string(phase_nodes)},
+                 restart_agents},
                 {BINARY_DIRECTORY "/halcyon", "--mib-per-rank=4", "--tasks=2700", "--compute-us=1000",
                  "--iterations=" + std::to_string(iterations)}) {
     await_iteration(2);
@@ -32,15 +35,19 @@ class Halcyon : public Cluster {
   }
 };
 
-TEST(MainJob, VerifiesThroughACrashOfTheCountersNode) {
-  Halcyon job(4);
+// With partial sums, and with every accumulate going to its target.
+class MainJob : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(PhaseNodes, MainJob, testing::Values(2, 8), testing::PrintToStringParamName());
+
+TEST_P(MainJob, VerifiesThroughACrashOfTheCountersNode) {
+  Halcyon job(GetParam(), 4);
   job.crash_node(0);
   job.expect_verified();
   EXPECT_THAT(job.output(), Not(HasSubstr("failovers=0")));
 }
 
-TEST(MainJob, VerifiesThroughAPauseWithNoWorkRedone) {
-  Halcyon job(4);
+TEST_P(MainJob, VerifiesThroughAPauseWithNoWorkRedone) {
+  Halcyon job(GetParam(), 4);
   job.pause_node(0);
   std::this_thread::sleep_for(2s);
   job.resume(0);
@@ -49,8 +56,8 @@ TEST(MainJob, VerifiesThroughAPauseWithNoWorkRedone) {
   EXPECT_THAT(job.output(), Not(HasSubstr("failovers=0")));
 }
 
-TEST(MainJob, VerifiesThroughARestartAndAnotherCrash) {
-  Halcyon job(8, true);
+TEST_P(MainJob, VerifiesThroughARestartAndAnotherCrash) {
+  Halcyon job(GetParam(), 8, true);
   const pid_t old_agent = job.agent(1);
   job.crash_node(1);
   job.await_restart(1, old_agent);

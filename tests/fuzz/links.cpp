@@ -8,6 +8,7 @@
 #include <csignal>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/check.h"
 #include "fuzz/caller.h"
@@ -46,6 +47,8 @@ struct End : Caller {
   std::deque<Message> due;  // Queued or sent, and not yet delivered. `attempt` is the number.
   std::vector<std::byte> heard, landing;
   std::uint64_t last_heard[2] = {};  // Of requests, and of replies.
+  std::uint64_t dial = 0;
+  bool has_ridden = false;  // One of its replies came on a connection that the links dialled.
 };
 
 class Host : Links::Listener {
@@ -78,13 +81,13 @@ class Host : Links::Listener {
     const std::size_t part = input_.number() % (end.unsent.size() + 1);
     end.send(input_.PickValueInArray({end.unsent.size(), end.unsent.size() - part, part}));
     if (input_.ConsumeBool()) settle(poller_);
-    if (input_.ConsumeBool()) links_.flush();
+    if (input_.ConsumeBool()) flush();
   }
 
   void finish() {
     answering_ = false;
     for (bool moved = true; std::exchange(moved, false);) {
-      moved = links_.flush();
+      moved = flush();
       answer_calls();
       for (End& end : ends_) {
         const std::size_t unsent = end.unsent.size();
@@ -94,12 +97,19 @@ class Host : Links::Listener {
       moved |= poller_.wait({}, [] {});
     }
     for (const End& end : ends_) {
-      const auto may_have_lost_its_replies = [&](const End& other) {
-        return other.node == end.node && other.dialled && other.may_end;
-      };
-      FERRY_CHECK(end.may_end || (!end.dialled && end.ended && std::ranges::any_of(ends_, may_have_lost_its_replies)) ||
+      FERRY_CHECK(end.may_end || (end.ended && may_have_lost_replies(end)) ||
                   (!end.ended && end.heard.empty() && std::ranges::all_of(end.due, is_unwanted)));
       FERRY_CHECK(!end.spoilt || end.ended);
+    }
+    // When a connection that has carried replies ends, so does the one that they belong to.
+    for (End& end : ends_)
+      if (end.dialled) end.socket = Fd();
+    settle(poller_);
+    flush();
+    for (End& end : ends_) {
+      while (hear(end)) {
+      }
+      FERRY_CHECK(end.ended || !end.has_ridden);
     }
     // Every connection that the links had is reported once when it ends.
     for (End& end : ends_) end.socket = Fd();
@@ -112,6 +122,17 @@ class Host : Links::Listener {
 
  private:
   static bool is_unwanted(const Message& message) { return message.kind == Kind::data && message.acked != 0; }
+
+  std::set<const End*>& carriers_of(const End& end) { return carriers_[{end.node, end.dial}]; }
+  bool may_have_lost_replies(const End& end) {
+    return !end.dialled && std::ranges::any_of(carriers_of(end), &End::may_end);
+  }
+
+  End* newest(NodeId node, bool dialled) {
+    for (auto end = ends_.rbegin(); end != ends_.rend(); ++end)
+      if (end->node == node && end->dialled == dialled && !end->refused) return &*end;
+    return nullptr;
+  }
 
   // ---- The peers ----
 
@@ -129,6 +150,8 @@ class Host : Links::Listener {
     links_.adopt(Fd(pair[0]), hello);
     char byte;
     ends_.back().refused = recv(pair[1], &byte, 1, MSG_PEEK) == 0;
+    ends_.back().dial = hello.dial;
+    FERRY_CHECK(refused || !ends_.back().refused);
   }
 
   void answer_calls() {
@@ -202,6 +225,11 @@ class Host : Links::Listener {
       if (rest.size() < sizeof message + message.payload_bytes) break;
       FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
       last_heard = message.index;
+      if (is_reply(message.kind)) {
+        End& asker = *askers_.at(message.index);
+        FERRY_CHECK(&asker == &end || carriers_of(asker).contains(&end));
+        asker.has_ridden |= end.dialled;
+      }
       rest = rest.subspan(sizeof message + message.payload_bytes);
     }
     end.heard.erase(end.heard.begin(), end.heard.end() - rest.size());
@@ -213,13 +241,29 @@ class Host : Links::Listener {
   void send(NodeId to) {
     const Message message = draw();
     links_.congested(to);
+    send(to, message);
+  }
+
+  void send(NodeId to, const Message& message) {
+    if (End* asker = newest(to, false); asker && is_reply(message.kind))
+      answered_.insert(askers_[message.index] = asker);
+    if (!is_reply(message.kind)) asked_.insert(to);
     links_.send(to, message, node_.payload_of(message));
+  }
+
+  // A reply can only ride with a request of the same turn, on a connection that is open.
+  bool flush() {
+    for (const End* asker : std::exchange(answered_, {}))
+      if (const End* carrier = newest(asker->node, true))
+        if (carrier->stage == End::Stage::open && asked_.contains(asker->node)) carriers_of(*asker).insert(carrier);
+    asked_.clear();
+    return links_.flush();
   }
 
   // Enough small requests and replies for the latter to ride with the former.
   void chat(NodeId to) {
     for (int count = input_.below(64); count > 0; --count)
-      links_.send(to, {.kind = count % 2 == 0 ? Kind::get : Kind::durable, .index = ++serial_}, {});
+      send(to, {.kind = count % 2 == 0 ? Kind::get : Kind::durable, .index = ++serial_});
   }
 
   MutableBytes landing(NodeId, const Message& message) override {
@@ -253,6 +297,10 @@ class Host : Links::Listener {
   std::deque<End> ends_;
   std::map<NodeId, std::uint64_t> newest_dial_;
   std::map<NodeId, std::uint32_t> resets_;
+  std::map<std::uint64_t, End*> askers_;  // By the index of a reply.
+  std::set<const End*> answered_;         // These two, since the last flush.
+  std::set<NodeId> asked_;
+  std::map<std::pair<NodeId, std::uint64_t>, std::set<const End*>> carriers_;  // Where a dial's replies may have gone.
   std::uint64_t serial_ = 0;
   std::size_t budget_ = 2 * MiB;  // Of payloads, so that an input is soon done.
   bool answering_ = true;

@@ -5,8 +5,8 @@
 namespace ferry::sim {
 namespace {
 
-Config draw_config(Random& random) {
-  Config config;
+Config draw_config(Random& random, std::uint64_t seed) {
+  Config config{.datagrams = seed % 3 != 0};
   config.node_of.clear();
   // A collective's tree has a third level only from ten nodes on.
   const std::uint32_t nodes =
@@ -153,7 +153,7 @@ void add_up(Cluster& cluster, Coverage& total) {
 
 std::string run_seed(std::uint64_t seed, bool tracing, Coverage& coverage) {
   Random random(~seed);
-  Cluster cluster(draw_config(random), seed, tracing);
+  Cluster cluster(draw_config(random, seed), seed, tracing);
   const Config& config = cluster.config;
   cluster.world.trace("ranks on nodes {}; {} lanes; lease {} ms, expel {} ms; window {}, quota {}",
                       fmt::join(config.node_of, " "), config.rules.lanes, kLease / 1ms, config.rules.expel / 1ms,

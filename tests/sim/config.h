@@ -21,6 +21,7 @@ struct Config {
   Duration reaction = 20us;      // The most that a woken thread takes to run.
   double drift = 0;              // Clocks run this much fast or slow.
   bool may_expel_the_living = true;
+  bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
 };
 
 }  // namespace ferry::sim

@@ -45,7 +45,7 @@ void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload
 
 void Network::send_datagram(const Port& from, Port& to, const Message& message) {
   Random& random = world_.random;
-  if (is_cut(from.node, to.node) || to.closed) return;
+  if (!config_.datagrams || is_cut(from.node, to.node) || to.closed) return;
   const auto arrive_after = [&](Duration delay) {
     to.datagrams.insert({world_.now() + delay, {&from, message}});
     to.owner.wake_at(world_.now() + delay);
