@@ -71,7 +71,7 @@ It is all in `src/lib`, on ordinary mirrored memory; the protocol did not change
 
 - **Slots** (`partial_layout.h`). A node has as many sets of four slots as the job has nodes, from 64 to 1,024, and fewer
   if they would outgrow its share of the segment. A block hashes to one set, the same on every node. A slot gets its memory
-  when it is claimed. Jobs of fewer than `FERRY_PHASE_NODES` have none; the default of 8 is a guess.
+  when it is claimed. Jobs of fewer than `FERRY_PHASE_NODES` have none; the default was 8, a guess, and is now 2 (see the end).
 - **Hotness** (`partials.cpp`). The ranks of a node count sightings in one small table that forgets. The third makes a
   block hot, and a compare-and-swap claims its slot for the rest of the phase.
 - **Flushes.** A diverted write remembers its real target, so a flush of that target waits for it and gets its warnings.

@@ -173,3 +173,40 @@ same test as the failed get's, and was not seen to fail by itself.
 
 **Written twice,** and now once: a node's Unix sockets (`net/local.h`), the search of `PATH` and a process's CPU time
 (`base/programs.h`), and the frame of a collective (`lib/collective.h`). Every setting is in use.
+
+## Riding replies, lending to direct gets, datagrams and failover (`32a5577..45921e2`)
+
+Read against the five promises by someone who wrote none of it. No way to a wrong answer or a hang was found.
+
+**Fixed.** While the view store was down, a direct get of sealed memory still asked for a loan, which its rank then had to
+refuse. Each such block was fetched twice. A rank now asks for one only while its node is a member, as a lane does.
+
+**Tests that had lost strength, or were missing.**
+
+- The `links` fuzzer (`d84b2fb`) excused the end of an accepted connection if any dialled one to that peer might ever have
+  ended, and took the links' own word for which connections they had refused. It also never checked that the sender hangs
+  up. Links that never hung up, and links that always did, both passed its 1,531 inputs. It now knows which connection
+  may have carried whose replies, and both fail.
+- Since `dacabae` every simulated job had datagrams, which can hide a fault in the pings on connections. A job on one
+  machine has none. A third of the seeds now run without, and 330,000 seeds passed.
+- Halcyon's three fault tests have four nodes, so the new default of `FERRY_PHASE_NODES` moved them all to partial sums.
+  They now run both ways.
+- Nothing tested a rank's check of membership on a lent reply. Without that check, the new test reads bytes that were
+  written after its node was expelled.
+- `docs/model.md` gave extra time before expulsion only to the last two nodes. Since `42de198` any node that holds an only
+  copy gets it.
+
+**Checked, and left as they are.**
+
+- The exemption for a kept mutex (`41a51f1`) is strictly narrower. Each recorded hold lies within the old one, and an
+  unrecorded hold needs the old condition and more.
+- The simulator's riding replies (`d84b2fb`) change no oracle, and reorder more than real links can. One thing is kinder
+  than TCP: when a carrier breaks unnoticed its acceptor is told at once, where really its dialler times out. That other
+  path is taken whenever the break is noticed.
+- The simulator's back-off and datagrams (`dacabae`) change no oracle either.
+- The comparison with `memcpy` (`d34d029`) is fair. Both sides copy the same pages to the same buffer, each after a copy
+  from the other source, with the same clock and the same check. The ratio is of two medians from a histogram with 32
+  steps to a doubling, and is no longer `get_64k_us` divided by anything.
+- A pong carries its lease and the view that it needs as one pair, counted from its ping, so no order or replay of
+  datagrams makes a lease longer. A replayed ping can put off a takeover only while its sender still answers.
+- A get that another thread issues during `ferry_unseal` could outlive the seal, but `ferry.h` forbids that overlap.
