@@ -52,6 +52,8 @@ def draw_shape(seed: int, mode: str) -> Shape:
         pace_us=dice.choice([5_000, 10_000]),
         direct_gets=seed % 2 == 1,
         phase_nodes=8 if seed % 7 == 0 else 2,  # With 8, no job here keeps partial sums.
+        cache=dice.random() < 0.7,
+        lanes=dice.choice([0, 1, 2]),
     )
 
 
@@ -65,7 +67,7 @@ def inject(nemesis: Nemesis, plan: Plan) -> None:
         fault(nemesis)
         nemesis.await_recovery()
     if plan.faults and not nemesis.shape.restart_agents:
-        faults.aimed.leave_one_node(nemesis)
+        faults.last_two.leave_one_node(nemesis)
     nemesis.finish()
 
 

@@ -3,11 +3,12 @@
 from functools import partial
 from multiprocessing import get_context
 
-from . import atomics, cells, collectives, failures, groups, phases, waiting
+from . import atomics, cells, collectives, failures, groups, phases, sealing, waiting
 from .history import History, Violation
 
 RULES = (
     cells.check_buffers,
+    sealing.check,
     phases.check,
     groups.check,
     atomics.check_counters,
@@ -15,6 +16,8 @@ RULES = (
     atomics.check_mutexes,
     collectives.check,
     failures.check_statuses,
+    failures.check_warnings_last,
+    failures.check_failovers,
     failures.check_failed_ranks,
     failures.check_lost,
     waiting.check_deadlines,

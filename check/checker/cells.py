@@ -48,6 +48,11 @@ def accepted(write: Call) -> bool:
     return write.status in DONE or write.status == "TIMEOUT"
 
 
+def by_version(writes: list[Call]) -> dict[int, Call]:
+    """Those of one cell that were not refused. A burst stands for all versions from its `first`."""
+    return {v: w for w in writes if w.status not in REFUSED for v in range(w.first or w.version, w.version + 1)}
+
+
 def flushes(history: History, targets=None) -> dict[tuple[int, int], Proofs]:
     """By writer and target."""
     proofs, targets = defaultdict(list), history.ranks if targets is None else targets
@@ -66,7 +71,7 @@ def check(history: History, target: int):
         for writer, *found in get.seen or ():
             sights[get.segment, get.block, get.target, writer].append(Sight(get, *found))
     sights = {Cell(*cell): found for cell, found in sights.items()}
-    issued = {cell: {w.version: w for w in ws if w.status not in REFUSED} for cell, ws in writes.items()}
+    issued = {cell: by_version(ws) for cell, ws in writes.items()}
 
     flushed, ordered, reports = flushes(history, [target]), _later_writes_seen(issued, sights), first_reports(history)
     for cell, found in sights.items():
@@ -87,6 +92,9 @@ def check_buffers(history: History):
             yield Violation(
                 "same-bits", "fresh memory plus three accumulates differs from the same sums done here", (call,)
             )
+    for burst in history.of("write"):
+        if burst.first and burst.wrong:
+            yield Violation("own-writes", "gets in a burst did not show exactly the accumulates before them", (burst,))
     for note in history.notes["late_reply"]:
         yield Violation(
             "late-reply", f"a get of rank {note['rank']} wrote to its buffer after it was given up", (note,)

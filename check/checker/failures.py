@@ -46,6 +46,41 @@ def _nodes_surely_there(history, call) -> int:
     return len(set(history.node_of) - gone)
 
 
+def check_warnings_last(history: History):
+    """With one of the last two nodes silent there is no mirror, so a flush that has warned must go on warning."""
+    lost = {call.target for call in history.of("read") if call.status == "LOST" and call.segment == "mirrored"}
+    for note in history.notes["last_two"]:
+        for fault in history.faults:
+            if fault.effect != "silence" or fault.start < note["t"] or not history.alone(fault):
+                continue
+            meanwhile = [c for c in history.of("flush", "fence") if fault.struck < c.start and c.end < fault.healed]
+            warnings = {}  # By rank and target, which is None for a fence.
+            for call in sorted(meanwhile, key=lambda call: call.end):
+                if call.status == "UNPROTECTED":
+                    warnings.setdefault((call.rank, call.target), call)
+                    warnings.setdefault((call.rank, None), call)
+                elif call.status == "OK" and call.target not in lost:
+                    if (warning := warnings.get((call.rank, call.target))) and warning.end < call.start:
+                        yield Violation("unprotected", "it stopped warning with no mirror", (fault, warning, call))
+
+
+def check_failovers(history: History):
+    """Nothing is taken over while only a node's connections, or only its datagrams, are blocked for less than expel."""
+    lease = history.settings.lease
+    first_heard = {}
+    for note in sorted(history.notes["failovers"], key=lambda note: note["t"]):
+        first_heard.setdefault(note["count"], note)
+    for fault in history.faults:
+        if not (fault.datagrams_pass or fault.effect == "no_datagrams") or not history.alone(fault):
+            continue
+        end = min(fault.healed, fault.start + 0.8 * history.settings.expel)
+        if any(fault.start - lease < stall["t"] and stall["from"] < end for stall in history.notes["stall"]):
+            continue  # The machine was so busy that an agent may really have been silent.
+        before = max((count for count, note in first_heard.items() if note["t"] < fault.struck + lease / 2), default=0)
+        if moved := [note for count, note in first_heard.items() if count > before and note["t"] < end]:
+            yield Violation("needless-failover", "the node could still be heard", (fault, moved[0]))
+
+
 def check_failed_ranks(history: History):
     for rank, report in first_reports(history).items():
         if not history.doomed(rank, report.end):

@@ -20,7 +20,7 @@ class Call:
     """A call, with its arguments and results as attributes. Those that the record lacks are None."""
 
     end = NEVER
-    status = segment = target = name = expect = steps = None  # Often missing, and __getattr__ is slow.
+    status = segment = target = name = expect = steps = first = None  # Often missing, and __getattr__ is slow.
 
     def __init__(self, rank: int, line: dict):
         self.__dict__ = line
@@ -39,10 +39,11 @@ class Fault:
     """It began between `start` and `struck`, and was over by `healed`."""
 
     kind: str
-    effect: str  # reset, stop_ranks, kill_ranks, hamper, silence, destroy, store or restart.
+    effect: str  # reset, stop_ranks, kill_ranks, hamper, silence, destroy, store, restart or no_datagrams.
     start: float
     nodes: list[int] = field(default_factory=list)
     ranks: list[int] = field(default_factory=list)
+    datagrams_pass: bool = False
     struck: float = NEVER
     healed: float = NEVER
 
@@ -109,6 +110,7 @@ class History:
         for line in lines:
             if "fault" in line:
                 fault = Fault(line["kind"], line["effect"], line["t"], line.get("nodes", []), line.get("ranks", []))
+                fault.datagrams_pass = line.get("datagrams_pass", False)
                 by_id[line["fault"]] = fault
                 self.faults.append(fault)
             elif "struck" in line:
@@ -149,6 +151,11 @@ class History:
         """Whether the job may give the fault's nodes up. The margin is for the heartbeat that came before it."""
         too_long = fault.healed - fault.start > 0.8 * self.settings.expel
         return fault.effect == "destroy" or (fault.effect in ("silence", "hamper") and too_long)
+
+    def alone(self, fault: Fault) -> bool:
+        """Whether no other fault overlaps it. A job runs without datagrams, so their loss does not count."""
+        others = (f for f in self.faults if f is not fault and f.effect != "no_datagrams")
+        return not any(f.start < fault.healed and fault.start < f.healed for f in others)
 
     def doomed(self, rank: int, by: float) -> bool:
         """Whether a fault that began by then allows the rank to fail."""

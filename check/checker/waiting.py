@@ -18,7 +18,7 @@ def check_deadlines(history: History):
     for call in history.calls:
         if call.steps:  # Its steps are recorded too.
             continue
-        limit = (2 if call.op in WAITS_TWICE else 1) * timeout + SLACK
+        limit = (2 if call.op in WAITS_TWICE or call.first else 1) * timeout + SLACK
         if limit < call.end - call.start < NEVER and call.op not in MAY_WAIT_FOR_RANKS:
             if _time_awake(stalls[call.rank], call.start, call.end) > limit:
                 yield Violation("deadline", f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
@@ -51,6 +51,8 @@ def _explains_timeout(history, call) -> bool:
     if any(since < stall["t"] and stall["from"] < call.end for stall in history.notes["stall"]) and not patient:
         return True
     for fault in history.faults:
+        if fault.effect == "no_datagrams":
+            continue
         length = fault.healed - fault.start
         mild = fault.effect in ("reset", "store") or (length < settings.lease and not history.destroys(fault))
         # TCP may take as long again to notice that a cut has healed.
@@ -65,9 +67,8 @@ def check_takeover(history: History):
     gets = [get for get in history.of("read") if get.segment in ("mirrored", "exact")]
     gets = group((get for get in gets if get.status in DONE or get.status == "LOST"), lambda get: get.target)
     for fault in history.faults:
-        alone = not any(f is not fault and f.start < fault.healed and fault.start < f.healed for f in history.faults)
-        wait = {"silence": history.settings.lease, "store": 0}.get(fault.effect)
-        if wait is None or not alone or not fault.struck + wait + SLACK < fault.healed < NEVER:
+        wait = {"silence": history.settings.lease, "store": 0, "no_datagrams": 0}.get(fault.effect)
+        if wait is None or not history.alone(fault) or not fault.struck + wait + SLACK < fault.healed < NEVER:
             continue
         others = {rank for rank in history.ranks if history.node_of[rank] not in fault.nodes}
         if len({history.node_of[rank] for rank in others if not history.doomed(rank, fault.healed)}) < 2:

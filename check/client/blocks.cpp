@@ -83,9 +83,10 @@ Memory::Memory() {
                                  {"double", segment, Update::add_double, 128 * ranks},
                                  {"large-double", segment, Update::add_double, 160'000, 1, false, 1}});
   }
+  blocks.push_back({"chatter", &mirrored, Update::add_int64, ranks});
   blocks.push_back({"small", &exact, Update::add_exact, 4 * ranks});
   blocks.push_back({"64KiB", &exact, Update::add_exact, 8192, 1, false, 10});
-  for (int tile = 0; tile < 16; ++tile)
+  for (int tile = 0; tile < kTiles; ++tile)
     blocks.push_back({"tile-" + std::to_string(tile), &sealed, Update::put, 8192, 1, true});
   blocks.push_back({"large", &sealed, Update::put, 150'001, 1, true});
   blocks.push_back({"blocks", &sealed, Update::put, 20'000, 1, true});

@@ -64,12 +64,16 @@ struct Range {
 // Single words at the start of the mirrored and the unmirrored segment.
 enum class Slot : std::size_t { counter, swapped, mutex, guarded, count };
 
+inline constexpr int kTiles = 16;  // The sealed segment begins with so many blocks whose cells are 64 KiB.
+
 struct Memory {
   Memory();
   Memory(const Memory&) = delete;
   static ferry_address at(const Segment& segment, int rank, Slot slot) {
     return {segment.handle, rank, static_cast<std::size_t>(slot) * sizeof(Word)};
   }
+
+  const Block& named(const std::string& name) const { return *std::ranges::find(blocks, name, &Block::name); }
 
   Segment mirrored{"mirrored", {.size = sizeof(ferry_alloc_options)}};
   Segment unmirrored{"unmirrored", {.size = sizeof(ferry_alloc_options), .unmirrored = 1}};

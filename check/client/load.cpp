@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "chatter.h"
+
 namespace check {
 namespace {
 
@@ -11,7 +13,8 @@ using Blocks = std::vector<const Block*>;
 Blocks weighted(const Memory& memory, const std::function<bool(const Block&)>& wanted) {
   Blocks blocks;
   for (const Block& block : memory.blocks)
-    if (block.segment != &memory.sealed && wanted(block)) blocks.insert(blocks.end(), block.weight, &block);
+    if (block.segment != &memory.sealed && block.name != "chatter" && wanted(block))
+      blocks.insert(blocks.end(), block.weight, &block);
   return blocks;
 }
 
@@ -96,6 +99,14 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   threads.emplace_back([&memory, &options](std::stop_token stop) {
     for (Worker worker(mix(options.seed) ^ ferry_rank()); !stop.stop_requested(); worker.nap(50 * options.pace_us))
       keep_mutex(worker, memory.mirrored, std::chrono::milliseconds(options.keep_ms), stop);
+  });
+  repeat(0, [&block = memory.named("chatter"), versions = std::vector<Version>(ferry_size())](Worker& w) mutable {
+    chatter(w, block, versions);
+  });
+  repeat(5, [failovers = std::uint64_t{0}](Worker&) mutable {
+    ferry_counters counters{.size = sizeof counters};
+    if (ferry_node_counters(&counters) != FERRY_OK || counters.failovers == failovers) return;
+    note("failovers", {{"count", failovers = counters.failovers}});
   });
   return threads;
 }

@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "chatter.h"
 #include "rounds.h"
 
 namespace check {
@@ -43,6 +44,7 @@ void run(const Options& options) {
   note("start", {{"rank", ferry_rank()}, {"nodes", nodes}, {"seed", options.seed}});
   const std::jthread watcher(watch_for_stalls);
 
+  schedule_chatter(options.seed);
   Memory memory;
   Rounds rounds(memory, options);
   rounds.allocate();

@@ -6,6 +6,7 @@
 namespace check {
 namespace {
 
+constexpr int kTilesRewritten = 3;  // In each round.
 constexpr std::size_t kScratchWords = 300;
 constexpr std::size_t kScratchBytes = kScratchWords * sizeof(double);
 
@@ -89,20 +90,39 @@ void Rounds::disagree() {
   recorded("get", {{"expect", "BOUNDS"}}, [&] { return ferry_get(values.data(), end, 1, nullptr); });
 }
 
+const Block& Rounds::tile(std::uint64_t round, int i) const {
+  return memory_.named("tile-" + std::to_string((mix(round) + i) % kTiles));
+}
+
+// Of the tiles that are rewritten as soon as the segment has been unsealed.
+void Rounds::issue_late_gets(std::uint64_t rewritten_in) {
+  for (std::size_t left = worker_.below(3); left > 0; --left) {
+    const int target = worker_.any_rank();
+    for (int i = 0; i < kTilesRewritten; ++i)
+      for (const int writer : {target, opposite(target)}) late_gets_.issue({&tile(rewritten_in, i), target, writer});
+  }
+}
+
 void Rounds::reseal() {
   const Block& block = memory_.blocks.back();
   const ferry_segment segment = block.segment->handle;
-  if (sealed_) collective("unseal", [&](Json&) { return ferry_unseal(segment); });
+  if (sealed_) {
+    if (worker_.one_in(3)) late_gets_.collect(false);
+    issue_late_gets(round_);
+    collective("unseal", [&](Json&) { return ferry_unseal(segment); });
+  }
   // Besides that block, one more of the segment's several MiB is rewritten. Three rounds running choose the same.
   const auto first = std::ranges::find(memory_.blocks, &memory_.sealed, &Block::segment);
   const Block& other = first[mix(round_ / 3) % (memory_.blocks.end() - first - 1)];
   for (int target = 0; target < ferry_size(); ++target) {
     if (!std::ranges::count(block.writers(target), ferry_rank())) continue;
+    for (int i = 0; i < kTilesRewritten; ++i) worker_.write(tile(round_, i), target);
     worker_.write(block, target);
     worker_.write(other, target);
   }
   collective("seal", [&](Json&) { return ferry_seal(segment); });
   sealed_ = true;
+  late_gets_.collect(true);
   if (worker_.one_in(4)) worker_.write(block, ferry_rank(), true);
   const int hot = static_cast<int>(round_ / 6 % ferry_size());
   for (int i = 0; i < 4; ++i) worker_.read({&other, hot, hot});
@@ -114,6 +134,7 @@ void Rounds::reseal() {
     worker_.nap(options_.pace_us);
     worker_.read(range);  // From the node's cache, if there is one.
   }
+  issue_late_gets(round_ + 1);
 }
 
 void Rounds::use_scratch_segment() {
@@ -173,6 +194,7 @@ void Rounds::check_arithmetic(ferry_address at) {
 }
 
 void Rounds::finish() {
+  late_gets_.collect(false);
   collective("barrier", [](Json&) { return ferry_barrier(); });
   read_all([](int) { return true; });
   for (int target = 0; target < ferry_size(); ++target) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "late_gets.h"
 #include "load.h"
 #include "phases.h"
 
@@ -22,6 +23,8 @@ class Rounds {
   ferry_status collective(const char* name, const std::function<ferry_status(Json&)>& function);
   void disagree();
   void reseal();
+  const Block& tile(std::uint64_t round, int i) const;
+  void issue_late_gets(std::uint64_t rewritten_in);
   void use_scratch_segment();
   void use_group_segment();
   void check_arithmetic(ferry_address at);
@@ -31,6 +34,7 @@ class Rounds {
   const Options& options_;
   Worker worker_;
   Phases phases_;
+  LateGets late_gets_;
   std::int64_t index_ = 0;
   std::vector<int> failed_;
   bool sealed_ = false;

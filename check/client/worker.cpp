@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "chatter.h"
+
 namespace check {
 namespace {
 
@@ -64,6 +66,7 @@ ferry_status Worker::transfer(const Range& range, bool writing, std::span<Word> 
 ferry_status Worker::write(const Block& block, int target, bool sealed) {
   Version& version = versions_[{&block, target}];
   if (version == kLastVersion) return FERRY_OK;
+  give_way_to_chatter(block);
   const Range range{&block, target, ferry_rank()};
   std::vector<Word> words(block.words());
   range.fill(words, ++version);
@@ -114,6 +117,7 @@ ferry_status Worker::read_into_reachable(const Range& range) {
 }
 
 ferry_status Worker::read(const Range& range) {
+  give_way_to_chatter(*range.block);
   const std::size_t size = range.block->words();
   if (size >= kPageWords && size <= kReachableWords && one_in(4)) return read_into_reachable(range);
   std::vector<Word> words(size, kPoison);
@@ -130,6 +134,7 @@ void Worker::access(const Block& block, int target, ferry_access mode) {
   const Range range{&block, target, ferry_rank()};
   Version& version = versions_[{&block, target}];
   if (version == kLastVersion) mode = FERRY_READ;
+  give_way_to_chatter(block);
   void* pointer = nullptr;
   const Call begin("read", range.describe());
   const ferry_status status = ferry_access_begin(range.address(), block.words() * sizeof(Word), mode, &pointer);

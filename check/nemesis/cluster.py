@@ -26,6 +26,8 @@ class Shape:
     pace_us: int
     direct_gets: bool
     phase_nodes: int
+    cache: bool
+    lanes: int  # 0 leaves the choice to ferry.
 
     @property
     def launchers(self) -> int:
@@ -83,6 +85,7 @@ class Cluster(ExitStack):
         }
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
+        settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
         )
@@ -103,6 +106,9 @@ class Cluster(ExitStack):
             if self._agents[entry["agent"]].alive():
                 return self._agents[entry["agent"]]
         return None
+
+    def port(self, node: int) -> int:
+        return self._entry(node)["port"]
 
     def machine_of(self, node: int) -> int:
         return node // self.shape.nodes_per_launcher

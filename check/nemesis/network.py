@@ -1,9 +1,11 @@
 """Machines as network namespaces on one bridge, and three etcd members. Nothing here touches the host's network."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 from .processes import spawn, wait_until
@@ -60,16 +62,25 @@ class Network:
     def address(machine: int) -> str:
         return f"10.214.0.{machine + 1}"
 
-    def cut(self, name: str, links: set[tuple]) -> None:
-        """Silently drops what each link's first end sends to its second. An end is a machine, or "store"."""
+    def cut(self, name: str, links: set[tuple], only: tuple[str, ...] = ("",)) -> None:
+        """Silently drops what each link's first end sends to its second. An end is a machine, or "store".
+
+        That is every packet, of any protocol, unless `only` narrows it to those that match one of its nftables tests.
+        """
         for end in {to for _, to in links}:
             sources = ", ".join(STORE_ADDRESS if a == "store" else self.address(a) for a, to in links if to == end)
-            chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
-            self._at(end).run("nft", "-f", "-", script=f"table ip {name} {{ chain input {{ {chain} }}; }}\n")
+            rules = "".join(f"ip saddr {{ {sources} }} {test} goto lose; " for test in only)
+            lose = "chain lose { meta l4proto tcp counter; meta l4proto udp counter; drop; }"
+            chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
+            self._at(end).run("nft", "-f", "-", script=f"table ip {name} {{ {lose}; {chain}; }}\n")
 
-    def heal(self, name: str, links: set[tuple]) -> None:
+    def heal(self, name: str, links: set[tuple]) -> Counter:
+        """Returns how many packets of each protocol were dropped."""
+        dropped = Counter()
         for end in {to for _, to in links}:
-            self._at(end).run("nft", "delete", "table", "ip", name)
+            listing = self._at(end).run("sh", "-c", f"nft list table ip {name} && nft delete table ip {name}").stdout
+            dropped.update({name: int(count) for name, count in re.findall(r"(tcp|udp) counter packets (\d+)", listing)})
+        return dropped
 
     def _at(self, end) -> Namespace:
         return self.hub if end == "store" else self.machines[end]

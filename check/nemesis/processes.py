@@ -10,6 +10,7 @@ import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
@@ -29,6 +30,13 @@ def wait_until(condition, seconds: float) -> bool:
             return False
         time.sleep(0.05)
     return True
+
+
+class Connection(NamedTuple):
+    """Each end is an address and a port."""
+
+    local: tuple
+    peer: tuple
 
 
 class Process:
@@ -57,28 +65,30 @@ class Process:
         exited.register(self._fd, select.POLLIN)
         return not exited.poll(0)
 
+    def connections(self) -> list[Connection]:
+        return [connection for connection, _ in self._borrow_connections()]
+
     def reset_connections(self, wanted) -> int:
-        """Aborts the TCP connections for which wanted() is true, by borrowing their descriptors. Needs no root."""
-        count = 0
+        """Aborts the TCP connections for which wanted(connection) is true. Needs no root."""
+        nowhere = struct.pack("H14x", socket.AF_UNSPEC)
+        return sum(_libc.connect(fd, nowhere, len(nowhere)) == 0 for c, fd in self._borrow_connections() if wanted(c))
+
+    def _borrow_connections(self):
+        """Yields each TCP connection, with a descriptor that lasts until the next."""
         with suppress(OSError):
             for name in os.listdir(f"/proc/{self.pid}/fd") if self.alive() else ():
                 with suppress(OSError):
-                    if os.readlink(f"/proc/{self.pid}/fd/{name}").startswith("socket:") and wanted():
-                        count += self._reset(int(name))
-        return count
+                    if os.readlink(f"/proc/{self.pid}/fd/{name}").startswith("socket:"):
+                        with self._borrow(int(name)) as s:
+                            if s.family in (socket.AF_INET, socket.AF_INET6) and s.type == socket.SOCK_STREAM:
+                                yield Connection(s.getsockname(), s.getpeername()), s.fileno()  # Raises if unconnected.
 
-    def _reset(self, number: int) -> bool:
+    def _borrow(self, number: int) -> socket.socket:
         fd = _libc.syscall(_SYS_PIDFD_GETFD, self._fd, number, 0)
         if fd < 0:
-            return False
+            raise OSError(ctypes.get_errno(), "pidfd_getfd")
         try:
-            borrowed = socket.socket(fileno=fd)
+            return socket.socket(fileno=fd)
         except OSError:
             os.close(fd)
             raise
-        with borrowed:
-            if borrowed.family not in (socket.AF_INET, socket.AF_INET6) or borrowed.type != socket.SOCK_STREAM:
-                return False
-            borrowed.getpeername()  # Raises unless it is connected.
-            nowhere = struct.pack("H14x", socket.AF_UNSPEC)
-            return _libc.connect(fd, nowhere, len(nowhere)) == 0

@@ -49,6 +49,30 @@ class Failures(Story):
             self.crash(node, 1)
         self.breaks()
 
+    def test_the_warning_lasts_while_there_is_no_mirror(self):
+        self.crash(2, 1)
+        self.crash(3, 1)
+        self.faults.append({"note": "last_two", "t": 2e9})
+        self.fault("silence", 3, 7.5, nodes=[1])
+        self.call(0, "flush", 5, 6, "UNPROTECTED", target=1)
+        self.call(0, "flush", 7, 8, target=1)
+        self.breaks()
+        self.call(0, "fence", 6.5, 7)
+        self.breaks("unprotected")
+
+    def test_a_node_whose_datagrams_pass_is_not_taken_over_before_expel(self):
+        self.fault("hamper", 1, 41, nodes=[1], datagrams_pass=True)
+        self.records[0].append({"note": "failovers", "count": 2, "t": 32e9})
+        self.breaks()
+        self.records[2].append({"note": "failovers", "count": 1, "t": 4e9})
+        self.breaks("needless-failover")
+
+    def test_a_job_runs_without_datagrams(self):
+        self.fault("no_datagrams", 1, 3.5, nodes=[1])
+        self.call(0, "fence", 1, 11, "TIMEOUT")
+        self.records[0].append({"note": "failovers", "count": 1, "t": 3e9})
+        self.breaks("needless-timeout", "needless-failover")
+
     def test_a_sealed_segment_refuses_writes(self):
         self.call(0, "put", 1, 2, expect="STATE")
         self.breaks("status")

@@ -1,6 +1,6 @@
 """The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
 
-from . import aimed, deaths, overlapping, passing
+from . import aimed, deaths, last_two, overlapping, partial, passing
 
 # How often each is drawn.
 ANYWHERE = {
@@ -22,6 +22,8 @@ ANYWHERE = {
     overlapping.pause_during_resets: 1.5,
     aimed.kill_in_phase: 4,
     aimed.pause_in_phase: 3,
+    aimed.trouble_at_unseal: 3,
+    partial.reset_one_of_two: 5,
 }
 ON_MACHINES = {
     passing.pause_machine: 1,
@@ -36,5 +38,9 @@ ON_MACHINES = {
     deaths.expel_by_cut: 0.7,
     overlapping.kill_during_cut: 1.5,
     overlapping.kill_without_etcd: 1,
+    partial.block_tcp: 3,
+    partial.block_udp: 2,
+    partial.expel_by_blocking_tcp: 0.7,
+    partial.cut_one_of_two: 5,
 }
 BY_NAME = {fault.__name__: fault for fault in ANYWHERE | ON_MACHINES}

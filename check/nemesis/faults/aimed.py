@@ -1,30 +1,41 @@
-"""Faults that are aimed at one moment of the job, and the one that leaves it a single node."""
+"""Faults that are aimed at one moment of the job."""
 
 import json
 import os
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 from ..nemesis import Nemesis
 from .deaths import await_end_of, crash, spare_nodes
-from .passing import any_length, any_node, paused
+from .passing import any_length, any_node, paused, reset_connections
 
 LONGEST_AIM = 3  # Seconds. After that the fault strikes anyway.
 
 
-def _await_all_in(n: Nemesis, name: str) -> None:
-    """Follows the records until every survivor's latest collective is this one."""
+@contextmanager
+def following(n: Nemesis, ranks: list[int]):
+    """Yields a function that gives each line that these ranks have recorded since it was last called, with its rank."""
     with ExitStack() as stack:
-        records = [stack.enter_context((n.cluster.directory / f"rank-{r}.jsonl").open("rb")) for r in n.survivors]
-        for record in records:
+        records = {r: stack.enter_context((n.cluster.directory / f"rank-{r}.jsonl").open("rb")) for r in ranks}
+        for record in records.values():
             record.seek(0, os.SEEK_END)
-        latest, deadline = dict.fromkeys(records), time.monotonic() + LONGEST_AIM
+        yield lambda: (
+            (rank, line)
+            for rank, record in records.items()
+            for line in record
+            if line.startswith(b'{"') and line.endswith(b"\n")
+        )
+
+
+def _await_all_in(n: Nemesis, name: str) -> None:
+    """Until every survivor's latest collective is this one."""
+    with following(n, n.survivors) as news:
+        latest, deadline = dict.fromkeys(n.survivors), time.monotonic() + LONGEST_AIM
         while set(latest.values()) != {name} and time.monotonic() < deadline:
             time.sleep(0.0002)
-            for record in records:
-                for line in record:
-                    if line.startswith(b'{"call"') and line.endswith(b"\n") and b'"op":"collective"' in line:
-                        latest[record] = json.loads(line)["name"]
+            for rank, line in news():
+                if line.startswith(b'{"call"') and b'"op":"collective"' in line:
+                    latest[rank] = json.loads(line)["name"]
 
 
 def _aim_at_phase(n: Nemesis) -> None:
@@ -50,14 +61,14 @@ def pause_in_phase(n: Nemesis):
         time.sleep(any_length(n))
 
 
-def leave_one_node(n: Nemesis):
-    """Crashes the others one by one, each after the last one's repair. It must be a job's last fault."""
-    spared = n.random.choice(n.survivors) // n.shape.ranks_per_node
-    for node in sorted(set(n.nodes_up) - {spared}):
-        n.await_recovery()
-        old = n.cluster.processes_on([node])
-        crash(n, "leave_one_node", [node], old)
-        await_end_of(n, [node], old, restarted=False)
-    n.await_rounds("the last node to go on alone")
-    n.log(note="alone")
-    n.await_rounds("the last node to go on alone")
+def trouble_at_unseal(n: Nemesis):
+    """Gets of the sealed segment are under way then, and their blocks are about to be rewritten."""
+    nodes, pause = [any_node(n)], n.random.random() < 0.6
+    processes = n.cluster.processes_on(nodes)
+    _await_all_in(n, "allreduce")  # The collective before it.
+    time.sleep(n.random.uniform(0, 0.002))
+    if pause:
+        with paused(n, "pause_at_unseal", "silence", processes, nodes=nodes):
+            time.sleep(any_length(n))
+    else:
+        reset_connections(n)

@@ -97,7 +97,7 @@ def kill_machine(n: Nemesis):
     await_end_of(n, nodes, old, restarted=True)
 
 
-def _outlast_expel(n: Nemesis, nodes: list[int], silence) -> None:
+def outlast_expel(n: Nemesis, nodes: list[int], silence) -> None:
     if not n.can_spare(nodes) or not set(n.cluster.ranks_on(nodes)) - n.failed:
         return
     old = n.cluster.processes_on(nodes)
@@ -109,10 +109,10 @@ def _outlast_expel(n: Nemesis, nodes: list[int], silence) -> None:
 
 def expel_by_pause(n: Nemesis):
     nodes = [any_node(n)]
-    _outlast_expel(n, nodes, paused(n, "expel_by_pause", "silence", n.cluster.processes_on(nodes), nodes=nodes))
+    outlast_expel(n, nodes, paused(n, "expel_by_pause", "silence", n.cluster.processes_on(nodes), nodes=nodes))
 
 
 def expel_by_cut(n: Nemesis):
     machine, *others = shuffled_machines(n)
     links = between([machine], [*others, "store"])
-    _outlast_expel(n, n.cluster.nodes_on(machine), cut_off(n, "expel_by_cut", "silence", [machine], links))
+    outlast_expel(n, n.cluster.nodes_on(machine), cut_off(n, "expel_by_cut", "silence", [machine], links))

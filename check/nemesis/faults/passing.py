@@ -42,7 +42,7 @@ def reset_connections(n: Nemesis, seconds: float | None = None):
         struck()
         count = 0
         while time.monotonic() < deadline:
-            count += sum(process.reset_connections(lambda: dice.random() < share) for process in processes)
+            count += sum(process.reset_connections(lambda _: dice.random() < share) for process in processes)
             time.sleep(dice.uniform(0, 0.04))
     n.log(note="resets", count=count)
 
@@ -102,14 +102,14 @@ def pause_nodes_in_turn(n: Nemesis):
 
 
 @contextmanager
-def cut_off(n: Nemesis, kind: str, effect: str, machines: list[int], links: set[tuple]):
+def cut_off(n: Nemesis, kind: str, effect: str, machines: list[int], links: set[tuple], only=("",), **facts):
     nodes = [node for machine in machines for node in n.cluster.nodes_on(machine)]
-    with n.fault(kind, effect, nodes=nodes, links=sorted(links, key=str)) as struck:
+    with n.fault(kind, effect, nodes=nodes, links=sorted(links, key=str), only=only, **facts) as struck:
         name = f"cut{n.count}"
-        n.cluster.network.cut(name, links)
+        n.cluster.network.cut(name, links, only)
         struck()
         yield
-        n.cluster.network.heal(name, links)
+        n.log(note="dropped", by=kind, **n.cluster.network.heal(name, links))
 
 
 def between(these, those) -> set[tuple]:

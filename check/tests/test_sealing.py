@@ -1,0 +1,48 @@
+from .story import Story
+
+
+class Sealing(Story):
+    def late_get(self, version, **results):
+        seen = [[0, version, version, 0, version]]
+        self.call(1, "read", 3, 7, segment="sealed", block="small", target=3, seen=seen, steps=True, **results)
+
+    def setUp(self):
+        super().setUp()
+        self.write(0, 1, version=1, segment="sealed")
+        self.collective(2, index=0, name="seal")
+        self.collective(4, index=1, name="unseal")
+        self.write(0, 5, version=2, segment="sealed")
+        self.collective(6, index=2, name="seal")
+
+    def test_a_late_get_gives_the_bytes_of_its_own_sealing(self):
+        self.late_get(1)
+        self.read(2, 6.5, 2, segment="sealed")
+        self.breaks()
+        self.late_get(2)
+        self.breaks("sealed")
+
+    def test_unsealing_waits_for_gets(self):
+        self.late_get(1, outlived_unseal=True)
+        self.breaks("sealed")
+
+
+class Bursts(Story):
+    def burst(self, **results):
+        self.call(0, "write", 1, 2, segment="mirrored", block="small", target=3, first=1, version=9, **results)
+
+    def test_a_burst_stands_for_its_versions_and_no_more(self):
+        self.burst(wrong=0)
+        self.read(1, 1.5, 4)
+        self.breaks()
+        self.read(1, 3, 10)
+        self.breaks("refused")
+
+    def test_a_flush_covers_the_whole_burst(self):
+        self.burst(wrong=0)
+        self.call(0, "flush", 3, 4, target=3)
+        self.read(1, 5, 8)
+        self.breaks("flushed")
+
+    def test_its_gets_show_its_accumulates(self):
+        self.burst(wrong=1)
+        self.breaks("own-writes")
