@@ -14,6 +14,15 @@ void LateGets::issue(const Range& range) {
   gets_.pop_back();
 }
 
+void LateGets::abandon_latest() {
+  if (gets_.empty()) return;
+  Get& get = gets_.back();
+  get.call.returned(recorded("abandon", Json::object(), [&] { return ferry_abandon(&get.request); }));
+  std::ranges::fill(get.words, -1);
+  abandoned_.push_back(std::move(get.words));
+  gets_.pop_back();
+}
+
 void LateGets::collect(bool unsealed) {
   for (Get& get : gets_) {
     int finished = 0;
@@ -26,6 +35,9 @@ void LateGets::collect(bool unsealed) {
     get.call.returned(status, results);
   }
   gets_.clear();
+  for (const std::vector<Word>& words : abandoned_)
+    if (std::ranges::any_of(words, [](Word word) { return word != -1; })) note("late_reply");
+  abandoned_.clear();
 }
 
 }  // namespace check

@@ -10,6 +10,8 @@ namespace check {
 class LateGets {
  public:
   void issue(const Range& range);
+  // Gives up the latest, whose buffer must then stay untouched.
+  void abandon_latest();
   // `unsealed` says that ferry_unseal has returned since they were issued, so that they must have finished.
   void collect(bool unsealed);
 
@@ -21,6 +23,7 @@ class LateGets {
     ferry_request request{};
   };
   std::deque<Get> gets_;
+  std::vector<std::vector<Word>> abandoned_;
 };
 
 }  // namespace check

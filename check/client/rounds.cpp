@@ -100,6 +100,7 @@ void Rounds::issue_late_gets(std::uint64_t rewritten_in) {
     const int target = worker_.any_rank();
     for (int i = 0; i < kTilesRewritten; ++i)
       for (const int writer : {target, opposite(target)}) late_gets_.issue({&tile(rewritten_in, i), target, writer});
+    if (worker_.one_in(3)) late_gets_.abandon_latest();
   }
 }
 

@@ -79,7 +79,9 @@ class Network:
         dropped = Counter()
         for end in {to for _, to in links}:
             listing = self._at(end).run("sh", "-c", f"nft list table ip {name} && nft delete table ip {name}").stdout
-            dropped.update({name: int(count) for name, count in re.findall(r"(tcp|udp) counter packets (\d+)", listing)})
+            dropped.update(
+                {name: int(count) for name, count in re.findall(r"(tcp|udp) counter packets (\d+)", listing)}
+            )
         return dropped
 
     def _at(self, end) -> Namespace:
