@@ -4,10 +4,10 @@
 namespace ferry {
 
 // A contiguous piece is taken block by block, if no element straddles two. A strided one must lie within one block.
-bool Transfers::divert(const Write& write, const Piece& piece, Partials& partials, const Emit& emit) {
+bool Transfers::divert(const Write& write, const Piece& piece, Partials& partials, bool& timed_out, const Emit& emit) {
   const auto type = ferry_type(write.model.type);
   const auto slot_at = [&](std::uint64_t offset) {
-    return partials.slot_for(owner_of(write.shard), offset / kBlockBytes, type);
+    return partials.slot_for(owner_of(write.shard), offset / kBlockBytes, type, timed_out);
   };
   const auto emit_to = [&](const Partials::Slot& slot, std::span<Rows> rows, std::uint32_t bytes) {
     Write partial = write;

@@ -49,13 +49,16 @@ Partials::Partials(const Attachment& attachment, Ledger& ledger, Transfers& tran
       scratch_(scratch),
       known_(plan_.sets) {}
 
-std::optional<Partials::Slot> Partials::slot_for(Rank target, std::uint64_t block, ferry_type type) {
+std::optional<Partials::Slot> Partials::slot_for(Rank target, std::uint64_t block, ferry_type type, bool& timed_out) {
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return std::nullopt;
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;
   const SlotKey key{SlotKey::ready, type, block, raw(target)};
   const std::uint32_t set = scramble(key.address()) % plan_.sets;
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_.id.load())));
-  if (hot && !known_way(set, key) && !is_full(set)) look_or_claim(set, key);
+  if (hot && !known_way(set, key) && !is_full(set) && !timed_out && !stalled_) {
+    const Status status = look_or_claim(set, key);
+    if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT) stalled_ = timed_out = true;
+  }
   const auto way = known_way(set, key);
   if (!way) return std::nullopt;
   if (!used_) used_ = true;
@@ -86,25 +89,29 @@ bool Partials::is_full(std::uint32_t set) const {
   return std::ranges::none_of(known_[set], [](const auto& word) { return word == 0; });
 }
 
-// Whatever goes wrong here, the accumulate simply travels home.
-void Partials::look_or_claim(std::uint32_t set, SlotKey key) {
+// Whatever goes wrong here, the block simply goes on without a slot.
+Status Partials::look_or_claim(std::uint32_t set, SlotKey key) {
   const std::unique_lock only_thread(claiming_, std::try_to_lock);
   const SetPlace place = place_of(scratch_, plan_.hosts, set);
   SetKeys keys;
-  if (!only_thread || !place.exists()) return;
-  if (transfers_.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr) != FERRY_OK) return;
+  if (!only_thread || !place.exists()) return FERRY_OK;
+  if (const Status status = transfers_.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr)) return status;
   for (std::uint32_t way = 0; way < kWays; ++way)
     if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
   for (std::uint32_t way = 0; way < kWays; ++way) {
-    if (keys[way].state != SlotKey::free && keys[way].address() == key.address() && keys[way].type == key.type) return;
+    if (keys[way].state != SlotKey::free && keys[way].address() == key.address() && keys[way].type == key.type) break;
     if (keys[way].state != SlotKey::free) continue;
-    if (claim(place, way, key) && prepare(place, way, key)) known_[set][way] = key.word();
-    return;
+    bool won = false;
+    if (const Status status = claim(place, way, key, won); !won) return status;
+    if (const Status status = prepare(place, way, key)) return status;
+    known_[set][way] = key.word();
+    break;
   }
+  return FERRY_OK;
 }
 
 // A claim that times out, or whose rank dies, wastes its slot and does no other harm.
-bool Partials::claim(const SetPlace& place, std::uint32_t way, SlotKey key) {
+Status Partials::claim(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
   key.state = SlotKey::claimed;
   const Action reserve{
       .segment = scratch_.id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
@@ -119,29 +126,31 @@ bool Partials::claim(const SetPlace& place, std::uint32_t way, SlotKey key) {
   lock.unlock();
   std::int64_t old = -1;
   RequestId swapping{};
-  if (transfers_.errand(place.host.shard, reserve, reserving, patience) == FERRY_OK)
-    transfers_.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
+  Status status = transfers_.errand(place.host.shard, reserve, reserving, patience);
+  if (status == FERRY_OK)
+    status = transfers_.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
   lock.lock();
-  bool done = true;
   for (const RequestId request : {swapping, reserving}) {
-    if (request != RequestId::none) done = done && is_done(ledger_.wait(lock, request, patience));
+    if (request != RequestId::none && is_done(status)) status = ledger_.wait(lock, request, patience);
     if (ledger_.is_open(request)) ledger_.abandon(request);
   }
-  return done && old == 0;
+  won = is_done(status) && old == 0;
+  return status;
 }
 
 // Nothing is waited for: these writes and this rank's accumulates apply in order, and other ranks see the key only
 // once it is durable.
-bool Partials::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
+Status Partials::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
   const auto type = ferry_type(key.type);
   const std::uint64_t blank = size_of(type) == 8
                                   ? untouched<std::uint64_t>(scratch_, type)
                                   : untouched<std::uint32_t>(scratch_, type) * std::uint64_t{0x1'0000'0001};
   if (blank != 0) {
     const std::vector<std::uint64_t> block(kBlockBytes / sizeof blank, blank);
-    if (transfers_.put(place.host, Patch(block.data(), place.sum(way), kBlockBytes)) != FERRY_OK) return false;
+    if (const Status status = transfers_.put(place.host, Patch(block.data(), place.sum(way), kBlockBytes)))
+      return status;
   }
-  return transfers_.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key)) == FERRY_OK;
+  return transfers_.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key));
 }
 
 }  // namespace ferry

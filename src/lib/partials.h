@@ -25,8 +25,9 @@ class Partials {
 
   Partials(const Attachment& attachment, Ledger& ledger, Transfers& transfers, PartialPlan plan, Segment& scratch);
 
-  // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
-  std::optional<Slot> slot_for(Rank target, std::uint64_t block, ferry_type type);
+  // Counts an accumulate into the block, and gives the slot that it should go to instead, if any. Finding a new
+  // one may take a whole timeout, and a call has only one: `timed_out` forbids that, and is set when it has happened.
+  std::optional<Slot> slot_for(Rank target, std::uint64_t block, ferry_type type, bool& timed_out);
 
   const PartialPlan& plan() const { return plan_; }
   Segment& scratch() const { return scratch_; }
@@ -36,9 +37,9 @@ class Partials {
   bool is_hot(std::uint64_t hash) const;
   std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
   bool is_full(std::uint32_t set) const;
-  void look_or_claim(std::uint32_t set, SlotKey key);
-  bool claim(const SetPlace& place, std::uint32_t way, SlotKey key);
-  bool prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
+  Status look_or_claim(std::uint32_t set, SlotKey key);
+  Status claim(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
+  Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
   const Attachment& attachment_;
   Ledger& ledger_;
@@ -48,6 +49,7 @@ class Partials {
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
   std::mutex claiming_;
   std::atomic<bool> used_ = false;
+  std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.
 };
 
 // The bits of a slot's element to which nothing has been added. No exact sum is ever -0, so the fold can tell an

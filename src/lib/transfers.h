@@ -78,7 +78,7 @@ class Transfers {
 
   using Emit = std::function<bool(const Write&, const Piece&)>;
   Status write(const Write& write, const Patch& patch, Partials* partials = nullptr);
-  static bool divert(const Write& write, const Piece& piece, Partials& partials, const Emit& emit);
+  static bool divert(const Write& write, const Piece& piece, Partials& partials, bool& timed_out, const Emit& emit);
   Status write_piece(const Write& write, const Piece& piece);
   Status keep_order(Lock& lock, ShardId shard);
   void write_unlogged(DirectPath& path, const Write& write, const Piece& piece);

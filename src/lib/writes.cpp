@@ -46,11 +46,14 @@ Status Transfers::admit_write(ShardId shard) {
 Status Transfers::write(const Write& whole, const Patch& patch, Partials* partials) {
   Status status = admit_write(whole.shard);
   if (status != FERRY_OK) return status;
-  bool accepted = false, deferring = false;
+  bool accepted = false, deferring = false, timed_out = false;
   const auto emit = [&](const Write& write, const Piece& piece) {
-    for (;; deferring = false) {
-      if (!deferring) status = write_piece(write, piece);
-      deferring = accepted && status == FERRY_ERR_UNREACHABLE;
+    for (;; deferring = timed_out = false) {
+      if (!deferring)
+        status = timed_out ? explain(FERRY_ERR_UNREACHABLE, "no answer from the holders of this node's partial sums")
+                           : write_piece(write, piece);
+      timed_out = status == FERRY_ERR_UNREACHABLE;
+      deferring = accepted && timed_out;
       accepted |= status == FERRY_OK;
       if (!deferring || defer(write, piece)) return deferring || status == FERRY_OK;
       // With no memory for a copy, waiting is all that is left.
@@ -60,7 +63,7 @@ Status Transfers::write(const Write& whole, const Patch& patch, Partials* partia
     }
   };
   patch.cut([&](const Piece& piece) {
-    return partials ? divert(whole, piece, *partials, std::ref(emit)) : emit(whole, piece);
+    return partials ? divert(whole, piece, *partials, timed_out, std::ref(emit)) : emit(whole, piece);
   });
   return deferring ? explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(whole.shard)) : status;
 }

@@ -18,6 +18,11 @@ Shape ring(int nodes, int ranks_per_node) {
       nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=2"}};
 }
 
+Shape without_failover() {
+  return {
+      4, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=2"}};
+}
+
 ferry_address block(ferry_segment segment, int number) {
   return {segment, number % ferry_size(), number / ferry_size() * kBlock};
 }
@@ -66,10 +71,53 @@ TEST(Phase, KeepsAHotBlockOffItsHome) {
   job.on(1, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, kBlock, 100)); });
 }
 
+// Finding a slot for a hot block waits for the node's own mirror. Each block of the call used to wait anew.
+TEST(Phase, AnAccumulateIntoManyHotBlocksTimesOutOnce) {
+  Job job(without_failover());
+  const ferry_address sums = {job.allocate(8 * kPart), 0, 0};
+  job.on_all([=] { begin(sums.segment); });
+  job.on(2, [=] {
+    for (int i = 0; i < 2; ++i) add_pattern(sums, kPart, 1);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.pause_agent(3);
+  job.on(2, [=] {
+    const std::vector<uint64_t> words = pattern(kPart, 1);
+    expect_timeout(FERRY_ERR_UNREACHABLE,
+                   [&] { return ferry_accumulate(sums, words.data(), kPart, FERRY_INT64, nullptr, nullptr); });
+    add_pattern(sums, kPart, 1), flush(0);  // It now travels home, and needs no mirror of this node's.
+  });
+  job.resume(3);
+  job.on_all([=] {
+    EXPECT_OK(end(sums.segment));
+    EXPECT_TRUE(holds_pattern(sums, kPart, 3));
+  });
+}
+
+// Its first block is cold and was accepted, so the rest must follow.
+TEST(Phase, AnAccumulateThatTimesOutAtAHotBlockIsStillAppliedWhole) {
+  Job job(without_failover());
+  const ferry_address cold = {job.allocate(8 * kPart), 0, 0}, hot = {cold.segment, 0, kPart / 2};
+  job.on_all([=] { begin(cold.segment); });
+  job.on(2, [=] {
+    for (int i = 0; i < 2; ++i) add_pattern(hot, kPart / 2, 0);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.pause_agent(3);
+  job.on(2, [=] {
+    const std::vector<uint64_t> words = pattern(kPart, 1);
+    expect_timeout(FERRY_ERR_TIMEOUT,
+                   [&] { return ferry_accumulate(cold, words.data(), kPart, FERRY_INT64, nullptr, nullptr); });
+  });
+  job.resume(3);
+  job.on_all([=] {
+    EXPECT_OK(end(cold.segment));
+    EXPECT_TRUE(holds_pattern(cold, kPart, 1));
+  });
+}
+
 TEST(Phase, AFlushOfTheTargetWaitsForTheMirrorOfItsPartialSum) {
-  Job job({4,
-           1,
-           {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=2"}});
+  Job job(without_failover());
   const ferry_segment segment = job.allocate(kPart);
   job.on_all([=] { begin(segment); });
   job.on(2, [=] {
