@@ -13,3 +13,5 @@ target_link_libraries(halcyon_job_test PRIVATE fmt::fmt GTest::gmock GTest::gtes
 target_compile_definitions(halcyon_job_test PRIVATE FERRY_PROGRAM="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry"
   HALCYON_PROGRAM="$<TARGET_FILE:halcyon>" SABOTAGED_PROGRAM="$<TARGET_FILE:halcyon_sabotaged>")
 gtest_discover_tests(halcyon_job_test NO_PRETTY_VALUES PROPERTIES TIMEOUT 120)
+gtest_discover_tests(halcyon_job_test TEST_PREFIX no_partial_sums. NO_PRETTY_VALUES
+  PROPERTIES TIMEOUT 120 ENVIRONMENT FERRY_PHASE_NODES=8)

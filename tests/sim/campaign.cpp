@@ -5,8 +5,8 @@
 namespace ferry::sim {
 namespace {
 
-Config draw_config(Random& random, std::uint64_t seed) {
-  Config config{.datagrams = seed % 3 != 0};
+Config draw_config(Random& random, bool datagrams) {
+  Config config{.datagrams = datagrams};
   config.node_of.clear();
   // A collective's tree has a third level only from ten nodes on.
   const std::uint32_t nodes =
@@ -151,9 +151,9 @@ void add_up(Cluster& cluster, Coverage& total) {
 
 }  // namespace
 
-std::string run_seed(std::uint64_t seed, bool tracing, Coverage& coverage) {
+std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
   Random random(~seed);
-  Cluster cluster(draw_config(random, seed), seed, tracing);
+  Cluster cluster(draw_config(random, datagrams), seed, tracing);
   const Config& config = cluster.config;
   cluster.world.trace("ranks on nodes {}; {} lanes; lease {} ms, expel {} ms; window {}, quota {}",
                       fmt::join(config.node_of, " "), config.rules.lanes, kLease / 1ms, config.rules.expel / 1ms,

@@ -13,6 +13,6 @@ struct Coverage {
 };
 
 // Returns the first broken promise, or nothing. Adds to `coverage`.
-std::string run_seed(std::uint64_t seed, bool tracing, Coverage& coverage);
+std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 
 }  // namespace ferry::sim

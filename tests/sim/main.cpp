@@ -31,6 +31,7 @@ struct Board {
 
 struct Campaign {
   std::uint64_t last, most_failures;
+  bool datagrams;
   Board& board;
 
   void report(std::uint64_t seed, const std::string& violation) const {
@@ -43,8 +44,8 @@ struct Campaign {
     if (const pid_t pid = fork(); pid != 0) return void(worker.pid = pid);
     while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
       alarm(kSecondsPerSeed);
-      if (const std::string violation = run_seed(worker.seed, false, worker.coverage); !violation.empty())
-        report(worker.seed, violation);
+      const std::string violation = run_seed(worker.seed, datagrams, false, worker.coverage);
+      if (!violation.empty()) report(worker.seed, violation);
     }
     std::exit(0);
   }
@@ -86,15 +87,17 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
   std::string seeds = "1..1000";
   unsigned jobs = 1;
+  bool datagrams = true;
   const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
   app.add_option("--failures", most_failures, "Stop after this many failing seeds")->capture_default_str();
+  app.add_flag("!--no-datagrams", datagrams, "Let no datagram pass, as within one machine");
   CLI11_PARSE(app, argc, argv);
 
   if (*replay) {
     Coverage coverage{};
-    return run_seed(seed, true, coverage).empty() ? 0 : 1;
+    return run_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
   }
   if (std::sscanf(seeds.c_str(), "%lu..%lu", &first, &last) != 2 || first > last)
     return app.exit(CLI::ValidationError("--seeds", "expected FIRST..LAST"));
@@ -102,7 +105,7 @@ int main(int argc, char** argv) {
   void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Board& board = *new (shared) Board{first};
   const Instant start = Clock::now();
-  Campaign{last, most_failures, board}.run(jobs);
+  Campaign{last, most_failures, datagrams, board}.run(jobs);
   print_totals(board, Clock::now() - start);
   return board.failures == 0 ? 0 : 1;
 }

@@ -20,7 +20,10 @@ class Regression : public Scenario {
     all(alloc);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Regression, testing::Range(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, Regression, testing::Combine(kSeeds, testing::Bool()));
+
+using WithDatagrams = Scenario;
+INSTANTIATE_TEST_SUITE_P(Seeds, WithDatagrams, testing::Combine(kSeeds, testing::Values(true)));
 
 TEST_P(Regression, JobStartsWithItsOwnRulesAndWholeCopiesAfterAnEarlyRestart) {
   start_with_n0_restarted();
@@ -279,7 +282,7 @@ TEST_P(Regression, NodeThatIsStillSharingItsOnlyCopiesIsNotExpelledEarly) {
   EXPECT_NE(placement(r0).phase, Phase::lost);
 }
 
-TEST_P(Regression, NodeWhoseConnectionsBackOffKeepsItsShardsAndLeases) {
+TEST_P(WithDatagrams, NodeWhoseConnectionsBackOffKeepsItsShardsAndLeases) {
   start();
   for (NodeId other : {n1, n2}) job->network.back_off(n0, other, 6 * kLease);
   for (int step = 0; step < 48; ++step) {
@@ -291,7 +294,7 @@ TEST_P(Regression, NodeWhoseConnectionsBackOffKeepsItsShardsAndLeases) {
 
 TEST_P(Regression, RepeatedPingsHardlyPutOffATakeoverInAOneWayCut) {
   start();
-  pass(kLease * GetParam() / 40);
+  pass(kLease * seed() / 40);
   for (NodeId other : {n1, n2}) {
     job->cut(other, n0, kLong);
     job->network.back_off(n0, other, kLong);  // Nothing that it sends is acknowledged.

@@ -1,5 +1,5 @@
 // A fixed story, told on the simulator's rig. The model checks every step, and the whole audit follows at the end.
-// Each story runs under several seeds, which vary its timing. SIM_TRACE=1 prints it.
+// Each story runs under several seeds, which vary its timing, with and without datagrams. SIM_TRACE=1 prints it.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -12,10 +12,17 @@ inline constexpr NodeId n0{0}, n1{1}, n2{2};
 inline constexpr Rank r0{0}, r1{1}, r2{2}, r3{3}, r4{4};
 inline constexpr Duration kLong = 20 * kLease;  // Outlasts a story, and yet expels nobody.
 
-class Scenario : public testing::TestWithParam<int> {
+inline const auto kSeeds = testing::Range(1, 11);
+
+class Scenario : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
+  int seed() const { return std::get<int>(GetParam()); }
+
   // By default r0 and r1 are on n0, r2 and r3 on n1, and r4 on n2. The shard of r0 is mirrored on n1.
-  void build(Config config = {.node_of = {0, 0, 1, 1, 2}}) { job.emplace(config, GetParam(), getenv("SIM_TRACE")); }
+  void build(Config config = {.node_of = {0, 0, 1, 1, 2}}) {
+    config.datagrams = std::get<bool>(GetParam());
+    job.emplace(config, seed(), getenv("SIM_TRACE"));
+  }
   void start(Config config = {.node_of = {0, 0, 1, 1, 2}}) {
     build(config);
     all(Order::alloc);

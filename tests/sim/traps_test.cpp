@@ -6,7 +6,7 @@ namespace {
 
 using enum Order::What;
 using Trap = Scenario;
-INSTANTIATE_TEST_SUITE_P(Seeds, Trap, testing::Range(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, Trap, testing::Combine(kSeeds, testing::Bool()));
 
 TEST_P(Trap, RankOnADeposedPrimaryDoesNotReadStaleMemory) {
   start();
