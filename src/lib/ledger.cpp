@@ -31,6 +31,7 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   flight->slot = *slot;
   flight->owed = shard;
   flight->old = nullptr;
+  flight->warning = FERRY_OK;
   flight->rows.clear();
   flight->line.reset();
   flight->shortcut = nullptr;
@@ -94,6 +95,7 @@ void Ledger::land(Flight& flight) {
   if (flight.is_write()) {
     count_write(flight, -1);
     if (flight.use != Flight::Use::errand) note(flight.owed, status);
+    if (done.result.value == Flight::kAppliedHere) note(flight.owed, flight.warning);
   }
   if (flight.request != RequestId::none) {
     Request& owner = request(flight.request);

@@ -33,6 +33,10 @@ struct Flight {
   Use use;
   RequestId request;
   std::int64_t* old;  // For an atomic.
+  // What a direct exact sum met. It counts only if the op comes back with the value kAppliedHere: otherwise this node's
+  // copy had been deposed, and may have held anything, and the result is that of the copy where it was applied anew.
+  Status warning;
+  static constexpr std::int64_t kAppliedHere = 1;
   std::vector<Rows> rows;
   std::optional<CacheKey>
       line;            // A read fetches this whole line, of which `rows` are a part, and offers it to the cache.

@@ -137,11 +137,12 @@ void Transfers::hand_over(Flight& flight, RequestId request) {
                       !(action.has(Action::mergeable) && ledger_.repeats(shard, action)) &&
                       try_lock_briefly(path, stripes_of(action, payload));
   if (direct && is_atomic(action.verb)) op.result.value = old_value(action, path.base());
+  if (direct && action.has(Action::exact)) op.result.value = Flight::kAppliedHere;
   if (direct && path.begin_write(&op)) {
     const Result result = apply(action, payload, path.base());
     path.end_write();
     attachment_.ring(attachment_.channel_of(shard));
-    ledger_.note(flight.owed, Status(result.status));
+    flight.warning = Status(result.status);
     return ledger_.launched(flight, Flight::Use::direct_write, request);
   }
   attachment_.submit(op, attachment_.channel_of(shard));

@@ -1,4 +1,5 @@
 // Nodes that go away and come back, from a pause or from empty. Node n starts out mirrored on node n + 1.
+#include <bit>
 #include <csignal>
 #include <thread>
 
@@ -43,6 +44,28 @@ TEST(Pause, OfAnAgentAloneWhileItsRanksKeepWriting) {
   }
   load.stop();
   load.audit();
+}
+
+// A rank goes on adding to its node's copy after that was deposed. Only the copy that counts may say what left its
+// range.
+TEST(Pause, AWarningComesFromTheCopyThatTheSumEndsUpIn) {
+  Job job(ring(3, 1));
+  const ferry_address sum = {job.allocate(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1}), 0, 0};
+  static constexpr double kLarge = 0x1.8p52;
+  const auto store = [=](double value) { put(sum, std::bit_cast<uint64_t>(value)), flush(0); };
+  const auto add = [=] { EXPECT_OK(ferry_accumulate(sum, &kLarge, 8, FERRY_DOUBLE, nullptr, nullptr)); };
+  for (const double deposed : {kLarge, 0.0}) {
+    job.await_home(sum, 2);
+    job.on(0, [=] { store(deposed); });
+    job.pause_agent(0);
+    job.on(2, [=] { store(kLarge - deposed); });
+    job.on(0, add);
+    job.resume(0);
+    job.on(0, [=] {
+      EXPECT_STATUS(patiently(ferry_fence), deposed == 0 ? FERRY_ERR_INEXACT : FERRY_OK);
+      EXPECT_EQ(std::bit_cast<double>(get(sum)), 2 * kLarge - deposed);
+    });
+  }
 }
 
 // Pauses of about one lease end at every stage of a takeover.
