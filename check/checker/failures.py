@@ -2,7 +2,7 @@
 
 from .cells import accepted, flushes
 from .collectives import first_reports
-from .history import DONE, NEVER, Call, History, Violation, group
+from .history import DONE, NEVER, Call, Fault, History, Violation
 
 ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", "EXPELLED"}
 COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read"}
@@ -115,22 +115,26 @@ def _first_crash(history, crashes, rank) -> float:
 
 
 def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:
-    """It takes two crashes, with no write between them that was confirmed as mirrored, and no end of the repairs."""
-    proofs = flushes(history)
-    writes = group((w for w in history.of("write") if accepted(w) and w.segment != "unmirrored"), lambda w: w.target)
-    repaired = [note["t"] for note in history.notes["repaired"]]
-
-    def mirrored_between(target, begin, end):
-        flushed = (proofs[w.rank, target].first_for(w) for w in writes[target] if history.before(begin, w))
-        return any(flush and flush.status == "OK" and flush.end + history.settings.skew < end for flush in flushed)
-
+    """It takes two crashes, with no new mirror between them."""
     gone = dict.fromkeys(history.ranks, NEVER)
     for first, second in zip(crashes, crashes[1:]):
-        if not any(first.struck < time < second.start for time in repaired):
-            for target in history.ranks:
-                if not mirrored_between(target, first.struck, second.start):
-                    gone[target] = min(gone[target], second.start)
+        for target in maybe_unrepaired(history, first, second.start):
+            gone[target] = min(gone[target], second.start)
     return gone
+
+
+def maybe_unrepaired(history: History, crash: Fault, until: float) -> list[int]:
+    """The targets with no write since the crash that was confirmed as mirrored, unless the repairs had ended."""
+    if any(crash.struck < note["t"] < until for note in history.notes["repaired"]):
+        return []
+    proofs = flushes(history)
+
+    def mirrored(target):
+        writes = (w for w in history.at(target, "write") if accepted(w) and w.segment != "unmirrored")
+        flushed = (proofs[w.rank, target].first_for(w) for w in writes if history.before(crash.struck, w))
+        return any(flush and flush.status == "OK" and flush.end + history.settings.skew < until for flush in flushed)
+
+    return [target for target in history.ranks if not mirrored(target)]
 
 
 def _memory_of(call: Call):

@@ -1,5 +1,6 @@
 """The promises about time. A process is never blamed for time in which it did not run."""
 
+from .failures import maybe_unrepaired
 from .history import DONE, NEVER, SECOND, SLACK, TIMED_OUT, History, Violation, group
 from .holds import KeptMutexes
 
@@ -74,8 +75,16 @@ def check_takeover(history: History):
         if len({history.node_of[rank] for rank in others if not history.doomed(rank, fault.healed)}) < 2:
             continue
         for target in history.ranks:
-            if not any(g.rank in others and fault.healed - SLACK < g.end < fault.healed for g in gets[target]):
+            if any(g.rank in others and fault.healed - SLACK < g.end < fault.healed for g in gets[target]):
+                continue
+            if not _may_silence_only_copy(history, fault, target):
                 yield Violation("carry-on", f"nobody else could read rank {target}'s mirrored memory", (fault,))
+
+
+def _may_silence_only_copy(history, fault, target) -> bool:
+    """A crash that has not been repaired yet is a second fault, though it is over in an instant."""
+    crashes = [f for f in history.faults if f.effect == "destroy" and f.start < fault.start]
+    return fault.effect == "silence" and bool(crashes) and target in maybe_unrepaired(history, crashes[-1], fault.start)
 
 
 def check_progress(history: History):

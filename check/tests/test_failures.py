@@ -98,6 +98,24 @@ class Waiting(Story):
         self.read(0, 10, 0)
         self.breaks()
 
+    def silence_after_a_crash(self):
+        self.crash(3, 1)
+        self.fault("silence", 5, 15, nodes=[2])
+        for target in (0, 1, 2):
+            self.call(0, "read", 13, 14, segment="mirrored", target=target)
+        self.breaks()  # Node 2 may hold the only copy of rank 3's memory.
+
+    def test_they_do_after_a_crash_once_the_repairs_have_ended(self):
+        self.silence_after_a_crash()
+        self.faults.append({"note": "repaired", "t": 3e9})
+        self.breaks("carry-on")
+
+    def test_they_do_after_a_crash_once_a_write_was_mirrored_again(self):
+        self.silence_after_a_crash()
+        self.write(0, 2, version=1)
+        self.call(0, "flush", 3, 4, target=3)
+        self.breaks("carry-on")
+
     def test_survivors_finish(self):
         self.call(0, "fence", 1, None)
         self.dead.add(0)
