@@ -109,6 +109,50 @@ the two slow ones had after the crash; none that timed out began in the first 2.
 locks, which wait while a mutex changes hands, the slowest timeout was one atomic's, at 11.1 s. Judging took 2 minutes
 on 12 processes, since the rules, and the cells of each target, are now judged in parallel.
 
+## Checked a third time, at 2f9f073
+
+The load gained gets of sealed 64 KiB blocks that are collected after the unsealing, and bursts of small two-way traffic.
+The faults gained blocking only TCP or only UDP, resetting or cutting one of a pair's two connections, and an ending in
+which the last two nodes lose touch. The new rules are `sealed`, `needless-failover`, and more of `unprotected`. The
+implementation was read only afterwards, to diagnose the violations below. The machine's load was up to about 40.
+
+| Library | Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| 45921e2 | machines, 4000-4003 and 4100-4109 | 174 | 3.3 million | clean |
+| 58d0db0 | both short runs; machines, 4400-4431 | 115 | 2.2 million | **`deadline`, in 2 jobs** |
+| d17664e | local, 6000-6013 | 199 | 2.5 million | clean |
+| d17664e | machines, 5000-5035 | 503 | 8.6 million | **`status`, in 1 job** |
+| 2f9f073 | local, 8000-8013 | 185 | 2.1 million | clean |
+| 2f9f073 | machines, 7000-7039 | 546 | 7.3 million | **`carry-on`, in 1 job;** the rule was wrong |
+| 2f9f073 | machines, 9000-9041 | 592 | 9.0 million | clean |
+| 2f9f073 | 8 virtual machines | 6 | 2.4 million | clean |
+
+No run showed wrong data. The three jobs that found bugs were run once more after their fixes, and were clean.
+
+- **An accumulate in a phase outlasted its timeout** (4409, and the short run): 6 s, where the timeout was 2 s. The
+  caller's node was cut off, and the call waited a whole timeout for a partial sum's slot, once for each hot block that it
+  touched. In the regression test that took 34 timeouts. Since d17664e the first ends the call, and the rank looks for no
+  more slots in that phase.
+- **A false `FERRY_ERR_INEXACT`** (5007). Just after its agent woke, a rank added to its node's copy of a shard that had
+  been taken over. The sum was applied again to the real copy, and was right there, but the warning came from the deposed
+  one. Probably that held the bytes of lent buffers that had been reused; a merely stale copy is enough to reproduce it.
+  Since 2f9f073 such a warning counts only if the write became durable in that copy. The price is a saved result for each
+  direct exact sum, as for an atomic; it was not measured.
+- **`carry-on` asked for the impossible** (7016). A shard's primary crashed, and its mirror was paused 0.45 s later, before
+  it had taken over. The rule took a crash to be over at once, and so the pause for a lone fault. Since 7e11e48 it excuses a
+  target after a crash until the repairs have ended or a write to it is confirmed as mirrored, which is the evidence that
+  `needless-loss` asks for. In that record this covers only the crashed node's two shards, and the record then passes.
+
+**Does the check see what it should?** All four planted bugs were caught by wrong data, in three jobs each, at 58d0db0
+(seed 4300) and at 2f9f073 (seed 4500). `sealed` caught the library of 32a5577, whose unsealing did not wait, 109 times in
+three jobs. Counters in the firewall showed that ordinary cuts drop datagrams too. In a build that counted calls of
+functions, two jobs moved replies to the other connection 11,208 times, and made 6,673 direct gets. They withdrew none, so
+the load now abandons some late gets. `needless-failover` and the new part of `unprotected` have failed only on hand-made
+histories.
+
+**The virtual machines** had the same shape, settings and six faults as before, with the same outcomes. The destroyed one
+was machine 0, etcd's leader. The clocks' offsets spanned 20 ms. Blocking one protocol or one connection was not tried there.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
