@@ -211,3 +211,22 @@ refuse. Each such block was fetched twice. A rank now asks for one only while it
 stricter. But a third of the seeds had lost their datagrams, and since `32a5577` the other seeds, the fixed scenarios and
 `tests/halcyon` with its 13 crashes had lost their runs without datagrams or partial sums. All now run both ways. The
 fuzzers run for 20 s instead of 10, since new targets and attacks share that time. No assertion or limit was loosened.
+
+## The last rule of the check and the last two fixes, read by someone else
+
+**`7e11e48`: the check was wrong, and the new rule was too wide.** In the record node 3 was killed, and node 5, the mirror
+of its rank 6, was paused 0.448 s later. The lease of 0.5 s had not run out: rank 7, mirrored elsewhere, was served again
+at 0.483 s. So nobody could serve rank 6, and it was served as soon as node 5 woke. But the new rule excused any memory
+with no confirmed write since the last crash, however long ago and wherever it lay. Now the faults must have ended within
+a lease and 3 s, the memory's home must be down, paused or just hit, and no get may have been served since the crashed
+node's leases ended. In that record it excuses rank 6 alone, where it had excused 6 and 7.
+
+**`2f9f073` loses no true warning.** The mark is saved, logged and repaired with the write's place in the duplicate
+filter, so it comes back exactly when the direct addition is the one that counts; a copy that applies the write anew
+gives its own status. A direct write is never merged, and `INEXACT` outranks `UNPROTECTED` on both paths. Saved results
+are dropped by the origin's next write, and are bounded by its ops in flight: a rank has 1,024, a third of them for one
+shard, so about 8 KiB for each rank against a message limit of 32 MiB. Their cost in time was not measured.
+
+**`d17664e` neither drops nor doubles a piece.** After a search for a slot times out, the next piece is refused if nothing
+was accepted, and is otherwise deferred with all that follow, which gives `TIMEOUT`. One blemish is left: that
+`TIMEOUT`'s message names the target, though it was this node's own mirror that was silent.

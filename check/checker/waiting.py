@@ -77,14 +77,28 @@ def check_takeover(history: History):
         for target in history.ranks:
             if any(g.rank in others and fault.healed - SLACK < g.end < fault.healed for g in gets[target]):
                 continue
-            if not _may_silence_only_copy(history, fault, target):
+            if not _may_silence_only_copy(history, fault, target, gets[target]):
                 yield Violation("carry-on", f"nobody else could read rank {target}'s mirrored memory", (fault,))
 
 
-def _may_silence_only_copy(history, fault, target) -> bool:
+def _may_silence_only_copy(history, fault, target, gets) -> bool:
     """A crash that has not been repaired yet is a second fault, though it is over in an instant."""
-    crashes = [f for f in history.faults if f.effect == "destroy" and f.start < fault.start]
-    return fault.effect == "silence" and bool(crashes) and target in maybe_unrepaired(history, crashes[-1], fault.start)
+    lease = history.settings.lease
+    earlier = [f for f in history.faults if f.start < fault.start and f.effect != "no_datagrams"]
+    crashes = [f for f in earlier if f.effect == "destroy"]
+    recent = [f for f in earlier if f.healed + lease + SLACK > fault.start]  # A repair gets as long as a takeover.
+    if fault.effect != "silence" or not crashes or not recent:
+        return False
+
+    home = history.node_of[target]
+    lives = [f for f in earlier if home in f.nodes and (history.destroys(f) or f.effect == "restart")]
+    is_down = bool(lives) and lives[-1].effect != "restart"
+    if not is_down and not any(home in f.nodes for f in (*recent, fault)):
+        return False  # Its home has a copy.
+    # Once the crashed node's leases are over, nothing is served until there is a new mirror.
+    if any(history.before(crashes[-1].struck + lease, get) and get.end < fault.healed - SLACK for get in gets):
+        return False
+    return target in maybe_unrepaired(history, crashes[-1], fault.start)
 
 
 def check_progress(history: History):

@@ -98,12 +98,29 @@ class Waiting(Story):
         self.read(0, 10, 0)
         self.breaks()
 
-    def silence_after_a_crash(self):
+    def silence_after_a_crash(self, start=5, unread=3, breaks=()):
+        """Node 2 may hold the only copy of rank 3's memory, or of its own."""
         self.crash(3, 1)
-        self.fault("silence", 5, 15, nodes=[2])
-        for target in (0, 1, 2):
+        self.fault("silence", start, 15, nodes=[2])
+        for target in {0, 1, 2, 3} - {unread}:
             self.call(0, "read", 13, 14, segment="mirrored", target=target)
-        self.breaks()  # Node 2 may hold the only copy of rank 3's memory.
+        self.breaks(*breaks)
+
+    def test_they_may_not_if_the_crashed_node_was_the_mirror(self):
+        self.silence_after_a_crash(unread=2)
+
+    def test_they_do_after_a_crash_if_the_memory_is_at_home_on_a_third_node(self):
+        self.silence_after_a_crash(unread=1, breaks=["carry-on"])
+
+    def test_they_do_long_after_a_crash(self):
+        self.silence_after_a_crash(start=7, breaks=["carry-on"])
+
+    def test_they_do_after_a_crash_once_the_memory_was_served_without_its_leases(self):
+        self.silence_after_a_crash()
+        self.read(0, 2, 0)
+        self.breaks()
+        self.read(0, 8, 0)
+        self.breaks("carry-on")
 
     def test_they_do_after_a_crash_once_the_repairs_have_ended(self):
         self.silence_after_a_crash()
