@@ -153,6 +153,25 @@ histories.
 **The virtual machines** had the same shape, settings and six faults as before, with the same outcomes. The destroyed one
 was machine 0, etcd's leader. The clocks' offsets spanned 20 ms. Blocking one protocol or one connection was not tried there.
 
+## Checked under the narrower `carry-on`, at 86507f0
+
+By someone who wrote neither ferry nor the check. The library is that of 2f9f073. Each set of seeds ran once.
+
+| Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|
+| machines, 11000-11041 | 569 | 9.9 million | clean |
+| local, 12000-12013 | 192 | 2.6 million | clean |
+| The last record of the 8 virtual machines, judged again with `--skew-ms 25` | 6 | 2.4 million | clean |
+| The record of 7016, judged again | 12 | 0.3 million | clean; only rank 6's memory is excused |
+
+The new runs had 72 lone pauses or cuts that were long enough for `carry-on`, and never needed the exemption.
+
+**86507f0 is at least as strict as 7e11e48:** it keeps each of that commit's conditions and adds three. It excuses a pause
+or a cut that follows a crash before the repair is known to have ended, when operations may wait. It is still wider than the
+model in two ways. The record does not say where mirrors are, so the silent node is assumed to hold the only copy. And any
+recent fault, even a reset, renews the time allowed for the repair of an old crash. Both matter only for memory that has
+served no get since the crashed node's leases ended, and has had no write confirmed as mirrored since the crash.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
