@@ -36,12 +36,13 @@ std::optional<T> receive_with_descriptors(int socket, std::vector<Fd>& descripto
   alignas(cmsghdr) char control[CMSG_SPACE(kMaxDescriptors * sizeof(int))];
   msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
   descriptors.clear();
-  if (TEMP_FAILURE_RETRY(recvmsg(socket, &message, flags | MSG_CMSG_CLOEXEC)) != sizeof value) return std::nullopt;
+  const ssize_t count = TEMP_FAILURE_RETRY(recvmsg(socket, &message, flags | MSG_CMSG_CLOEXEC));
+  if (count < 0) return std::nullopt;
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message))
     for (std::size_t at = 0; CMSG_LEN(at) < header->cmsg_len; at += sizeof(int))
       descriptors.emplace_back(load<int>(CMSG_DATA(header) + at));
-  if ((message.msg_flags & MSG_CTRUNC) != 0) descriptors.clear();
-  return value;
+  if (count != sizeof value || (message.msg_flags & MSG_CTRUNC) != 0) descriptors.clear();
+  return count == sizeof value ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace ferry

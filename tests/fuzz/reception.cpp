@@ -5,16 +5,28 @@
 #include <spdlog/spdlog.h>
 #include <sys/un.h>
 
+#include <filesystem>
+
 #include "base/check.h"
 #include "base/descriptors.h"
 #include "fuzz/caller.h"
 
 namespace ferry::fuzz {
+namespace {
+
+struct LeakCheck {
+  static auto count() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+  ~LeakCheck() { FERRY_CHECK(count() == descriptors); }
+  const std::ptrdiff_t descriptors = count();
+};
+
+}  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static const Victim victim;  // Only for its memory and layout.
   spdlog::set_level(spdlog::level::off);
   Input input(data, size);
+  const LeakCheck leak_check;
 
   Fd listener(socket(AF_UNIX, SOCK_SEQPACKET, 0));
   sockaddr_un name{.sun_family = AF_UNIX};
