@@ -15,7 +15,7 @@ namespace ferry::fuzz {
 namespace {
 
 struct LeakCheck {
-  static auto count() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+  static std::ptrdiff_t count() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
   ~LeakCheck() { FERRY_CHECK(count() == descriptors); }
   const std::ptrdiff_t descriptors = count();
 };
