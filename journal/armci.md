@@ -102,5 +102,9 @@ sleeps, neither input had finished after 30 s. With no thread, where a get waits
 38 and 50 s with `osc=ucx`; the second took 86 s with `osc=pt2pt`, and had not finished after 70 s with `osc=ucx`.
 Each of these was tried once or twice, some at a higher load.
 
+Later, on the same machine with nothing else running, three runs each in turn: 14.1, 14.5 and 14.1 s against 20.0, 23.5 and
+21.9 for the first input, and 13.5, 13.4 and 13.0 s against 29.8, 27.5 and 24.3 for the second. That is 1.55 and 2.05, so
+the guess of 1.35 was wrong.
+
 What remains on ferry is mostly NWChem's own work, and waiting in barriers for the slowest rank. Of 18.9 s in
 `benzene_tce_ccsd`, barriers took 4.3 s, gets 1.4 s (the nodes send 19 GB), the task counter 0.7 s and allocation 0.5 s.

@@ -1,6 +1,6 @@
 # Binding nodes to cores
 
-**Problem.** At 16×16 an operation cost 3.6 times the floor, against a goal of 3. A profile put about half of it in plain
+**Problem.** At 16×16 an operation cost about four times the floor, against a goal of 3. A profile put about two fifths of it in plain
 copies and additions, which ran far slower than in the floor's single thread. We suspected that bytes cross between cores
 that share no cache: from a rank to its lane and back, while the scheduler moves both around.
 
@@ -17,6 +17,9 @@ that share no cache: from a rank to its lane and back, while the scheduler moves
 | B | **Each node has 2 cores** | **303 (261 to 310)** | **74** |
 
 So the suspicion was right: with nothing changed but where threads run, a sixth of the CPU goes away.
+
+With Halcyon's default of 64 MiB a rank, on another machine, it was 12%: 114 µs against 101, and 213 against 228 thousand
+operations/s (medians of three). That is still over four times the floor.
 
 **Why it is not the default.** On a machine where other work kept 12 of the 32 cores partly busy, the same binding gave
 109,000 operations/s against 299,000, and a fence's p99 of 187 ms against 12 (one run each). A node cannot leave its busy
