@@ -112,6 +112,7 @@ class NodeReader {
       waiter.what = stripes;
       for (std::uint32_t seat = 0; seat < shape_.seats; ++seat)
         if ((held_by(seat, shard) & wait.stripes) != 0) waiter.holders.insert(report_.ranks[seat].rank);
+      if (waiter.holders == Ranks{rank}) return;  // It has got them since. A wait is erased only when its call ends.
     } else {
       const Op* op = memory_.checked_op(wait.op);
       if (op == nullptr || op->is_done()) return;
