@@ -56,6 +56,8 @@ pid_t spawn(const Command& command) {
   if (!command.connect.empty()) envp.push_back(const_cast<char*>(connect.c_str()));
   envp.push_back(nullptr);
 
+  // Where vfork is only fork, the child cannot tell us that the program has gone.
+  or_throw(access(command.path.c_str(), X_OK), "cannot start " + command.path);
   const pid_t parent = getpid();
   volatile int error = 0;
   const pid_t child = vfork();
