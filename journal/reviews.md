@@ -230,3 +230,9 @@ shard, so about 8 KiB for each rank against a message limit of 32 MiB. Their cos
 **`d17664e` neither drops nor doubles a piece.** After a search for a slot times out, the next piece is refused if nothing
 was accepted, and is otherwise deferred with all that follow, which gives `TIMEOUT`. One blemish is left: that
 `TIMEOUT`'s message names the target, though it was this node's own mirror that was silent.
+
+## Found by the last run under ThreadSanitizer
+
+Two tests failed there, and neither was changed. `ferry status` showed a rank as waiting for a stripe that it had got
+since and was stopped in, because a wait is erased only when its call ends. And the launcher did not notice that the
+agent's program had gone, because that sanitizer turns `vfork` into `fork`, so the child could not report it.
