@@ -172,6 +172,24 @@ model in two ways. The record does not say where mirrors are, so the silent node
 recent fault, even a reset, renews the time allowed for the repair of an old crash. Both matter only for memory that has
 served no get since the crashed node's leases ended, and has had no write confirmed as mirrored since the crash.
 
+## Checked after the last fix, at 6414a48
+
+By someone who wrote neither ferry nor the check. No rule changed, and each run was made once.
+
+| Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|
+| machines, 13000-13041 | 599 | 8.9 million | clean |
+| 8 virtual machines, judged with `--skew-ms 25` | 6 | 2.9 million | clean |
+
+The virtual machines had the same shape, settings and six faults as before. The destroyed one was machine 0, etcd's leader;
+its record ends a few seconds before it did. It and machine 6, which was paused for 40 s, were expelled, and the other 18
+ranks finished. The clocks' offsets spanned 19 ms. The local mode was not run again.
+
+**The fix is right.** A message that is empty or too short leaked its descriptors before, and leaks none now; a whole
+message, an empty queue and a closed socket behave as they did. Each case was tried on both versions. A message that is too
+long is still accepted, cut to size, because `MSG_TRUNC` is not looked at. That leaks nothing, and the sender is the rank's
+own agent.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
