@@ -172,7 +172,7 @@ model in two ways. The record does not say where mirrors are, so the silent node
 recent fault, even a reset, renews the time allowed for the repair of an old crash. Both matter only for memory that has
 served no get since the crashed node's leases ended, and has had no write confirmed as mirrored since the crash.
 
-## Checked after the last fix, at 6414a48
+## Checked at 6414a48
 
 By someone who wrote neither ferry nor the check. No rule changed, and each run was made once.
 
@@ -189,6 +189,9 @@ ranks finished. The clocks' offsets spanned 19 ms. The local mode was not run ag
 message, an empty queue and a closed socket behave as they did. Each case was tried on both versions. A message that is too
 long is still accepted, cut to size, because `MSG_TRUNC` is not looked at. That leaks nothing, and the sender is the rank's
 own agent.
+
+Two more small fixes followed, to the inspector (e69027a) and the launcher (acbe30f). With both, at ac27a55, seeds
+14000-14041 on emulated machines were clean: 561 faults and 8.7 million calls.
 
 ## Wrong guesses, and changes to the check
 
