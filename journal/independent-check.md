@@ -193,6 +193,25 @@ own agent.
 Two more small fixes followed, to the inspector (e69027a) and the launcher (acbe30f). With both, at ac27a55, seeds
 14000-14041 on emulated machines were clean: 561 faults and 8.7 million calls.
 
+## Checked at acbe30f
+
+By another person who wrote neither ferry nor the check. No rule changed.
+
+| Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|
+| machines, 14000-14041 | 561 | 8.9 million | clean |
+| 8 virtual machines, judged with `--skew-ms 25` | 6 | 2.6 million | clean |
+
+The first row has the same seeds and code as the run at ac27a55 above. The two overlapped in time, and neither was a retry:
+they are one set of faults with two timings. The virtual machines ran once, with the same shape, settings and six faults as
+before. Machine 1, etcd's leader, was destroyed, and its record ends some seconds before it did. It and machine 6 were
+expelled, and the other 18 ranks finished. The clocks' offsets spanned just under 25 ms. The local mode was not run again.
+
+**Both fixes are right,** by reading; the check does not aim at either. The launcher's `access` does not search `PATH`, and
+need not, since `find_program` has resolved every path. Where `vfork` is only `fork`, other failures of `exec` still show
+only as status 127. The inspector knows a stripe's holder by rank, not by thread, so it now also hides a thread that really
+waits for another thread of its own rank. That affects only the display, and a stopped rank's stripes are still listed.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
