@@ -31,7 +31,7 @@ never heal are covered only by scenarios, which is how bug 10 got past the rando
 At `21d718c`, seeds 1 to 1,000,000 passed in 660 s on 8 processes of a saturated machine: 108 million writes, 199 million
 reads, 6.6 million failovers and 974,117 failures of ranks or nodes. When the machine was quiet, one core ran about 400
 seeds a second. Each test run takes 5,000. The same seeds passed again at `58d0db0`, a third of them without datagrams: 109 million
-writes, 201 million reads, 4.2 million failovers and 954,840 failures. Only `libferry` has changed since.
+writes, 201 million reads, 4.2 million failovers and 954,840 failures. The code that it runs has not changed since.
 
 ## What it found
 
@@ -112,7 +112,8 @@ At `21d718c` the first seven ran side by side for 1,376 s, on 9,452,694 inputs, 
 processor time in all: 7 for `log`, which mostly waits, and about 20 for each of the others. At `58d0db0` all nine ran side by side for an hour. Eight found nothing, in 22.6 million inputs. `reception` failed after a
 million, with a poller that never came to rest, and could not even save its input: the process had no descriptors left.
 `receive_with_descriptors`, the rank's side of that socket, leaked those that came with a message of the wrong size.
-That is fixed, and the target now checks for leaks after each input. It also showed that an agent with no descriptor left
+That is fixed, and the target now checks for leaks after each input. Four copies of it then ran for 1,000 s each, on
+8.2 million inputs, and found nothing. It also showed that an agent with no descriptor left
 polls its ranks' socket without rest while a rank waits to be let in. That is not changed; the launcher checks the limit.
 
 The first version found nothing in 30 s with the bounds check removed, because hardly any input was well formed. Now
