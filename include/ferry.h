@@ -173,6 +173,11 @@ ferry_status ferry_buffer_free(void* buffer);
  * With request == NULL a call returns when the local buffer is free again (put, accumulate) or filled (get).
  * Otherwise it returns once accepted, and ferry_wait marks that moment. A write is accepted whole or not at all, and
  * one that returns FERRY_ERR_TIMEOUT has been copied: its buffer is free. Remote completion takes a flush.
+ * A large write therefore needs address space or a file for that copy, and is refused with FERRY_ERR_NO_MEMORY if the
+ * process may have neither.
+ *
+ * The local buffer may overlap the remote bytes, as it can through ferry_access_begin and ferry_pointer. The call then
+ * acts as if it read all of its source before it wrote anything, like memmove, and makes a private copy to do so.
  *
  * An accumulate adds *scale times each element; scale points to one element, and NULL means 1. Its lengths are whole
  * elements, and its remote offsets and strides are aligned like the type (like one component, if it is complex). */

@@ -8,6 +8,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [addressing](addressing.md) | Addresses, and metadata that does not grow with the job |
 | [locking](locking.md) | How ranks and the agent write to the same mirrored memory |
 | [buffers](buffers.md) | Who owns a payload, and until when |
+| [large-writes](large-writes.md) | Writes that time out midway without memory, and writes that overlap their source |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |

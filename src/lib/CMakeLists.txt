@@ -1,7 +1,8 @@
 add_library(ferry SHARED
   accesses.cpp allocation.cpp api.cpp api_collectives.cpp api_memory.cpp api_segments.cpp api_transfers.cpp
   attachment.cpp backlog.cpp bootstrap.cpp buffers.cpp direct_gets.cpp diversion.cpp fold.cpp ledger.cpp meters.cpp
-  mutexes.cpp op_pool.cpp partials.cpp patch.cpp reads.cpp rounds.cpp shortcut.cpp spawn.cpp status.cpp writes.cpp)
+  mutexes.cpp op_pool.cpp packed_copy.cpp partials.cpp patch.cpp reads.cpp rounds.cpp shortcut.cpp spawn.cpp spill.cpp
+  status.cpp writes.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_socket)

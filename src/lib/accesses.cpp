@@ -12,7 +12,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (const Status status = transfers_.get(target, Patch(start, offset, bytes), nullptr)) return status;
   }
   const std::lock_guard lock(mutex_);
-  open_.emplace(start, std::move(access));
+  if (open_.emplace(start, std::move(access))->second.hold) ++holds_;
   *pointer = start;
   return FERRY_OK;
 }
@@ -38,6 +38,16 @@ std::byte* Accesses::open_in_place(Access& access) {
   return nullptr;
 }
 
+// A refusal must leave the access open, or its stores would be lost, or be on one copy only.
+Status Accesses::put_back(const Access& access, void* pointer) {
+  try {
+    const Status status = transfers_.put(access.target, Patch(pointer, access.offset, access.bytes));
+    if (status != FERRY_ERR_NO_MEMORY) return status;
+  } catch (const std::bad_alloc&) {
+  }
+  return explain(FERRY_ERR_UNREACHABLE, "there is no memory left to end the access with");
+}
+
 Status Accesses::end(void* pointer) {
   std::unique_lock lock(mutex_);
   const auto [first, last] = open_.equal_range(pointer);
@@ -51,9 +61,10 @@ Status Accesses::end(void* pointer) {
   if (access.mode == FERRY_WRITE && segment.id != access.segment)
     status = explain(FERRY_ERR_ARGUMENT, "the segment was freed during the access");
   else if (access.mode == FERRY_WRITE && (access.copy || access.hold))
-    status = transfers_.put(access.target, Patch(pointer, access.offset, access.bytes));
+    status = put_back(access, pointer);
 
   lock.lock();
+  if (access.hold && status != FERRY_ERR_UNREACHABLE) --holds_;
   if (status == FERRY_ERR_UNREACHABLE)
     open_.insert(std::move(entry));
   else if (access.hold && status == FERRY_ERR_TIMEOUT)
@@ -61,6 +72,21 @@ Status Accesses::end(void* pointer) {
   else if (access.hold)
     *access.hold = 0;
   return status;
+}
+
+// Unmirrored memory never moves. Mirrored memory may, but the program can point into it only through an open access.
+bool Accesses::may_overlap(const Target& target, const Patch& patch) {
+  if (is_pinned(target.shard)) {
+    const DirectPath path(attachment_.memory(), target.shard, target.segment->id, 0, attachment_.seat());
+    return path && patch.may_overlap(path.base());
+  }
+  if (holds_.load(std::memory_order_relaxed) == 0) return false;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [pointer, access] : open_) {
+    const bool same_part = access.target.shard == target.shard && access.segment == target.segment->id;
+    if (access.hold && same_part && patch.may_overlap(static_cast<std::byte*>(pointer) - access.offset)) return true;
+  }
+  return false;
 }
 
 bool Accesses::is_writing(SegmentId segment) {

@@ -16,6 +16,8 @@ class Accesses {
 
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer);
   Status end(void* pointer);
+  // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
+  bool may_overlap(const Target& target, const Patch& patch);
   bool is_writing(SegmentId segment);
   void tidy();
 
@@ -30,12 +32,14 @@ class Accesses {
     std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};
   };
   std::byte* open_in_place(Access& access);
+  Status put_back(const Access& access, void* pointer);
 
   const Attachment& attachment_;
   Transfers& transfers_;
   std::mutex mutex_;
   std::multimap<void*, Access> open_;
-  std::vector<Hold*> lingering_;  // Of ended accesses whose put is still in the backlog.
+  std::atomic<std::uint32_t> holds_ = 0;  // Open accesses that have a hold.
+  std::vector<Hold*> lingering_;          // Of ended accesses whose put is still in the backlog.
 };
 
 }  // namespace ferry

@@ -1,10 +1,27 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
 #include "lib/client.h"
+#include "lib/packed_copy.h"
 
 namespace ferry {
 namespace {
 
 thread_local RequestId interrupted_atomic;
+
+[[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, const Target& target, const Patch& patch) {
+  const PackedCopy copy(patch);
+  const Status status = client.transfers.get(target, copy.patch(), nullptr);
+  if (status == FERRY_OK) copy.write_original();
+  return status;
+}
+
+// Calls write(const Patch&) with a source that the write itself cannot change.
+template <class Issue>
+Status with_stable_source(Client& client, const Target& target, const Patch& patch, Issue write) {
+  if (!client.accesses.may_overlap(target, patch)) return write(patch);
+  PackedCopy copy(patch);
+  copy.read_original();
+  return write(copy.patch());
+}
 
 // Inlined into each caller, where the form of the patch is known.
 [[gnu::always_inline]] inline Status get(Client& client, ferry_address from, const Patch& patch,
@@ -15,6 +32,7 @@ thread_local RequestId interrupted_atomic;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
   if (const auto rows = patch.as_one_run(); rows && client.transfers.try_get(target, *rows)) return FERRY_OK;
+  if (client.accesses.may_overlap(target, patch)) return get_through_copy(client, target, patch);
   RequestId id{};
   const Status status = client.transfers.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);
@@ -32,7 +50,8 @@ Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* 
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
-  return accepted(client.transfers.put(target, patch), request);
+  const auto write = [&](const Patch& source) { return client.transfers.put(target, source); };
+  return accepted(with_stable_source(client, target, patch, write), request);
 }
 
 Status accumulate(Client& client, ferry_address to, const Patch& patch, const ferry_type& type, const void* scale,
@@ -43,7 +62,8 @@ Status accumulate(Client& client, ferry_address to, const Patch& patch, const fe
   if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
   if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
-  return accepted(client.transfers.accumulate(target, patch, type, scale), request);
+  const auto write = [&](const Patch& source) { return client.transfers.accumulate(target, source, type, scale); };
+  return accepted(with_stable_source(client, target, patch, write), request);
 }
 
 Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {

@@ -6,8 +6,15 @@ namespace ferry {
 // A contiguous piece is taken block by block, if no element straddles two. A strided one must lie within one block.
 bool Transfers::divert(const Write& write, const Piece& piece, Partials& partials, bool& timed_out, const Emit& emit) {
   const auto type = ferry_type(write.model.type);
-  const auto slot_at = [&](std::uint64_t offset) {
-    return partials.slot_for(owner_of(write.shard), offset / kBlockBytes, type, timed_out);
+  // Earlier pieces may have been accepted, so a lack of memory must not end the write. The piece goes home instead.
+  std::vector<Rows> copy;
+  const auto slot_at = [&](std::uint64_t offset) -> std::optional<Partials::Slot> {
+    try {
+      if (!piece.is_contiguous() || offset % size_of(type) != 0) copy.assign(piece.rows.begin(), piece.rows.end());
+      return partials.slot_for(owner_of(write.shard), offset / kBlockBytes, type, timed_out);
+    } catch (const std::bad_alloc&) {
+      return std::nullopt;
+    }
   };
   const auto emit_to = [&](const Partials::Slot& slot, std::span<Rows> rows, std::uint32_t bytes) {
     Write partial = write;
@@ -21,8 +28,7 @@ bool Transfers::divert(const Write& write, const Piece& piece, Partials& partial
   if (!piece.is_contiguous() || start % size_of(type) != 0) {
     const auto slot = piece.lies_in_one(kBlockBytes) ? slot_at(start) : std::nullopt;
     if (!slot) return emit(write, piece);
-    std::vector<Rows> rows(piece.rows.begin(), piece.rows.end());
-    return emit_to(*slot, rows, piece.bytes);
+    return emit_to(*slot, copy, piece.bytes);
   }
 
   const auto between = [&](std::uint64_t from, std::uint64_t to) {

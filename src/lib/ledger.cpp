@@ -9,7 +9,13 @@
 namespace ferry {
 
 Ledger::Ledger(const Attachment& attachment, Buffers& buffers, Cache& cache)
-    : attachment_(attachment), buffers_(buffers), cache_(cache), pool_(attachment.memory(), attachment.seat()) {}
+    : attachment_(attachment), buffers_(buffers), cache_(cache), pool_(attachment.memory(), attachment.seat()) {
+  // Nothing may fail once an op has been handed over, so the memory for recording every op is taken now.
+  const std::uint32_t ops = attachment.memory().shape().ops_per_seat;
+  flying_.reserve(ops);
+  for (std::uint32_t shard = 0; shard < ops; ++shard) writes_.try_emplace(ShardId{shard});
+  writes_.clear();
+}
 
 // ---- Issuing ----
 
@@ -253,7 +259,7 @@ Status Ledger::flush(Lock& lock, std::optional<Rank> target) {
   return worst;
 }
 
-void Ledger::note(ShardId shard, Status status) {
+void Ledger::note(ShardId shard, Status status) noexcept {
   if (status != FERRY_OK) notes_[shard] = std::max(notes_[shard], status);
 }
 

@@ -87,7 +87,7 @@ class Ledger {
   // Both wait for the writes issued so far, to one target or to all. A flush also gives the worst that they met.
   Status await_owed(Lock& lock, std::optional<Rank> target);
   Status flush(Lock& lock, std::optional<Rank> target);
-  void note(ShardId shard, Status status);  // For the flush that covers it.
+  void note(ShardId shard, Status status) noexcept;  // For the flush that covers it.
 
  private:
   struct Request {

@@ -9,7 +9,10 @@ namespace {
 // Gathers rows into pieces that are as full as they can be.
 class Cutter {
  public:
-  explicit Cutter(const std::function<bool(const Piece&)>& emit) : emit_(emit) {}
+  // A piece holds each of the patch's runs at most once.
+  Cutter(const std::function<bool(const Piece&)>& emit, std::uint64_t runs) : emit_(emit) {
+    rows_.reserve(std::min(runs, kMaxPayload / sizeof(Run)));
+  }
 
   bool add(std::byte* local, std::size_t local_stride, std::size_t offset, std::size_t stride, std::size_t bytes,
            std::size_t count) {
@@ -110,8 +113,37 @@ std::uint64_t Patch::bytes_in_rows() const {
   return bytes;
 }
 
+std::uint64_t Patch::runs() const {
+  if (is_vector_) return pieces_.size();
+  if (shape_ != nullptr && is_empty(*shape_)) return 0;
+  std::uint64_t runs = 1;
+  for (int d = 2; shape_ != nullptr && d < shape_->dimensions; ++d) runs *= shape_->count[d];
+  return runs;
+}
+
+bool Patch::may_overlap(const std::byte* part) const {
+  if (is_one_row()) return intersect(local_, bytes_, part + offset_, bytes_);
+  if (is_vector_) {
+    std::size_t first = SIZE_MAX, end = 0;
+    for (const ferry_piece& piece : pieces_) {
+      first = std::min(first, piece.offset);
+      end = std::max(end, piece.offset + piece.bytes);
+    }
+    return std::ranges::any_of(pieces_, [&](const ferry_piece& piece) {
+      return intersect(piece.local, piece.bytes, part + offset_ + first, end - first);
+    });
+  }
+  if (is_empty(*shape_)) return false;
+  std::size_t local_span = shape_->count[0], remote_span = shape_->count[0];
+  for (int d = 1; d < shape_->dimensions; ++d) {
+    local_span += (shape_->count[d] - 1) * shape_->local_stride[d];
+    remote_span += (shape_->count[d] - 1) * shape_->remote_stride[d];
+  }
+  return intersect(local_, local_span, part + offset_, remote_span);
+}
+
 void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
-  Cutter cutter(emit);
+  Cutter cutter(emit, runs());
   for (const ferry_piece& piece : pieces_)
     if (!cutter.add(writable(piece.local), 0, offset_ + piece.offset, 0, piece.bytes, 1)) return;
   if (shape_ != nullptr && !is_empty(*shape_)) {

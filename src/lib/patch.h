@@ -12,11 +12,22 @@
 
 namespace ferry {
 
+inline bool intersect(const void* a, std::size_t a_bytes, const void* b, std::size_t b_bytes) {
+  const auto a_start = reinterpret_cast<std::uintptr_t>(a), b_start = reinterpret_cast<std::uintptr_t>(b);
+  return a_start < b_start + b_bytes && b_start < a_start + a_bytes;
+}
+
 // A run of remote rows, and where they are in the caller's memory.
 struct Rows {
   Run remote;
   std::byte* local;
   std::size_t local_stride;
+
+  // Whether the two sides may share bytes, if the target's part of the segment is at `part` in this process.
+  bool may_overlap(const std::byte* part) const {
+    const std::size_t local_span = (remote.count - 1) * local_stride + remote.bytes;
+    return intersect(local, local_span, part + remote.offset, remote.span());
+  }
 };
 
 // At most kMaxPayload, its runs included.
@@ -93,6 +104,8 @@ class Patch {
 
   // Only for a patch that passed the check.
   std::uint64_t bytes() const { return is_one_row() ? bytes_ : bytes_in_rows(); }
+  std::uint64_t runs() const;                     // Before it is cut.
+  bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
 
   // The whole of a small row or rectangle, which most patches are. Only for a patch that passed the check.
   std::optional<Rows> as_one_run() const {
@@ -108,6 +121,7 @@ class Patch {
   }
 
   // Calls emit(const Piece&) until it returns false. Only for a patch that passed the check.
+  // If it throws for lack of memory, it does so before the first piece.
   template <class Emit>
   void cut(Emit emit) const {
     if (const auto rows = as_one_run()) return void(emit(Piece(*rows)));
@@ -119,6 +133,7 @@ class Patch {
   }
 
  private:
+  friend class PackedCopy;
   static std::byte* writable(const void* local) { return static_cast<std::byte*>(const_cast<void*>(local)); }
   bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
   Status check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const;

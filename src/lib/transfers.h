@@ -2,9 +2,7 @@
 // Thread-safe. Arguments have been checked.
 #pragma once
 
-#include <condition_variable>
-#include <list>
-
+#include "lib/backlog.h"
 #include "lib/ledger.h"
 #include "lib/segment.h"
 #include "memory/direct.h"
@@ -28,7 +26,7 @@ class Transfers {
     const Piece piece(rows);
     DirectPath path = path_to(target.shard, target.segment->id, piece.reach());
     return path && !has_backlog() && !ledger_.may_have_relayed_writes() && !attachment_.is_lost(target.shard) &&
-           read_directly(path, *target.segment, piece);
+           !rows.may_overlap(path.base()) && read_directly(path, *target.segment, piece);
   }
 
   // Where `request` is null these wait; otherwise it is set to what remains to be waited for, if anything.
@@ -46,23 +44,9 @@ class Transfers {
 
   // The direct path, if the gate is open and this rank would overtake no write of its own by taking it.
   std::optional<DirectPath> direct_path(const Target& target, std::uint64_t reach);
-  bool has_backlog() const { return backlog_size_ > 0; }
+  bool has_backlog() const { return !backlog_.is_empty(); }
 
  private:
-  struct Write {
-    ShardId shard;
-    Action model;
-    std::optional<std::array<std::byte, 16>> scale;
-    ShardId owed = shard;  // As Flight::owed.
-  };
-  // The rest of a write that timed out after its first piece was accepted, with a copy of its bytes.
-  struct Deferred {
-    Write write;
-    std::vector<Rows> rows;
-    std::vector<std::byte> bytes;
-    bool taken = false;  // A thread is handing it over.
-  };
-
   Status get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request);
   static bool read_directly(DirectPath& path, const Segment& segment, const Piece& piece) {
     if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
@@ -83,9 +67,6 @@ class Transfers {
   Status keep_order(Lock& lock, ShardId shard);
   void write_unlogged(DirectPath& path, const Write& write, const Piece& piece);
   void hand_over(Flight& flight, RequestId request);
-  bool defer(const Write& write, const Piece& piece);
-  Status write_deferred(const Deferred& rest);
-  Status drain_backlog(std::optional<Rank> target);
   Status admit(ShardId shard);
   Status admit_write(ShardId shard);
 
@@ -98,10 +79,7 @@ class Transfers {
   Ledger& ledger_;
   Buffers& buffers_;
   Cache& cache_;
-  std::mutex backlog_mutex_;  // Never held while waiting, or one stuck target would hold up all others.
-  std::condition_variable backlog_changed_;
-  std::list<Deferred> backlog_;
-  std::atomic<std::size_t> backlog_size_ = 0;
+  Backlog backlog_{attachment_, [this](const Write& write, const Piece& piece) { return write_piece(write, piece); }};
   std::atomic<bool> needs_mirrors_ = false;  // This rank has written to a mirrored segment.
 };
 

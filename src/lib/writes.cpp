@@ -34,7 +34,7 @@ Status Transfers::accumulate(const Target& target, const Patch& patch, ferry_typ
 // Nothing passes a deferred write to the same target.
 Status Transfers::admit(ShardId shard) {
   if (attachment_.is_lost(shard)) return explain(FERRY_ERR_LOST, attachment_.describe(shard));
-  return has_backlog() ? drain_backlog(owner_of(shard)) : FERRY_OK;
+  return has_backlog() ? backlog_.drain(owner_of(shard)) : FERRY_OK;
 }
 
 Status Transfers::admit_write(ShardId shard) {
@@ -46,26 +46,34 @@ Status Transfers::admit_write(ShardId shard) {
 Status Transfers::write(const Write& whole, const Patch& patch, Partials* partials) {
   Status status = admit_write(whole.shard);
   if (status != FERRY_OK) return status;
+  if (const auto rows = patch.as_one_run(); rows && partials == nullptr) return write_piece(whole, Piece(*rows));
+
+  Backlog::Reservation rest(backlog_, patch);
   bool accepted = false, deferring = false, timed_out = false;
-  const auto emit = [&](const Write& write, const Piece& piece) {
-    for (;; deferring = timed_out = false) {
-      if (!deferring)
-        status = timed_out ? explain(FERRY_ERR_UNREACHABLE, "no answer from the holders of this node's partial sums")
-                           : write_piece(write, piece);
-      timed_out = status == FERRY_ERR_UNREACHABLE;
-      deferring = accepted && timed_out;
-      accepted |= status == FERRY_OK;
-      if (!deferring || defer(write, piece)) return deferring || status == FERRY_OK;
-      // With no memory for a copy, waiting is all that is left.
-      while ((status = drain_backlog(owner_of(write.shard))) == FERRY_ERR_UNREACHABLE) {
-      }
-      if (status != FERRY_OK) return deferring = false;
+  const auto issue = [&](const Write& write, const Piece& piece) {
+    try {
+      if (timed_out) return explain(FERRY_ERR_UNREACHABLE, "no answer from the holders of this node's partial sums");
+      return write_piece(write, piece);
+    } catch (const std::bad_alloc&) {
+      return FERRY_ERR_NO_MEMORY;
     }
+  };
+  const auto emit = [&](const Write& write, const Piece& piece) {
+    if (!deferring) status = issue(write, piece);
+    if (status == FERRY_OK) return accepted = true;
+    deferring = timed_out = accepted && (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY);
+    if (deferring) rest.defer(write, piece);
+    return deferring;
   };
   patch.cut([&](const Piece& piece) {
     return partials ? divert(whole, piece, *partials, timed_out, std::ref(emit)) : emit(whole, piece);
   });
-  return deferring ? explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(whole.shard)) : status;
+  if (!deferring) return status;
+  try {
+    return explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(whole.shard));
+  } catch (const std::bad_alloc&) {
+    return FERRY_ERR_TIMEOUT;
+  }
 }
 
 // A rank's two shards have a stream each, so a write to one waits for those to the other.
@@ -197,7 +205,7 @@ Status Transfers::flush(std::optional<Rank> target) {
     // What is under way comes first, or the time spent on one shard's backlog would not count for another's silence.
     if (const Status status = ledger_.await_owed(lock, target)) return status;
     lock.unlock();
-    if (const Status status = drain_backlog(target))
+    if (const Status status = backlog_.drain(target))
       return status != FERRY_ERR_UNREACHABLE ? status : explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
     lock.lock();
   }
