@@ -1,6 +1,18 @@
-add_library(ferry_base STATIC programs.cpp settings.cpp)
+add_library(ferry_base STATIC checksum.cpp programs.cpp settings.cpp)
 target_include_directories(ferry_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(ferry_base PUBLIC Threads::Threads)
+target_include_directories(ferry_base PRIVATE ${xxhash_INCLUDE_DIRS})
+
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(checksum.cpp PROPERTIES COMPILE_DEFINITIONS FERRY_WIDE_CHECKSUMS)
+  foreach(vectors avx2 avx512f)
+    add_library(ferry_checksum_${vectors} OBJECT checksum_wide.cpp)
+    target_include_directories(ferry_checksum_${vectors} PRIVATE ${xxhash_INCLUDE_DIRS})
+    target_compile_options(ferry_checksum_${vectors} PRIVATE -m${vectors} -Wno-maybe-uninitialized)  # GCC 12 errs.
+    target_compile_definitions(ferry_checksum_${vectors} PRIVATE FERRY_CHECKSUM_NAME=checksum_with_${vectors})
+    target_sources(ferry_base PRIVATE $<TARGET_OBJECTS:ferry_checksum_${vectors}>)
+  endforeach()
+endif()
 
 set(FERRY_PLANT "" CACHE STRING "A bug to build in on purpose; see plant.h")
 if(FERRY_PLANT)

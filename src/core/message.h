@@ -19,7 +19,7 @@ enum class Kind : std::uint32_t {
   query,       // Has that round finished?
   outcome,     // It has. The payload is a Tally and values.
   // Replies travel back on it, or with requests that go their way.
-  data,       // Answers the get `index`.
+  data,       // Answers the get `index`, and repeats the flags of its action.
   durable,    // The stream is durable up to `sequence`. The payload holds the results that are not zero.
   retry,      // A request of this `attempt` was dropped. Send everything again, later.
   logged,     // The mirror has applied the log up to `index`.
@@ -44,12 +44,26 @@ struct Message {
   std::uint64_t lent = false;
   Result result;
   Action action;
+  // These two are set by the sender's shell, and checked by the receiver's. But see is_forwarded.
+  std::uint64_t payload_checksum = 0, header_checksum = 0;
 };
 static_assert(std::has_unique_object_representations_v<Message>, "messages are sent as their bytes");
 
 // These travel outside any connection, and may be lost, duplicated or overtaken without notice.
 constexpr bool is_datagram(const Message& message) {
   return (message.kind == Kind::ping || message.kind == Kind::pong) && message.attempt != 0;
+}
+
+// A primary passes a write on to its mirror with the checksum that it came with, which saves computing it again.
+constexpr bool is_forwarded(const Message& message) {
+  return message.kind == Kind::log_write && message.payload_checksum != 0;
+}
+
+// The reply to a get and the image in a repair are sent straight from a segment. Unless that is sealed, a rank with an
+// open access may be storing into it at that very moment.
+constexpr bool payload_may_change(const Message& message) {
+  if (message.kind == Kind::data) return !message.action.has(Action::sealed);
+  return message.kind == Kind::log_write && message.origin == kNoNode;
 }
 
 inline constexpr std::size_t kLendFrom = 32 * KiB;  // From here on, a second system call is cheaper than a copy.

@@ -178,6 +178,7 @@ bool Primary::try_get(const Envelope& request) {
   if (overtook || context_.outbox.congested(request.from)) return refuse(request), true;
 
   Message reply = reply_to(get, Kind::data);
+  reply.action.flags = action.flags;
   const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
   if (base == nullptr) reply.result.status = FERRY_ERR_BOUNDS;
   const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
@@ -220,7 +221,8 @@ void Primary::commit(NodeId origin, const Message& write, Result result, Payload
                 .acked = write.acked,
                 .lent = true,
                 .result = result,
-                .action = write.action},
+                .action = write.action,
+                .payload_checksum = write.payload_checksum},
                std::move(payload),
                stripes});
 }

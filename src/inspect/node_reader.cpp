@@ -23,6 +23,7 @@ class NodeReader {
 
   NodeReport read_all(bool agent_is_stopped) && {
     read_agent(agent_is_stopped);
+    read_damage();
     for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank) {
       const RankEntry& entry = memory_.entry(Rank{rank});
       if (entry.home == shape_.node) report_.ranks.push_back({rank});
@@ -57,6 +58,12 @@ class NodeReader {
       add(counts.mirror_delay, inbox.mirror_lag.delay);
       report_.mirror_backlog += inbox.mirror_lag.bytes.get();
     }
+  }
+
+  void read_damage() {
+    for (std::uint32_t node = 0; node < shape_.nodes; ++node)
+      if (const std::uint64_t count = memory_.entry(NodeId{node}).damaged) report_.damaged[node] = count;
+    report_.damaged_log_records = memory_.header().damaged_log_records.get();
   }
 
   void read_seat(std::uint32_t index) {

@@ -64,6 +64,12 @@ void expose_node(Exposition& out, const std::string& labels, const NodeReport& n
   out.counter("sent_bytes_total", "Bytes that the agent sent to other nodes.", labels, counts.bytes_sent);
   out.counter("merges_total", "Accumulates that were added to another before leaving.", labels, counts.merges);
   out.counter("retries_total", "Times that unconfirmed requests were sent again.", labels, counts.retries);
+  const auto damaged = [&](const std::string& from, std::uint64_t count) {
+    out.counter("damaged_messages_total", "Messages that failed their checksum, by their sender.",
+                fmt::format(R"({},from="{}")", labels, from), count);
+  };
+  for (const auto& [from, count] : node.damaged) damaged(std::to_string(from), count);
+  damaged("store", node.damaged_log_records);
   out.counter("cache_hits_total", "Gets that the node's cache answered.", labels, counts.cache_hits);
   out.counter("cache_misses_total", "Gets of sealed memory that it did not.", labels, counts.cache_misses);
   out.histogram("mirror_lag_seconds", "From logging a sampled write to the mirror's answer.", labels,

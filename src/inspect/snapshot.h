@@ -106,9 +106,11 @@ struct NodeReport {
   Counts counts;
   std::uint64_t mirror_backlog = 0;  // Bytes.
   std::vector<Block> hot;
+  std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
+  std::uint64_t damaged_log_records = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ranks, waiters, held_stripes, repairs,
-                                   counts, mirror_backlog, hot)
+                                   counts, mirror_backlog, hot, damaged, damaged_log_records)
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;

@@ -90,6 +90,31 @@ Lines shard_lines(const Snapshot& job) {
   return lines;
 }
 
+Lines link_lines(const Snapshot& job) {
+  Lines lines;
+  for (const auto& [id, node] : job.nodes) {
+    for (const auto& [from, count] : node.damaged) {
+      const std::string host = job.nodes.contains(from) ? " (" + job.nodes.at(from).host + ")" : "";
+      lines.push_back(fmt::format("node {}{} to node {} ({}): {} rejected", from, host, id, node.host,
+                                  counted(count, "damaged message")));
+    }
+    if (node.damaged_log_records > 0)
+      lines.push_back(fmt::format("node {} ({}) and the view store: {} rejected", id, node.host,
+                                  counted(node.damaged_log_records, "damaged message")));
+  }
+  return lines;
+}
+
+Json damaged_links(const Snapshot& job) {
+  Json links = Json::array();
+  for (const auto& [id, node] : job.nodes) {
+    for (const auto& [from, count] : node.damaged) links.push_back({{"from", from}, {"to", id}, {"messages", count}});
+    if (node.damaged_log_records > 0)
+      links.push_back({{"from", "store"}, {"to", id}, {"messages", node.damaged_log_records}});
+  }
+  return links;
+}
+
 Json or_null(std::uint32_t id) { return id == kNobody ? Json() : Json(id); }
 
 }  // namespace
@@ -105,8 +130,9 @@ std::string status_text(const Snapshot& job, double least_wait) {
   for (const Holdup& holdup : holdups(job, least_wait)) waits.push_back(describe(holdup));
   if (waits.empty()) waits.push_back("nobody has waited for over " + time_of(least_wait));
   std::string text = headline(job) + "\n\n";
-  for (auto [title, lines] : {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)),
-                              std::pair("Shards", shard_lines(job)), std::pair("Waiting", waits)})
+  for (auto [title, lines] :
+       {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)), std::pair("Shards", shard_lines(job)),
+        std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
     for (const std::string& line : lines) text += fmt::format("{:9}{}\n", std::exchange(title, ""), line);
   return text;
 }
@@ -152,6 +178,7 @@ Json status_json(const Snapshot& job, double least_wait) {
           {"failed_ranks", job.view.failed_ranks},
           {"shards", shards},
           {"held_stripes", held_stripes},
+          {"damaged_links", damaged_links(job)},
           {"waits", waits}};
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/futex.h"
 #include "base/spinner.h"
+#include "net/frame.h"
 
 namespace ferry {
 namespace {
@@ -45,14 +46,15 @@ bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
 
   const NodeMemory& memory = attachment_.memory();
   Message get{.kind = Kind::get,
-              .payload_bytes = std::uint32_t(op.action.payload_bytes()),
               .shard = op.shard,
               .epoch = epoch,
               .failures = memory.header().failures,
               .index = ++last_tag_,
               .lent = op.action.has(Action::sealed) && is_member(),
               .action = op.action};
-  iovec parts[] = {{&get, sizeof get}, {memory.at(op.payload), get.payload_bytes}};
+  const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
+  get = header_for(get, runs);
+  iovec parts[] = {{&get, sizeof get}, {runs.data(), runs.size()}};
   const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
   if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof get + get.payload_bytes))
     return hang_up(), false;
@@ -89,9 +91,11 @@ bool Shortcut::read_some() {
   if (count <= 0) return hang_up(), false;
   heard_at_ = Clock::now();
   const std::size_t in_place = std::min<std::size_t>(count, window.size());
-  if (in_place > 0) decoder_.filled(in_place, *this);
-  if (!decoder_.feed({ahead, count - in_place}, *this)) return hang_up(), false;
-  return std::size_t(count) == window.size() + sizeof ahead;
+  const bool intact =
+      (in_place == 0 || decoder_.filled(in_place, *this)) && decoder_.feed({ahead, count - in_place}, *this);
+  if (decoder_.found_damage()) ++attachment_.memory().entry(node_).damaged;
+  if (!intact) hang_up();
+  return intact && std::size_t(count) == window.size() + sizeof ahead;
 }
 
 MutableBytes Shortcut::landing(const Message& reply) {

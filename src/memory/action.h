@@ -54,7 +54,7 @@ struct Action {
   std::uint8_t unused = 0;
   std::int32_t quantum_exponent = 0;
 
-  bool has(Flag flag) const { return (flags & flag) != 0; }
+  constexpr bool has(Flag flag) const { return (flags & flag) != 0; }
   std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);

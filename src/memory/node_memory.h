@@ -51,7 +51,8 @@ struct RankEntry {
 };
 
 struct NodeEntry {
-  std::atomic<Instant> lease;  // Until then, that node will not take over any shard from this one.
+  std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
+  std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;  // A NodeState, for observers.
 };
@@ -78,6 +79,7 @@ struct NodeHeader {
   std::atomic<Instant> member_until;    // Until then, no collective will complete without this node.
   Counter allowance;                    // What FERRY_MEMORY still lets the node take.
   Counter failovers, shards_at_risk;
+  Counter damaged_log_records;         // Between this node and the event log, either way.
   std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.
   std::atomic<std::uint64_t> cache_sets;
   alignas(64) std::atomic<std::uint64_t> cache_clock;

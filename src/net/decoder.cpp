@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/frame.h"
+
 namespace ferry {
 
 bool Decoder::feed(Bytes bytes, Sink& sink) {
@@ -18,20 +20,22 @@ bool Decoder::feed(Bytes bytes, Sink& sink) {
     const std::size_t count = std::min(bytes.size(), message_.payload_bytes - payload_bytes_);
     if (const MutableBytes to = window(sink); !to.empty()) std::memcpy(to.data(), bytes.data(), count);
     bytes = bytes.subspan(count);
-    filled(count, sink);
+    if (!filled(count, sink)) return false;
   }
   return true;
 }
 
 bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
+  found_damage_ = message_.header_checksum != header_checksum_of(message_);
+  if (found_damage_) return false;
   const std::size_t size = message_.payload_bytes;
   if (message_.kind > Kind::pong || size > max_payload(message_.kind)) return false;
   since_bulk_ = size >= 16 * KiB ? 0 : std::min<std::uint32_t>(since_bulk_ + 1, UINT16_MAX);
   if (size <= bytes.size()) {
     header_bytes_ = 0;
-    sink.deliver(message_, Payload(bytes.first(size)));
+    const Bytes payload = bytes.first(size);
     bytes = bytes.subspan(size);
-    return true;
+    return deliver(Payload(payload), sink);
   }
   payload_bytes_ = 0;
   unwanted_ = false;
@@ -51,12 +55,20 @@ MutableBytes Decoder::window(Sink& sink) {
   return whole.empty() ? whole : whole.subspan(payload_bytes_);
 }
 
-void Decoder::filled(std::size_t bytes, Sink& sink) {
+bool Decoder::filled(std::size_t bytes, Sink& sink) {
   payload_bytes_ += bytes;
-  if (payload_bytes_ < message_.payload_bytes) return;
+  if (payload_bytes_ < message_.payload_bytes) return true;
   header_bytes_ = 0;
-  if (message_.kind != Kind::data) return sink.deliver(message_, std::exchange(payload_, {}));
-  if (const Bytes landed = destination(sink); !landed.empty()) sink.deliver(message_, Payload(landed));
+  if (message_.kind != Kind::data) return deliver(std::exchange(payload_, {}), sink);
+  const Bytes landed = destination(sink);
+  return landed.empty() || deliver(Payload(landed), sink);
+}
+
+bool Decoder::deliver(Payload payload, Sink& sink) {
+  found_damage_ = message_.payload_checksum != payload_checksum_of(payload.bytes());
+  if (found_damage_) return false;
+  sink.deliver(message_, std::move(payload));
+  return true;
 }
 
 }  // namespace ferry

@@ -58,16 +58,17 @@ void Guests::receive(Guest& guest) {
   std::byte bytes[4 * KiB];
   const ssize_t count = recv(guest.socket.get(), bytes, sizeof bytes, MSG_DONTWAIT);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
-  if (count <= 0 || !guest.decoder.feed({bytes, std::size_t(count)}, guest)) drop(guest);
+  if (count > 0 && guest.decoder.feed({bytes, std::size_t(count)}, guest)) return;
+  if (guest.decoder.found_damage()) ++file_.memory().entry(guest.hello.from.node).damaged;
+  drop(guest);
 }
 
-void Guests::send(const Message& reply, Bytes payload) {
+void Guests::send(const Message& reply, Bytes bytes) {
   const auto found = guests_.find(reply.guest);
   if (found == guests_.end() || !found->second->socket) return;
   Guest& guest = *found->second;
-  if (guest.queue.size() + sizeof reply + payload.size() > kGuestWindow) return drop(guest);
-  Message header = reply;
-  header.payload_bytes = payload.size();
+  if (guest.queue.size() + sizeof reply + bytes.size() > kGuestWindow) return drop(guest);
+  const auto [header, payload] = framer_.frame(reply, bytes);
   guest.queue.append(bytes_of(header));
   guest.full ? guest.queue.append(payload) : transmit(guest, payload, reply.lent);
 }

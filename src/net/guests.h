@@ -33,6 +33,7 @@ class Guests {
   Poller& poller_;
   const NodeFile& file_;
   Links::Listener& listener_;
+  Framer framer_;
   const View* view_ = nullptr;
   // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.
   std::map<std::uint32_t, std::unique_ptr<Guest>> guests_;

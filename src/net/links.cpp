@@ -119,7 +119,7 @@ void Links::drop(Connection& connection) {
 
 // ---- Sending ----
 
-void Links::send(NodeId to, const Message& message, Bytes payload) {
+void Links::send(NodeId to, const Message& message, Bytes bytes) {
   if (!view_->is_live(to)) return;
   Peer& peer = peers_[to];
   if (!is_reply(message.kind) && !peer.dialled) {
@@ -135,8 +135,7 @@ void Links::send(NodeId to, const Message& message, Bytes payload) {
   if (message.kind == Kind::log_write && message.index == 1 && message.origin == kNoNode)
     let_speed_up(connection->socket.get());  // A repair begins.
 
-  Message header = message;
-  header.payload_bytes = payload.size();
+  const auto [header, payload] = framer_.frame(message, bytes);
   const bool writable = connection->is_writable();
   connection->small_run = payload.size() >= kSendAtOnce ? 0 : connection->small_run + 1;
   const bool at_once = writable && payload.size() >= kSendAtOnce;
@@ -220,8 +219,10 @@ void Links::receive(Connection& connection) {
     if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
     if (count <= 0) return drop(connection);
     const std::size_t in_place = std::min<std::size_t>(count, window.size());
-    if (in_place > 0) decoder.filled(in_place, connection);
-    if (!decoder.feed({scratch_.get(), count - in_place}, connection)) return drop(connection);
+    const bool intact = (in_place == 0 || decoder.filled(in_place, connection)) &&
+                        decoder.feed({scratch_.get(), count - in_place}, connection);
+    if (decoder.found_damage()) ++file_.memory().entry(connection.node).damaged;
+    if (!intact) return drop(connection);
     if (std::size_t(count) < window.size() + parts[1].iov_len) return;
     total += count;
   }

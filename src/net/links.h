@@ -13,6 +13,7 @@
 #include "core/view.h"
 #include "memory/node_file.h"
 #include "net/decoder.h"
+#include "net/frame.h"
 #include "net/handshake.h"
 #include "net/poller.h"
 #include "net/send_queue.h"
@@ -64,6 +65,7 @@ class Links {
   const AgentName self_;
   const NodeFile& file_;
   Spool spool_;
+  Framer framer_;
   Listener& listener_;
   const View* view_ = nullptr;
   std::unordered_map<NodeId, Peer> peers_;

@@ -18,6 +18,8 @@ class EventLog {
     std::function<void(std::span<const Event>)> on_events;
     // Answers confirm(asked): every event that anybody had seen before that call has now been delivered.
     std::function<void(Instant asked)> on_confirmed;
+    // A message to or from the log failed its checksum, and will be sent again.
+    std::function<void()> on_damage = [] {};
   };
 
   virtual ~EventLog() = default;

@@ -56,8 +56,10 @@ class LogClient final : public EventLog {
         give_up_on_silence(fd.get());
         Stream stream(std::move(fd));
         if (shake_hands(stream, stop)) {
-          converse(stream, stop);
-          pause = kFirstPause;
+          const std::uint64_t before = delivered_;
+          const bool intact = converse(stream, stop);
+          if (!intact) listener_.on_damage();
+          if (intact || delivered_ > before) pause = kFirstPause;
         }
       }
       for (const Instant until = Clock::now() + pause; Clock::now() < until && !stop.stop_requested();)
@@ -95,16 +97,18 @@ class LogClient final : public EventLog {
     return signature && secret_.verify(bytes_of(transcript), *signature);
   }
 
-  void converse(Stream& stream, std::stop_token stop) {
+  // Returns false if it ended because a message was damaged.
+  bool converse(Stream& stream, std::stop_token stop) {
     sent_ = 0;
     do {
-      deliver(stream);
+      if (!deliver(stream)) return false;
       const bool last_turn = stop.stop_requested();
       if (!stream.has_unsent()) put_requests(stream);
       stream.send();
-      if (last_turn) return;
+      if (last_turn) return true;
     } while (!wait(&stream, stop.stop_requested() || has_requests_for(stream) ? Clock::now() : kNever) ||
              stream.receive());
+    return true;
   }
 
   bool has_requests_for(const Stream& stream) {
@@ -118,19 +122,25 @@ class LogClient final : public EventLog {
     for (Instant asked : std::exchange(questions_, {})) stream.put(Message{Message::Kind::confirm, asked});
   }
 
-  void deliver(Stream& stream) {
+  // Returns false if either end has found damage.
+  bool deliver(Stream& stream) {
     std::vector<Event> events;
     std::vector<Instant> answers;
-    while (const auto message = stream.take<Message>()) {
+    bool server_found_damage = false;
+    while (const auto message = stream.take_message()) {
       if (message->kind == Message::Kind::event)
         events.push_back(message->event);
+      else if (message->kind == Message::Kind::damage)
+        server_found_damage = true;
       else
         answers.push_back(message->asked);
+      if (server_found_damage) break;
     }
     delivered_ += events.size();
     forget_landed(events);
     if (!events.empty()) listener_.on_events(events);
     for (Instant asked : answers) listener_.on_confirmed(asked);
+    return !server_found_damage && !stream.found_damage();
   }
 
   void forget_landed(std::span<const Event> events) {

@@ -142,7 +142,8 @@ class LogServer::Loop {
       if (!welcome(client, *hello)) return drop(key);
       strangers_.erase(key);
     }
-    while (const auto message = client.stream.take<Message>()) {
+    const bool was_damaged = client.stream.found_damage();
+    while (const auto message = client.stream.take_message()) {
       if (message->kind == Message::Kind::event) {
         backing_->append(message->event);
         continue;
@@ -152,6 +153,7 @@ class LogServer::Loop {
       client.questions.push_back({message->asked, open_round_});
       has_questions_ = true;
     }
+    if (client.stream.found_damage() && !was_damaged) client.stream.put(Message{Message::Kind::damage});
     update(key, client);
   }
 
@@ -205,7 +207,7 @@ class LogServer::Loop {
         update(key, client);
         int queued = 0;
         if (!client.stream.receive() || ioctl(client.stream.fd(), SIOCOUTQ, &queued) < 0) continue;
-        owed += queued + sizeof(Message) * (events_.size() - std::min(client.next_event, events_.size()));
+        owed += queued + sizeof(CheckedMessage) * (events_.size() - std::min(client.next_event, events_.size()));
       }
       if (owed == 0) return;
       if (std::exchange(previous, owed) != owed) until = Clock::now() + kFarewellPatience;

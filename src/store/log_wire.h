@@ -1,6 +1,8 @@
 // What a LogServer and its clients say to each other. Every record has a fixed size, so there is nothing to parse.
 //
 //   server: Challenge    client: Hello    server: Signature    then both: any number of Message
+//
+// The first three are covered by the signatures. Each Message is followed by its checksum.
 #pragma once
 
 #include <sys/socket.h>
@@ -8,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "base/checksum.h"
 #include "base/fd.h"
 #include "core/event.h"
 #include "net/secret.h"
@@ -31,10 +34,21 @@ struct Transcript {
 static_assert(std::has_unique_object_representations_v<Transcript>);
 
 // From a client it is a request to append or to confirm; from the server, the next event or an answer.
+// With `damage` the server says that a request failed its checksum. It ignores all later ones, and the client calls
+// again.
 struct Message {
-  enum class Kind : std::uint64_t { event, confirm } kind;
+  enum class Kind : std::uint64_t { event, confirm, damage } kind;
   Instant asked;
   Event event;
+};
+
+static_assert(std::has_unique_object_representations_v<Message>);
+
+struct CheckedMessage {
+  Message message;
+  std::uint64_t checksum = checksum_of(bytes_of(message));
+
+  bool is_intact() const { return checksum == checksum_of(bytes_of(message)); }
 };
 
 // A non-blocking socket that carries records.
@@ -47,6 +61,7 @@ class Stream {
   void put(const Record& record) {
     out_.append(reinterpret_cast<const char*>(bytes_of(record).data()), sizeof record);
   }
+  void put(const Message& message) { put(CheckedMessage{message}); }
   bool has_unsent() const { return !out_.empty(); }
   // A failure is left for receive() to find, after whatever the peer sent before it.
   void send() {
@@ -68,11 +83,21 @@ class Stream {
     if (in_.size() - taken_ < sizeof(Record)) return {};
     return load<Record>(&in_[std::exchange(taken_, taken_ + sizeof(Record))]);
   }
+  // Gives nothing from the first damaged message on, since messages must keep their order.
+  std::optional<Message> take_message() {
+    while (const auto checked = take<CheckedMessage>()) {
+      found_damage_ |= !checked->is_intact();
+      if (!found_damage_) return checked->message;
+    }
+    return {};
+  }
+  bool found_damage() const { return found_damage_; }
 
  private:
   Fd fd_;
   std::string in_, out_;
   std::size_t taken_ = 0;
+  bool found_damage_ = false;
 };
 
 }  // namespace ferry::log_wire

@@ -21,7 +21,7 @@ include_directories(${root}/src ${root}/include ${root}/tests)
 
 file(GLOB shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp)
 list(FILTER shipped EXCLUDE REGEX "/pages.cpp$")
-add_library(core OBJECT ${shipped} ${root}/src/net/decoder.cpp input.cpp)
+add_library(core OBJECT ${shipped} ${root}/src/base/checksum.cpp ${root}/src/net/decoder.cpp input.cpp)
 add_library(victim OBJECT ../sim/pages.cpp victim.cpp)
 foreach(target wire ops events)
   add_executable(${target} ${target}.cpp)

@@ -38,7 +38,7 @@ class Host : Links::Listener {
       Message message = input.message(payload);
       if (choice > 4) message.kind = Kind::get;
       for (int copies = choice == 7 ? input.below(32) : 1; copies > 0; --copies) {
-        caller.put(message);
+        caller.put(header_for(message, payload));
         caller.append(payload);
       }
     }

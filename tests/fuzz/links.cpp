@@ -197,14 +197,22 @@ class Host : Links::Listener {
       Message message = draw();
       message.attempt = end.number;
       const Bytes payload = node_.payload_of(message);
+      message = header_for(message, payload);
       if (input_.below(32) == 31) {
         const std::uint32_t excess = 1 + input_.number() % (1u << 31);
         input_.ConsumeBool() ? void(message.kind = Kind(raw(Kind::pong) + excess))
                              : void(message.payload_bytes = max_payload(message.kind) + excess);
+        message.header_checksum = header_checksum_of(message);
         end.may_end = end.spoilt = true;
       }
       end.put(message);
       end.append(payload);
+      if (input_.below(32) == 31) {  // Damage. A payload that nobody wants is skipped, and so is not checked.
+        const std::size_t from_end = is_unwanted(message) ? payload.size() + input_.number() % sizeof message
+                                                          : input_.number() % (sizeof message + payload.size());
+        end.unsent[end.unsent.size() - 1 - from_end] ^= std::byte(1 << input_.below(8));
+        end.may_end = end.spoilt = true;
+      }
       if (!end.spoilt && view_.is_live(end.node)) end.due.push_back(message);
     }
   }
@@ -224,6 +232,8 @@ class Host : Links::Listener {
       FERRY_CHECK((is_reply(message.kind) || end.dialled) && message.index > last_heard);
       if (rest.size() < sizeof message + message.payload_bytes) break;
       FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
+      const Message expected = header_for(message, node_.payload_of(message));
+      FERRY_CHECK(message.header_checksum == expected.header_checksum);
       last_heard = message.index;
       if (is_reply(message.kind)) {
         End& asker = *askers_.at(message.index);

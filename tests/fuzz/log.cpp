@@ -1,5 +1,6 @@
 // Both ends of the event log's connection, each with its own thread. Nothing may pass without an intact signature, and
-// after one, exactly the whole records that were sent. What events do to an agent is the business of events.cpp.
+// after one, exactly the whole records that were sent before any damage. What events do to an agent is the business of
+// events.cpp.
 #include <poll.h>
 
 #include <mutex>
@@ -12,7 +13,8 @@
 namespace ferry::fuzz {
 namespace {
 
-using Record = log_wire::Message;
+using Request = log_wire::Message;
+using Record = log_wire::CheckedMessage;
 using log_wire::Transcript;
 
 // The events that the code under attack has passed on.
@@ -31,17 +33,20 @@ struct Witness {
 };
 
 // Sends records and stray bytes, in pieces, and waits for the other end to hang up. Returns how much that end sent.
-std::size_t babble(Caller& caller, Input& input, bool member, Witness& witness) {
+std::size_t babble(Caller& caller, Input& input, bool member, bool from_server, Witness& witness) {
   const std::size_t start = caller.unsent.size();
   for (int count = input.below(16); count > 0; --count)
     if (input.below(8) == 7)
       caller.append(input.ConsumeBytes<std::byte>(input.below(255)));
     else
       for (int copies = input.below(8) == 7 ? input.below(80) : 1; copies > 0; --copies)
-        caller.put(Record{Record::Kind(input.number()), Instant{Duration(input.number())}, input.event()});
-  for (std::size_t at = start; member && at + sizeof(Record) <= caller.unsent.size(); at += sizeof(Record))
-    if (const auto record = load<Record>(&caller.unsent[at]); record.kind == Record::Kind::event)
-      witness.expected.push_back(record.event);
+        caller.put(Record{{Request::Kind(input.number()), Instant{Duration(input.number())}, input.event()}});
+  for (std::size_t at = start; member && at + sizeof(Record) <= caller.unsent.size(); at += sizeof(Record)) {
+    const auto record = load<Record>(&caller.unsent[at]);
+    if (!record.is_intact()) break;
+    if (record.message.kind == Request::Kind::event) witness.expected.push_back(record.message.event);
+    if (record.message.kind == Request::Kind::damage && from_server) break;
+  }
   while (!caller.unsent.empty()) caller.send(input);
   shutdown(caller.socket.get(), SHUT_WR);
   std::size_t heard = 0;
@@ -73,7 +78,7 @@ void attack_server(Input& input) {
                                 caller.take<Nonce>(true).value(), Nonce{}, input.number()};
     const log_wire::Hello hello{Nonce{}, transcript.next_event, job_secret().sign(bytes_of(transcript))};
     const bool member = input.below(8) < 7 && caller.put_or_spoil(hello, input) && signs;
-    FERRY_CHECK((babble(caller, input, member, witness) > 0) == member);
+    FERRY_CHECK((babble(caller, input, member, false, witness) > 0) == member);
     witness.check();
   }
 }
@@ -96,7 +101,7 @@ void attack_client(Input& input) {
     const bool reflected = input.below(8) == 7;
     const Signature proof = reflected ? hello.signature : job_secret().sign(bytes_of(transcript));
     const bool member = input.below(8) < 7 && caller.put_or_spoil(proof, input) && !reflected;
-    FERRY_CHECK(babble(caller, input, member, witness) == 0 || member);
+    FERRY_CHECK(babble(caller, input, member, true, witness) == 0 || member);
     witness.check();
   }
 }

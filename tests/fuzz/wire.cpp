@@ -1,6 +1,7 @@
 // What an agent reads from a peer: bytes, cut anywhere, through the decoder and into the lane and the conductor.
 #include "fuzz/victim.h"
 #include "net/decoder.h"
+#include "net/frame.h"
 
 namespace ferry::fuzz {
 namespace {
@@ -15,11 +16,10 @@ class Connection : Decoder::Sink {
     const Bytes bytes = Bytes(unread).first(input.ConsumeBool() ? unread.size() : input.number() % (unread.size() + 1));
     const MutableBytes window = input.ConsumeBool() ? decoder_.window(*this) : MutableBytes();
     const std::size_t in_place = std::min(window.size(), bytes.size());
-    if (in_place > 0) {
-      std::memcpy(window.data(), bytes.data(), in_place);
-      decoder_.filled(in_place, *this);
-    }
-    if (!decoder_.feed(bytes.subspan(in_place), *this)) {
+    if (in_place > 0) std::memcpy(window.data(), bytes.data(), in_place);
+    const bool intact =
+        (in_place == 0 || decoder_.filled(in_place, *this)) && decoder_.feed(bytes.subspan(in_place), *this);
+    if (!intact) {
       decoder_ = {};
       victim.lane->on_reset(from_);
     }
@@ -50,9 +50,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     };
     const std::uint8_t choice = input.below(4);
     if (choice == 0) append(input.ConsumeBytes<std::byte>(input.below(255)));
+    if (choice == 1 && input.below(4) == 3) {  // Any header at all, which a fuzzer could not give its checksum.
+      Message header;
+      input.ConsumeData(&header, offsetof(Message, header_checksum));
+      header.header_checksum = header_checksum_of(header);
+      append(bytes_of(header));
+    }
     if (choice >= 2) {
       std::vector<std::byte> payload;
-      append(bytes_of(input.message(payload)));
+      const Message message = input.message(payload);
+      append(bytes_of(header_for(message, payload)));
       append(payload);
     }
     connection.receive(victim, input);
