@@ -20,7 +20,9 @@ enum class EventKind : std::uint32_t {
   node_done,    // Every rank of the author has gone. The job is over once every live node has said so.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
-  hand_over,    // The author, its primary, has stopped serving and changes places with the mirror.
+  hand_over,    // The author, its primary, has stopped serving and gives way to the mirror, which copies it back.
+  invite,       // The author, its primary, wants `subject` in place of the mirror. The shard goes on serving.
+  drained,      // The author, its primary, has stopped serving, and both copies are equal. The shard moves homeward.
   repaired,     // The author, its mirror, now holds a whole copy.
   decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.
   // Appended by launchers.

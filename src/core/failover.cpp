@@ -123,10 +123,20 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   if (shard.mirror == kNoNode ? shard.phase == Phase::repairing : trusted && liveness_.is_silent(shard.mirror, now))
     return propose(EventKind::remirror, choose_mirror(rank, now));
   if (!trusted || shard.phase != Phase::serving || shard.mirror == home) return;
-  // The way home is to become the mirror first. The lane hands over when that copy is whole.
-  if (home != self_ && liveness_.is_steady(home, now) && has_room(home, now)) return propose(EventKind::remirror, home);
-  if (shard.mirror != kNoNode) return;
-  if (const NodeId mirror = choose_mirror(rank, now); mirror != kNoNode) propose(EventKind::remirror, mirror);
+  // The way home is to become the mirror first. The two change places when that copy is whole.
+  const bool may_go_home = home != self_ && liveness_.is_steady(home, now) && has_room(home, now);
+  if (shard.mirror == kNoNode) {
+    const NodeId mirror = may_go_home ? home : choose_mirror(rank, now);
+    if (mirror != kNoNode) propose(EventKind::remirror, mirror);
+  } else if (may_go_home) {
+    invite(rank, shard.epoch, home);
+  }
+}
+
+void Failover::invite(Rank rank, std::uint32_t epoch, NodeId node) {
+  const Invitation invitation{epoch, view_.node(node).incarnation};
+  if (std::exchange(invited_[rank], invitation) != invitation)
+    outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = epoch});
 }
 
 // A primary that began a repair when we could no longer hear it was alive then, so its silence tells us nothing. If we

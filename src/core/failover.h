@@ -34,8 +34,11 @@ class Failover {
     Instant since;
   };
 
+  using Invitation = std::pair<std::uint32_t, Incarnation>;  // The epoch, and the agent that was invited in it.
+
   bool trusts_own_hearing(Instant now, bool store_is_up);
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
+  void invite(Rank rank, std::uint32_t epoch, NodeId node);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
   NodeId choose_mirror(Rank rank, Instant now) const;
   bool has_room(NodeId node, Instant now) const;
@@ -49,6 +52,7 @@ class Failover {
   std::vector<Rank> shards_;             // Those that this node leads or is heir to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
+  std::map<Rank, Invitation> invited_;   // The latest for each shard.
   std::set<std::pair<NodeId, Incarnation>> accused_;
   std::map<NodeId, Instant> full_until_;
   Instant doubt_from_ = kNever, doubt_until_;

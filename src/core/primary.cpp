@@ -20,10 +20,7 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
 bool Primary::poll() {
   if (state_ == State::quiescing) start();
   if (state_ == State::filling && repair_) repair_->advance();
-  if (state_ == State::serving && must_hand_over()) {
-    stop();  // First, so that the successor need not wait out our lease.
-    context_.outbox.propose({.kind = EventKind::hand_over, .rank = owner_of(shard_), .epoch = placement_.epoch});
-  }
+  if (state_ == State::serving && must_hand_over()) stop_and_propose(EventKind::hand_over);
   if (state_ != State::serving) return false;
 
   bool worked = has_local_writes();
@@ -39,7 +36,13 @@ bool Primary::poll() {
     gate_.wanted = 0;
   }
   send_confirmations();
-  open_to_ranks();
+  retry_drain_at_ = kNever;
+  if (should_move()) {
+    drain();
+  } else {
+    draining_ = false;
+    open_to_ranks();
+  }
   return worked;
 }
 
@@ -82,14 +85,39 @@ void Primary::stop() {
   state_ = State::stopped;
   gate_.opening = 0;
   gate_.wanted = 0;
-  retry_lock_at_ = kNever;
+  retry_lock_at_ = retry_drain_at_ = kNever;
   close_local_log();
 }
 
-// A shard goes home as soon as its home holds a whole copy. A damaged copy gives way to the one that is not.
+// Stopping comes first, so that the successor need not wait out our lease.
+void Primary::stop_and_propose(EventKind kind) {
+  stop();
+  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch});
+}
+
+// A damaged copy gives way to the one that is not.
 bool Primary::must_hand_over() const {
   if (!is_logged()) replica_.accept_damage();
-  return replica_.is_damaged() || placement_.mirror == context_.view->layout().home(owner_of(shard_));
+  return replica_.is_damaged();
+}
+
+// A shard goes home as soon as its home holds a whole copy.
+bool Primary::should_move() const {
+  const Placement now = context_.view->placement(shard_);
+  return now.invited != kNoNode || now.mirror == context_.view->layout().home(owner_of(shard_));
+}
+
+// Makes the two copies equal. The move is optional, so requests are served for as long as a local rank is still
+// writing. The gate is closed first: once no writer has been seen, none can come.
+void Primary::drain() {
+  gate_.opening = 0;
+  if (!draining_ && replica_.has_writer()) {
+    retry_drain_at_ = drain_backoff_.after(context_.outbox.now());
+    return;
+  }
+  draining_ = true;
+  close_local_log();
+  if (parked_.empty() && log_.durable() == log_.end()) stop_and_propose(EventKind::drained);
 }
 
 // ---- The ranks of this node ----
@@ -120,7 +148,7 @@ void Primary::on_request(Envelope request) {
   const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
   const bool adds_weight = request.message.kind == Kind::write || !parked_.empty() || !held_.empty();
   // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
-  if (state_ != State::serving || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
+  if (state_ != State::serving || draining_ || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
   // If this node has been expelled, a lent buffer may hold something else by now, and no mirror would stop us using it.
   // The clock must be read after the payload was received.
   if (request.message.kind == Kind::write && request.message.lent && !is_logged() && !context_.is_member())

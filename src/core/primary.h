@@ -1,6 +1,6 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   quiescing ─► filling the mirror ─► serving ─► stopped (handing over, or deposed)
+//   quiescing ─► filling the mirror ─► serving ─► stopped (drained, damaged or deposed)
 //
 // It never waits. A request that meets a locked stripe is parked, with all that follow it to this shard.
 #pragma once
@@ -32,7 +32,7 @@ class Primary {
   // Does what has become possible, and returns whether there was anything.
   bool poll();
   bool has_local_writes() const { return gate_.log.has_ops(); }
-  Instant next_poll() const { return retry_lock_at_; }
+  Instant next_poll() const { return std::min(retry_lock_at_, retry_drain_at_); }
 
  private:
   enum class State { quiescing, filling, serving, stopped };
@@ -47,6 +47,9 @@ class Primary {
   void serve();
   void stop();
   bool must_hand_over() const;
+  bool should_move() const;
+  void drain();
+  void stop_and_propose(EventKind kind);
   void open_to_ranks();
   void take_local_writes(Place newest);
 
@@ -84,6 +87,10 @@ class Primary {
 
   Instant retry_lock_at_ = kNever;
   Backoff lock_backoff_{2us, 2ms};
+
+  bool draining_ = false;  // No rank is writing, and requests are refused, so the log can only shrink.
+  Instant retry_drain_at_ = kNever;
+  Backoff drain_backoff_{20us, 20ms};
 };
 
 }  // namespace ferry

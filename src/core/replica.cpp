@@ -69,6 +69,14 @@ bool Replica::is_occupied() const {
   return !gate_.is_unlocked();
 }
 
+bool Replica::has_writer() const {
+  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | Seat::kHoldForWriting;
+  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
+    for (const auto& hold : memory_.seat(seat).holds)
+      if (hold == mark) return true;
+  return !gate_.is_unlocked();
+}
+
 void Replica::evict(std::uint32_t seat) {
   const StripeSet stripes = gate_.held_by(holder_in(seat));
   damaged_ |= stripes != 0;

@@ -36,6 +36,7 @@ class Replica {
 
   // Whether a local rank may still store into this copy, or load from it through a pointer.
   bool is_occupied() const;
+  bool has_writer() const;  // The former alone.
   // Frees what a dead rank held. If it may have left stores that the log does not describe, the copy is damaged.
   void evict(std::uint32_t seat);
   bool is_damaged() const { return damaged_; }

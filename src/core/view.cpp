@@ -12,13 +12,23 @@ void begin_epoch(Placement& shard, NodeId primary, NodeId mirror, NodeId previou
   shard = {shard.epoch + 1, alone ? Phase::serving : Phase::repairing, primary, mirror, alone ? kNoNode : previous};
 }
 
+// For two copies that are known to be equal, so that nothing needs to be copied.
+void serve_at_once(Placement& shard, NodeId primary, NodeId mirror) {
+  shard = {shard.epoch + 1, Phase::serving, primary, mirror};
+}
+
 void lose_mirror(Placement& shard, NodeId previous) {
+  if (shard.optional) return serve_at_once(shard, shard.primary, shard.previous);
   shard = {shard.epoch + 1, Phase::repairing, shard.primary, kNoNode, previous};
 }
 
 // Returns whether the shard's service was interrupted.
 bool lose_holder(Placement& shard, NodeId node) {
-  if (shard.previous == node) shard.previous = kNoNode;
+  if (shard.invited == node) shard.invited = kNoNode;
+  if (shard.previous == node) {
+    shard.previous = kNoNode;
+    shard.optional = false;
+  }
   const bool was_primary = shard.led_by(node), was_mirror = shard.mirror == node;
   if (was_primary) shard = {shard.epoch + 1, Phase::orphaned, node, kNoNode, shard.heir()};
   if (was_mirror) lose_mirror(shard, shard.previous);
@@ -61,6 +71,8 @@ bool View::apply(const Event& event) {
     case EventKind::promote:
     case EventKind::remirror:
     case EventKind::hand_over:
+    case EventKind::invite:
+    case EventKind::drained:
     case EventKind::repaired:
     case EventKind::decline:
       effective = authorised && names_rank && started() && move_shard(event);
@@ -125,6 +137,7 @@ bool View::move_shard(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   const NodeId author = event.author, mirror = event.subject;
   if (event.epoch != shard.epoch) return false;
+  const bool serves_with_mirror = shard.led_by(author) && shard.phase == Phase::serving && shard.mirror != kNoNode;
   // A choice that has failed meanwhile leaves the shard waiting for another, not unprotected.
   const auto begin_with_choice = [&](NodeId previous) {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
@@ -143,21 +156,45 @@ bool View::move_shard(const Event& event) {
     case EventKind::remirror:
       if (!shard.led_by(author)) return false;
       failovers_ += shard.mirror != kNoNode && mirror != layout_->home(event.rank);
-      begin_with_choice(shard.heir());
+      if (shard.optional)
+        serve_at_once(shard, author, shard.previous);
+      else
+        begin_with_choice(shard.heir());
       return true;
     case EventKind::hand_over:
-      if (!shard.led_by(author) || shard.phase != Phase::serving || shard.mirror == kNoNode) return false;
+      if (!serves_with_mirror) return false;
       begin_epoch(shard, shard.mirror, author, author);
+      return true;
+    case EventKind::invite:
+      if (!serves_with_mirror || !is_live(mirror) || mirror == author || mirror == shard.mirror) return false;
+      return std::exchange(shard.invited, mirror) != mirror;
+    case EventKind::drained:
+      if (!serves_with_mirror) return false;
+      move_homeward(event.rank);
       return true;
     case EventKind::repaired:
       if (shard.mirror != author || shard.phase != Phase::repairing) return false;
       shard.phase = Phase::serving;
       shard.previous = kNoNode;
+      shard.optional = false;
       return true;
     default:
       if (shard.mirror != author) return false;
       lose_mirror(shard, shard.heir());
       return true;
+  }
+}
+
+// The primary has stopped with both copies equal, so every outcome must start an epoch, and none gives up a copy.
+void View::move_homeward(Rank rank) {
+  Placement& shard = placements_[raw(rank)];
+  if (shard.mirror == layout_->home(rank)) {
+    serve_at_once(shard, shard.mirror, shard.primary);
+  } else if (shard.invited == kNoNode) {
+    serve_at_once(shard, shard.primary, shard.mirror);  // The invited node has failed.
+  } else {
+    begin_epoch(shard, shard.primary, shard.invited, shard.mirror);
+    shard.optional = true;
   }
 }
 

@@ -32,12 +32,15 @@ enum class Phase : std::uint8_t {
 };
 
 // Invariant: every durable write is in the primary's copy (unless orphaned) and in the heir's.
-// Every change raises the epoch, except that from repairing to serving.
+// Every change raises the epoch, except an invitation and the change from repairing to serving.
 struct Placement {
   std::uint32_t epoch = 0;
   Phase phase = Phase::lost;
   NodeId primary = kNoNode, mirror = kNoNode;
   NodeId previous = kNoNode;  // Keeps its whole copy until the repair ends.
+  NodeId invited = kNoNode;   // While serving: it is to become the mirror, once the primary has drained its log.
+  // While repairing: the copy of `previous` equals the primary's. If the repair fails, those two serve as before.
+  bool optional = false;
 
   // The one node that may take over.
   NodeId heir() const { return phase == Phase::serving ? mirror : previous; }
@@ -77,6 +80,7 @@ class View {
   bool join(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool move_shard(const Event& event);
+  void move_homeward(Rank rank);
   void arrived();
 
   std::shared_ptr<const Layout> layout_;

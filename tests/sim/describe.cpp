@@ -10,8 +10,11 @@ std::string describe(ShardId shard) { return fmt::format("{}{}", is_pinned(shard
 
 std::string describe(const Placement& placement) {
   constexpr const char* kPhases[] = {"serving", "repairing", "orphaned", "lost"};
-  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}", placement.epoch, kPhases[raw(placement.phase)],
-                     describe(placement.primary), describe(placement.mirror), describe(placement.previous));
+  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}", placement.epoch,
+                     kPhases[raw(placement.phase)], describe(placement.primary), describe(placement.mirror),
+                     describe(placement.previous),
+                     placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
+                     placement.optional ? ", optional" : "");
 }
 
 std::string describe(const Message& message) {
@@ -31,8 +34,9 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",      "expel",    "rank_failed", "node_done",    "promote",   "remirror",
-                                    "hand_over", "repaired", "decline",     "agent_exited", "node_gone", "abort"};
+  constexpr const char* kKinds[] = {"join",     "expel",        "rank_failed", "node_done", "promote",
+                                    "remirror", "hand_over",    "invite",      "drained",   "repaired",
+                                    "decline",  "agent_exited", "node_gone",   "abort"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }
