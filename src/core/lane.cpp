@@ -81,7 +81,9 @@ std::unique_ptr<Replica> Lane::take_in(std::unique_ptr<Replica> replica) {
 }
 
 void Lane::retire(std::unique_ptr<Replica> replica) {
-  if (replica && replica->is_occupied()) retired_.push_back(std::move(replica));
+  if (!replica || !replica->is_occupied()) return;
+  replica->shrink();
+  retired_.push_back(std::move(replica));
 }
 
 Stream& Lane::stream(ShardId shard) { return streams_.try_emplace(shard, context_, shard).first->second; }
@@ -188,7 +190,7 @@ bool Lane::drain_loopback() {
   return count > 0;
 }
 
-// A rank is reported as failed only when every write that it had handed over has been delivered.
+// A rank is reported as failed only when every write that it had handed over has been delivered, or never will be.
 void Lane::clear_exited_ranks() {
   const std::uint32_t exits = context_.memory.header().exits;
   if (exits == exits_cleared_) return;
@@ -199,10 +201,13 @@ void Lane::clear_exited_ranks() {
       drain_inbox();
       for (auto& replica : retired_) replica->evict(seat);
       for (auto& [shard, holding] : holdings_) {
+        if (holding.primary && holding.replica->gate().held_by(holder_in(seat)) != 0) holding.primary->bar_gate();
         if (holding.replica) holding.replica->evict(seat);
         if (holding.primary) holding.primary->poll();
       }
     }
+    if (exits_[seat] == Exit::delivering)
+      for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(seat);
     if (exits_[seat] == Exit::delivering && !context_.has_unfinished_writes(seat)) {
       exits_[seat] = Exit::cleared;
       ++exits_cleared_;
@@ -221,6 +226,7 @@ void Lane::on_timers(Instant now) {
   if (now < next_round_) return;
   next_round_ = kNever;
   std::erase_if(retired_, [](const auto& replica) { return !replica->is_occupied(); });
+  for (auto& replica : retired_) replica->shrink();
   std::set<NodeId> silent;
   for (auto& [shard, stream] : streams_) silent.insert(stream.take_silent_node());
   for (auto& [shard, holding] : holdings_)

@@ -19,6 +19,7 @@ struct LaneLimits {
   std::size_t image_bytes = kMaxPayload;
   std::size_t lend_from = kLendFrom;
   std::size_t unlinked_page = kHugePageBytes;  // Pages that keep their bytes for a borrower when they are discarded.
+  Duration holder_patience = 10ms;             // How long a request waits for a stripe before the gate is barred.
 };
 // What holding a message counts against a limit.
 constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }

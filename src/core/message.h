@@ -8,7 +8,7 @@ namespace ferry {
 
 enum class Kind : std::uint32_t {
   // Requests travel on the connection that their sender dialled.
-  write,       // Origin to primary: number `sequence` of its stream. It has seen all up to `acked` confirmed.
+  write,       // Origin to primary: number `sequence` of its stream. All up to `acked` was confirmed by then.
   get,         // Origin to primary: named `index`, and to see its stream up to `sequence`.
   log_write,   // Primary to mirror: entry `index` is the write `sequence` of `origin`, if any, with its result.
   log_filter,  // In a repair: `origin` is applied up to `sequence`. The payload holds its SavedResults.
@@ -86,6 +86,11 @@ constexpr std::size_t max_payload(Kind kind) {
   const bool list = kind == Kind::arrive || kind == Kind::outcome || kind == Kind::durable || kind == Kind::log_filter;
   return list ? kMaxListPayload : kMaxPayload;
 }
+
+// Results by which a primary puts a request off, having done nothing. Its origin asks again, and no rank sees them.
+inline constexpr std::int64_t kBlocked = -1;  // A stalled rank is writing those bytes, without a log.
+inline constexpr std::int64_t kBehind = -2;   // It was numbered before its origin knew that a write was put off.
+constexpr bool is_put_off(const Result& result) { return result.status == kBlocked || result.status == kBehind; }
 
 struct SavedResult {
   std::uint64_t sequence;

@@ -29,6 +29,7 @@ class Payload {
   }
 
   Bytes bytes() const { return bytes_; }
+  bool is_lasting() const { return lasts_; }
   std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
   Payload keep() && {
     if (lasts_ || bytes_.empty()) return std::move(*this);

@@ -1,7 +1,6 @@
 #include "core/primary.h"
 
 #include "base/plant.h"
-#include "memory/arithmetic.h"
 
 namespace ferry {
 
@@ -18,24 +17,26 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
 // ---- The life of an epoch ----
 
 bool Primary::poll() {
-  if (state_ == State::quiescing) start();
+  if (state_ == State::starting) start();
   if (state_ == State::filling && repair_) repair_->advance();
   if (state_ == State::serving && must_hand_over()) stop_and_propose(EventKind::hand_over);
   if (state_ != State::serving) return false;
 
   bool worked = has_local_writes();
   drain_local_log();
+  if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
   for (; !parked_.empty(); parked_.pop_front(), worked = true) {
     const std::size_t weight = weight_of(parked_.front().payload.bytes().size());
     if (!try_request(parked_.front())) break;
     waiting_weight_ -= weight;
   }
   if (parked_.empty() && retry_lock_at_ != kNever) {
-    retry_lock_at_ = kNever;
+    retry_lock_at_ = bar_at_ = kNever;
     lock_backoff_.reset();
     gate_.wanted = 0;
   }
   send_confirmations();
+  if (barred_) unbar_gate();
   retry_drain_at_ = kNever;
   if (should_move()) {
     drain();
@@ -46,14 +47,7 @@ bool Primary::poll() {
   return worked;
 }
 
-// The gate is closed, so once every stripe has been seen free, no rank is writing or ever will be.
 void Primary::start() {
-  if (!gate_.is_unlocked()) {
-    retry_lock_at_ = lock_backoff_.after(context_.outbox.now());
-    return;
-  }
-  retry_lock_at_ = kNever;
-  lock_backoff_.reset();
   state_ = State::filling;
   if (placement_.phase == Phase::repairing && is_logged())
     repair_.emplace(replica_, log_, context_.limits, context_.memory.entry(owner_of(shard_)).repair);
@@ -74,7 +68,7 @@ void Primary::serve() {
   repair_.reset();
   log_.advance(log_.end(), [](ShardLog::Entry&) {});
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
-  for (Stripe& stripe : gate_.stripes) stripe.settled = stripe.version.load();
+  unbar_gate();
   gate_.mirror = placement_.mirror;
   gate_.unprotected = !is_logged() && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
   gate_.cut_off = true;
@@ -86,7 +80,7 @@ void Primary::stop() {
   gate_.opening = 0;
   gate_.wanted = 0;
   retry_lock_at_ = retry_drain_at_ = kNever;
-  close_local_log();
+  bar_gate();
 }
 
 // Stopping comes first, so that the successor need not wait out our lease.
@@ -107,8 +101,8 @@ bool Primary::should_move() const {
   return now.invited != kNoNode || now.mirror == context_.view->layout().home(owner_of(shard_));
 }
 
-// Makes the two copies equal. The move is optional, so requests are served for as long as a local rank is still
-// writing. The gate is closed first: once no writer has been seen, none can come.
+// Makes the two copies equal. The move is optional, so requests are served for as long as a local rank has a
+// write access open. The gate is closed first: once no writer has been seen, none can come.
 void Primary::drain() {
   gate_.opening = 0;
   if (!draining_ && replica_.has_writer()) {
@@ -116,18 +110,38 @@ void Primary::drain() {
     return;
   }
   draining_ = true;
-  close_local_log();
+  bar_gate();
   if (parked_.empty() && log_.durable() == log_.end()) stop_and_propose(EventKind::drained);
 }
 
 // ---- The ranks of this node ----
 
+// From here on a rank can begin no write. Those that it has begun are logged and shadowed, or have a claim.
+void Primary::bar_gate() {
+  barred_ = true;
+  if (gate_.opening != 0) gate_.opening |= Gate::kBarred;
+  close_local_log();
+  replica_.shadow_unfinished_writes();
+}
+
+// A rank finishes its write before it unlocks, so once every stripe has been seen free, no shadow stays.
+void Primary::unbar_gate() {
+  const bool unlocked = gate_.is_unlocked();
+  replica_.drop_finished_shadows();
+  if (!unlocked) return;
+  barred_ = false;
+  uncounted_index_ = log_.end();
+  gate_.settle_all();
+}
+
 // A rank must never overtake a write of its own that is still being relayed.
 void Primary::open_to_ranks() {
-  const bool closed = gate_.opening.load(std::memory_order_relaxed) == 0;
-  if (!closed && !(is_logged() && gate_.log.is_closed())) return;
+  const std::uint64_t opening = gate_.opening.load(std::memory_order_relaxed);
+  const bool closed = opening == 0 || (opening & Gate::kBarred) != 0;
+  if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
+  if (barred_ || log_.durable() < uncounted_index_) return;
   if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
-  if (is_logged()) gate_.log.open();
+  if (ranks_log_writes()) gate_.log.open();
   if (closed) gate_.opening = context_.heap.next_opening();
 }
 
@@ -136,6 +150,7 @@ void Primary::take_local_writes(Place newest) {
     const auto work = context_.accept(op);
     if (!work) return;
     if (work->shard != shard_ || work->action.verb == Verb::get) return context_.finish(*work, {0, FERRY_ERR_ARGUMENT});
+    replica_.on_logged(work->seat, op.ticket, work->action, work->payload);
     const Message write{.sequence = own_.adopt(*work), .acked = own_.acked(), .action = work->action};
     commit(context_.self, write, {op.result.value}, Payload::lasting(work->payload),
            stripes_of(work->action, work->payload));
@@ -170,12 +185,28 @@ bool Primary::lock(StripeSet stripes) {
   if (!gate_.try_lock(stripes, Holder::lane)) {
     gate_.wanted = stripes;
     const Instant now = context_.outbox.now();
+    if (bar_at_ == kNever) bar_at_ = now + context_.limits.holder_patience;
     if (retry_lock_at_ == kNever || now >= retry_lock_at_) retry_lock_at_ = lock_backoff_.after(now);
     return false;
   }
   lock_backoff_.reset();
+  bar_at_ = kNever;
   drain_local_log();
   return true;
+}
+
+StripeSet Primary::stripes_to_lock(const Action& action, Bytes payload) const {
+  return barred_ ? 0 : stripes_of(action, payload);
+}
+
+// Writes keep their order, so once one is put off, so is all that its origin sent without knowing of that.
+// Only shards that never have a mirror have claims, so what was put off need not outlast this primary.
+std::int64_t Primary::reason_to_put_off(const Envelope& request) {
+  const Message& message = request.message;
+  if (ranks_log_writes()) return FERRY_OK;
+  if (message.sequence > 0 && message.acked < replica_.filter()[request.from].put_off) return kBehind;
+  if (barred_ && gate_.is_claimed(range_of(message.action, request.payload.bytes()))) return kBlocked;
+  return FERRY_OK;
 }
 
 bool Primary::try_write(Envelope& request) {
@@ -187,7 +218,13 @@ bool Primary::try_write(Envelope& request) {
   }
   if (write.sequence > progress.applied + 1 && !planted(Bug::repair_without_filter)) return refuse(request), true;
 
-  const StripeSet stripes = stripes_of(write.action, request.payload.bytes());
+  if (const std::int64_t reason = reason_to_put_off(request)) {
+    replica_.filter()[request.from].put_off = write.sequence;
+    commit(request.from, write, {0, reason}, {}, 0);
+    return true;
+  }
+
+  const StripeSet stripes = stripes_to_lock(write.action, request.payload.bytes());
   if (!lock(stripes)) return false;
   gate_.begin_write(stripes, Holder::lane);
   const Result result = replica_.execute(write.action, request.payload.bytes());
@@ -207,10 +244,15 @@ bool Primary::try_get(const Envelope& request) {
 
   Message reply = reply_to(get, Kind::data);
   reply.action.flags = action.flags;
+  reply.result.status = reason_to_put_off(request);
+  if (is_put_off(reply.result)) {
+    get.guest != 0 ? refuse(request) : context_.send(request.from, reply);
+    return true;
+  }
   const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
   if (base == nullptr) reply.result.status = FERRY_ERR_BOUNDS;
   const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
-  const StripeSet stripes = stable ? 0 : stripes_of(action, runs);
+  const StripeSet stripes = stable ? 0 : stripes_to_lock(action, runs);
   if (!stable && !lock(stripes)) return false;
 
   // The bytes cannot change while we hold their stripes, so they are those of this instant.
@@ -221,11 +263,10 @@ bool Primary::try_get(const Envelope& request) {
   } else {
     context_.inbox.requests_served += 1;
     // When this copy is given up, whole huge pages are unlinked and keep their bytes. A shared one would be zeroed.
-    reply.lent = get.lent && stable &&
+    reply.lent = get.lent && stable && !barred_ &&
                  replica_.find(action.segment, round_up(action.offset + action.bytes, context_.limits.unlinked_page));
-    Payload data = action.runs == 0 ? Payload({base + action.offset, action.bytes}) : Payload::allocate(action.bytes);
-    if (action.runs != 0) gather(action, runs, base, data.storage());
-    if (!is_logged() || gate_.is_settled(stripes)) {
+    Payload data = replica_.read(action, runs);
+    if (stable || is_durable(stripes)) {
       context_.send(request.from, reply, std::move(data));
     } else {
       waiting_weight_ += weight_of(action.bytes);
@@ -237,6 +278,12 @@ bool Primary::try_get(const Envelope& request) {
 }
 
 // ---- Durability ----
+
+bool Primary::is_durable(StripeSet stripes) const {
+  if (!is_logged()) return true;
+  if (barred_) return log_.durable() == log_.end();
+  return log_.durable() >= uncounted_index_ && gate_.is_settled(stripes);
+}
 
 void Primary::commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes) {
   replica_.record(origin, write.sequence, write.acked, result);
@@ -263,7 +310,7 @@ void Primary::on_log_reply(NodeId from, const Message& reply) {
 void Primary::on_durable(std::uint64_t index) {
   log_.advance(index, [&](const ShardLog::Entry& entry) {
     if (state_ != State::serving) return;
-    gate_.settle(entry.stripes);
+    if (entry.message.index > uncounted_index_) gate_.settle(entry.stripes);
     confirm(entry.message.origin, entry.message.sequence);
   });
   if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;

@@ -18,16 +18,17 @@ void Repair::advance() {
 
 void Repair::append_image() {
   const auto [segment, size] = *segment_;
-  const auto append = [&, segment = segment](Verb verb, std::uint64_t offset, std::uint32_t bytes, Bytes data = {}) {
+  const auto append = [&, segment = segment](Verb verb, std::uint64_t offset, std::uint32_t bytes, Payload data = {}) {
     const Action action{.segment = segment, .offset = offset, .bytes = bytes, .verb = verb};
-    log_.append({{.kind = Kind::log_write, .action = action}, Payload::lasting(data)});
+    log_.append({{.kind = Kind::log_write, .action = action}, std::move(data)});
   };
   if (offset_ == 0) append(Verb::define, size, 0);
   if (offset_ % kMaxReserve == 0) append(Verb::reserve, offset_, std::min(size - offset_, kMaxReserve));
-  const Bytes image(replica_.find(segment, size) + offset_, std::min(size - offset_, limits_.image_bytes));
-  append(Verb::put, offset_, image.size(), image);
-  offset_ += image.size();
-  progress_.sent_kib = (sent_ += image.size()) / KiB;
+  const std::uint32_t bytes = std::min(size - offset_, limits_.image_bytes);
+  Payload image = replica_.read({.segment = segment, .offset = offset_, .bytes = bytes}, {});
+  append(Verb::put, offset_, bytes, image.is_lasting() ? std::move(image) : Payload::lasting(image.bytes()));
+  offset_ += bytes;
+  progress_.sent_kib = (sent_ += bytes) / KiB;
   if (offset_ == size) ++segment_, offset_ = 0;
 }
 

@@ -14,6 +14,7 @@ Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
 Replica::~Replica() {
   if (abandoned_) return;
   while (!segments_.empty()) drop(segments_.begin()->first);
+  for (const MutableBytes pages : remnants_) heap_.release(memory_.place_of(pages.data()), pages.size());
   heap_.release(gate_);
 }
 
@@ -23,11 +24,26 @@ std::byte* Replica::find(SegmentId segment, std::uint64_t reach) const {
   return found ? memory_.at(extent.place.load()) : nullptr;
 }
 
+Payload Replica::read(const Action& get, Bytes runs) const {
+  const std::byte* base = find(get.segment, reach_of(get, runs));
+  const bool shadowed = !stalled_.empty() && is_shadowed(range_of(get, runs));
+  if (get.runs == 0 && !shadowed) return Payload({base + get.offset, get.bytes});
+  Payload data = Payload::allocate(get.bytes);
+  if (shadowed)
+    for_each_row(get, runs, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+      read_row(get.segment, base, offset, {data.storage() + packed, size});
+    });
+  else
+    gather(get, runs, base, data.storage());
+  return data;
+}
+
 Result Replica::execute(const Action& action, Bytes payload) {
   if (action.verb == Verb::define) return {0, define(action.segment, action.offset)};
   if (action.verb == Verb::drop) return drop(action.segment), Result{};
   std::byte* base = find(action.segment, reach_of(action, payload));
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
+  if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);
   if (action.verb != Verb::reserve) return apply(action, payload, base);
   return {0, heap_.reserve(memory_.place_of(base + action.offset), action.bytes) ? FERRY_OK : FERRY_ERR_NO_MEMORY};
 }
@@ -48,6 +64,7 @@ ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
 void Replica::drop(SegmentId segment) {
   const auto entry = segments_.extract(segment);
   if (!entry) return;
+  std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
   Extent& extent = gate_.extents[slot_of(segment)];
   extent.segment = SegmentId{};
   heap_.release(extent.place, entry.mapped());
@@ -59,37 +76,6 @@ void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked,
   auto& results = progress.results;
   results.erase(results.begin(), std::ranges::upper_bound(results, acked, {}, &SavedResult::sequence));
   if (result != Result{}) results.push_back({sequence, result});
-}
-
-bool Replica::is_occupied() const {
-  const std::uint64_t place = raw(memory_.place_of(&gate_));
-  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
-    for (const auto& hold : memory_.seat(seat).holds)
-      if ((hold & ~Seat::kHoldForWriting) == place) return true;
-  return !gate_.is_unlocked();
-}
-
-bool Replica::has_writer() const {
-  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | Seat::kHoldForWriting;
-  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
-    for (const auto& hold : memory_.seat(seat).holds)
-      if (hold == mark) return true;
-  return !gate_.is_unlocked();
-}
-
-void Replica::evict(std::uint32_t seat) {
-  const StripeSet stripes = gate_.held_by(holder_in(seat));
-  damaged_ |= stripes != 0;
-  const std::uint64_t place = raw(memory_.place_of(&gate_));
-  for (auto& hold : memory_.seat(seat).holds) {
-    if ((hold & ~Seat::kHoldForWriting) != place) continue;
-    damaged_ |= (hold & Seat::kHoldForWriting) != 0;
-    hold = 0;
-  }
-  // Readers must not see the half-done write of a copy that has a mirror. Its primary hands over before it next serves.
-  if (damaged_ && gate_.mirror != kNoNode) gate_.opening = 0;
-  gate_.end_write(stripes);
-  gate_.unlock(stripes);
 }
 
 }  // namespace ferry

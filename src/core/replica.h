@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/message.h"
+#include "core/shadow.h"
 #include "memory/heap.h"
 
 namespace ferry {
@@ -14,6 +15,7 @@ namespace ferry {
 struct Progress {
   std::uint64_t applied = 0;         // Every write up to here is in this copy, exactly once, and no later one is.
   std::uint64_t durable = 0;         // Kept by a primary. Invariant: durable <= applied.
+  std::uint64_t put_off = 0;         // Kept by a primary: the last write that it gave kBlocked or kBehind.
   std::vector<SavedResult> results;  // Those that are not zero, and that the origin may not have heard yet.
 };
 
@@ -28,21 +30,53 @@ class Replica {
   std::unordered_map<NodeId, Progress>& filter() { return filter_; }
   const std::map<SegmentId, std::uint64_t>& segments() const { return segments_; }  // With their sizes.
 
-  // The start of the segment, or null unless it exists and reaches that far.
+  // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
   std::byte* find(SegmentId segment, std::uint64_t reach) const;
+  // The rows of a well-formed get that is within bounds, packed. Unless the payload owns them, they are the segment's.
+  Payload read(const Action& get, Bytes runs) const;
   // Carries out a well-formed write. One that is refused changes nothing.
   Result execute(const Action& action, Bytes payload);
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
 
+  // ---- Local ranks ----
+
+  // The rank in `seat` has logged this write, and applies it itself.
+  void on_logged(std::uint32_t seat, std::uint64_t ticket, const Action& action, Bytes payload);
+  // Only with the local log closed and taken. Afterwards, for `read` and `execute`, every logged write is complete.
+  // The gate must not open again while a shadow is left.
+  void shadow_unfinished_writes();
+  void drop_finished_shadows();
+  bool is_shadowed(const ByteRange& range) const;
+
   // Whether a local rank may still store into this copy, or load from it through a pointer.
   bool is_occupied() const;
-  bool has_writer() const;  // The former alone.
-  // Frees what a dead rank held. If it may have left stores that the log does not describe, the copy is damaged.
+  bool has_writer() const;  // Through a pointer. No log describes its stores yet.
+  // For a copy that has been given up: frees all memory that no local rank can still touch.
+  void shrink();
+  // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
+  // stores that the log does not describe, and the copy is damaged.
   void evict(std::uint32_t seat);
   bool is_damaged() const { return damaged_; }
   void accept_damage() { damaged_ = false; }
 
  private:
+  struct LocalWrite {
+    std::uint64_t ticket = 0;  // Even if there is none.
+    Action action;
+    Bytes payload;
+  };
+  struct StalledWrite {
+    std::uint32_t seat;
+    std::uint64_t ticket;
+    std::byte* segment;
+    Shadow shadow;
+  };
+
+  Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
+  void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
+  template <class Over>
+  void drop_shadows(Over is_over);
+  bool is_accessed() const;
   ferry_status define(SegmentId segment, std::uint64_t bytes);
   void drop(SegmentId segment);
 
@@ -51,6 +85,9 @@ class Replica {
   Gate& gate_;
   std::map<SegmentId, std::uint64_t> segments_;
   std::unordered_map<NodeId, Progress> filter_;
+  std::vector<LocalWrite> last_logged_;  // By seat.
+  std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
+  std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.
   bool damaged_ = false, abandoned_ = false;
 };
 

@@ -63,11 +63,17 @@ bool Stream::share_fetch(const Work& get) {
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
   if (sum == nullptr) return false;
-  if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
-    sum->warning = FERRY_ERR_INEXACT;
-  sum->riders.push_back(write);
+  add_rider(*sum, write);
   context_.inbox.merges += 1;
   return true;
+}
+
+void Stream::add_rider(Request& sum, const Work& write) {
+  const bool can_be_put_off = is_pinned(shard_) || context_.view->layout().nodes() == 1;
+  if (can_be_put_off && sum.riders.empty()) sum.unmerged = Payload(sum.work.payload).keep();
+  if (!add_elements(write.action, sum.work.payload.data(), write.payload.data(), write.action.bytes))
+    sum.warning = FERRY_ERR_INEXACT;
+  sum.riders.push_back(write);
 }
 
 bool Stream::is_ahead(const Action& action) const {
@@ -82,12 +88,20 @@ void Stream::release_held() {
 }
 
 void Stream::pump() {
+  if (is_returning()) return;
+  ready_.splice(ready_.begin(), returned_);
   while (can_send() && !ready_.empty()) {
     Request& next = ready_.front();
+    if (!aside_.empty() && follows_blocked_write(next)) {
+      aside_.splice(aside_.end(), ready_, ready_.begin());
+      continue;
+    }
+    if (!writes_.empty() && writes_.back().was_blocked) return;  // It may be again, and so would be all behind it.
     const bool is_get = next.work.action.verb == Verb::get;
     if (!is_get && in_flight_ >= context_.limits.stream_window) return;
     if (!is_get) in_flight_ += weight_of(next.work.payload.size());
     next.sequence = is_get ? numbered_ : ++numbered_;
+    next.acked = acked_;
     Requests& sent = is_get ? gets_ : writes_;
     sent.splice(sent.end(), ready_, ready_.begin());
     transmit(next);
@@ -97,7 +111,8 @@ void Stream::pump() {
 std::uint64_t Stream::adopt(const Work& work) {
   FERRY_CHECK(held_.empty());
   in_flight_ += weight_of(work.payload.size());
-  return writes_.emplace_back(Request{work}).sequence = ++numbered_;
+  writes_.push_back({.work = work, .sequence = ++numbered_, .acked = acked_});
+  return numbered_;
 }
 
 void Stream::transmit(Request& request) {
@@ -114,7 +129,7 @@ void Stream::transmit(Request& request) {
                  .failures = context_.view->failures(),
                  .attempt = attempt_,
                  .sequence = request.sequence,
-                 .acked = acked_,
+                 .acked = request.acked,
                  .index = request.tag,
                  .lent = may_lend(request),
                  .action = action},
@@ -143,7 +158,7 @@ void Stream::give_up() {
     const NodeInfo& node = context_.view->node(request.lent_to);
     return !node.gone || node.incarnation != node.first_incarnation;
   };
-  for (Requests* list : {&writes_, &gets_, &ready_, &held_})
+  for (Requests* list : {&writes_, &gets_, &aside_, &returned_, &ready_, &held_})
     while (!list->empty() && !is_on_loan(list->front())) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
   resume_at_ = context_.set_alarm(writes_.empty() ? kNever : safe_at);
 }
@@ -177,7 +192,8 @@ void Stream::on_reset(NodeId node) {
 
 void Stream::on_alarm(Instant now) {
   if (now >= resume_at_) placement_.phase == Phase::lost ? give_up() : resend();
-  context_.set_alarm(resume_at_);
+  if (now >= retry_blocked_at_) retry_blocked();
+  context_.set_alarm(std::min(resume_at_, retry_blocked_at_));
 }
 
 NodeId Stream::take_silent_node() {
@@ -207,7 +223,10 @@ void Stream::on_durable(std::uint64_t sequence, Bytes results) {
     if (result.status == FERRY_OK)
       result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
     in_flight_ -= weight_of(writes_.front().work.payload.size());
-    finish(writes_, writes_.begin(), result);
+    if (is_put_off(result))
+      put_off(writes_, writes_.begin(), result.status);
+    else
+      finish(writes_, writes_.begin(), result);
   }
   backoff_.reset();
   release_held();
@@ -223,6 +242,10 @@ MutableBytes Stream::landing(NodeId from, const Message& reply) {
 void Stream::on_data(const Message& reply, Bytes payload) {
   const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
   if (get == gets_.end()) return;
+  if (is_put_off(reply.result)) {
+    put_off(gets_, get, reply.result.status);
+    return pump();
+  }
   if (reply.result.status == FERRY_OK) {
     if (payload.size() != get->work.landing.size()) return;
     if (reply.lent && !context_.is_member()) return transmit(*get);
@@ -235,6 +258,7 @@ void Stream::on_data(const Message& reply, Bytes payload) {
 }
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
+  if (request->was_blocked) blocked_backoff_.reset();
   for (const Work& rider : request->riders) context_.finish(rider, result);
   context_.finish(request->work, result);
   list.erase(request);

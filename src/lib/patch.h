@@ -57,6 +57,11 @@ struct Piece {
       for (std::size_t i = 0; i < rows.size(); ++i)
         std::memcpy(payload + i * sizeof(Run), &rows[i].remote, sizeof(Run));
   }
+  ByteRange range(SegmentId segment) const {
+    ByteRange range{segment, UINT64_MAX, reach()};
+    for (const Rows& some : rows) range.begin = std::min(range.begin, some.remote.offset);
+    return range;
+  }
   StripeSet stripes(SegmentId segment) const {
     StripeSet set = 0;
     for (const Rows& some : rows) set |= stripes_of(segment, some.remote.offset, some.remote.span());

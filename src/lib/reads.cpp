@@ -39,10 +39,12 @@ Status Transfers::get_piece(const Target& target, const Action& model, const Pie
   if (read_directly(*path, *target.segment, piece)) return FERRY_OK;
   // With a mirror, the agent knows when the bytes are durable. Without, it is only a matter of finding them at rest.
   if (!path->is_logged()) {
-    if (const Status status = lock_patiently(attachment_, *path, target.shard, piece.stripes(model.segment)))
+    bool locked;
+    if (const Status status = lock_patiently(attachment_, *path, target.shard, piece.stripes(model.segment),
+                                             piece.range(model.segment), locked))
       return status;
-    const bool read = read_directly(*path, *target.segment, piece);
-    path->unlock();
+    const bool read = locked && read_directly(*path, *target.segment, piece);
+    if (locked) path->unlock();
     if (read) return FERRY_OK;
   }
   return fetch(target, model, piece, request);

@@ -21,10 +21,15 @@ inline bool try_lock_briefly(DirectPath& path, StripeSet stripes) {
   return false;
 }
 
-// Until the timeout. After a while even a waiting lane is passed, since it may have been stopped.
-inline Status lock_patiently(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes) {
+// Until the timeout, if a holder has claimed bytes of `range`. After a while even a waiting lane is passed, since it
+// may have been stopped. If a stalled holder only shares a stripe, this succeeds with `locked` false: the agent can
+// pass it.
+inline Status lock_patiently(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes,
+                             const ByteRange& range, bool& locked) {
+  locked = false;
   Patience patience(attachment.settings().timeout);
   for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
+    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_claimed(range)) return FERRY_OK;
     const Status status = patience.check(attachment);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)
@@ -33,6 +38,7 @@ inline Status lock_patiently(const Attachment& attachment, DirectPath& path, Sha
     std::this_thread::sleep_for(nap);
     nap = std::min<Duration>(nap + nap / 4, 2ms);
   }
+  locked = true;
   return FERRY_OK;
 }
 

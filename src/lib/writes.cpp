@@ -91,9 +91,12 @@ Status Transfers::write_piece(const Write& write, const Piece& piece) {
   if (DirectPath path = path_to(write.shard, action.segment, piece.reach());
       path && !path.is_logged() && !ledger_.has_writes(write.shard, true)) {
     lock.unlock();
-    if (const Status status = lock_patiently(attachment_, path, write.shard, piece.stripes(action.segment)))
+    const ByteRange range = piece.range(action.segment);
+    bool locked;
+    if (const Status status =
+            lock_patiently(attachment_, path, write.shard, piece.stripes(action.segment), range, locked))
       return status;
-    if (path.begin_write(nullptr)) return write_unlogged(path, write, piece), FERRY_OK;
+    if (locked && path.begin_unlogged_write(range)) return write_unlogged(path, write, piece), FERRY_OK;
     lock.lock();
   }
 
@@ -116,7 +119,7 @@ Status Transfers::write_piece(const Write& write, const Piece& piece) {
 
 // With no mirror to tell, the bytes go straight from the caller's buffer.
 void Transfers::write_unlogged(DirectPath& path, const Write& write, const Piece& piece) {
-  Status status = path.gate().unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
+  Status status = FERRY_OK;
   piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
     std::byte* to = path.base() + offset;
     if (write.model.verb == Verb::put) return void(to == from || std::memmove(to, from, bytes));
@@ -146,7 +149,7 @@ void Transfers::hand_over(Flight& flight, RequestId request) {
                       try_lock_briefly(path, stripes_of(action, payload));
   if (direct && is_atomic(action.verb)) op.result.value = old_value(action, path.base());
   if (direct && action.has(Action::exact)) op.result.value = Flight::kAppliedHere;
-  if (direct && path.begin_write(&op)) {
+  if (direct && path.begin_logged_write(op)) {
     const Result result = apply(action, payload, path.base());
     path.end_write();
     attachment_.ring(attachment_.channel_of(shard));
@@ -166,16 +169,15 @@ Status Transfers::atomic(const Target& target, Action action, AtomicOperands ope
   if (DirectPath path = path_to(shard, action.segment, action.offset + action.bytes);
       path && !path.is_logged() && !ledger_.has_writes(shard, true)) {
     lock.unlock();
-    if (const Status status = lock_patiently(attachment_, path, shard, stripes_of(action, {}))) return status;
-    if (path.begin_write(nullptr)) {
+    const ByteRange range = range_of(action, {});
+    bool locked;
+    if (const Status status = lock_patiently(attachment_, path, shard, stripes_of(action, {}), range, locked))
+      return status;
+    if (locked && path.begin_unlogged_write(range)) {
       const std::int64_t value = apply(action, bytes_of(operands), path.base()).value;
-      const bool unprotected = path.gate().unprotected;
       path.end_write();
       if (old != nullptr) *old = value;
-      if (!unprotected) return FERRY_OK;
-      lock.lock();
-      ledger_.note(shard, FERRY_ERR_UNPROTECTED);
-      return FERRY_ERR_UNPROTECTED;
+      return FERRY_OK;
     }
     lock.lock();
   }

@@ -31,6 +31,13 @@ std::uint64_t reach_of(const Action& action, Bytes payload) {
   return reach;
 }
 
+ByteRange range_of(const Action& action, Bytes payload) {
+  if (!touches_bytes(action.verb)) return {};
+  ByteRange range{action.segment, UINT64_MAX, reach_of(action, payload)};
+  for_each_run(action, payload, [&](const Run& run) { range.begin = std::min(range.begin, run.offset); });
+  return range;
+}
+
 StripeSet stripes_of(const Action& action, Bytes payload) {
   StripeSet stripes = 0;
   if (touches_bytes(action.verb))

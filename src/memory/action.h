@@ -86,6 +86,17 @@ bool is_well_formed(const Action& action, Bytes payload);
 // One past the last byte that it touches.
 std::uint64_t reach_of(const Action& action, Bytes payload);
 
+struct ByteRange {
+  SegmentId segment{};
+  std::uint64_t begin = 0, end = 0;
+
+  bool overlaps(const ByteRange& other) const {
+    return segment == other.segment && begin < other.end && other.begin < end;
+  }
+};
+// From the first byte that it touches to the last. Empty if it touches none.
+ByteRange range_of(const Action& action, Bytes payload);
+
 // A shard has 64 stripes, so a set of them is a word. Neighbouring 64 KiB blocks lie in different ones.
 using StripeSet = std::uint64_t;
 inline StripeSet stripes_of(SegmentId segment, std::uint64_t offset, std::uint64_t bytes) {

@@ -1,7 +1,8 @@
 // The shared-memory face of one copy of a shard: its locks, its segments, and whether ranks may use it directly.
 //
-// A copy that is replaced gets a new gate and new memory. The old ones are reused only when no stripe is locked and no
-// rank holds them, so a rank that was paused in the middle of a write scribbles on nothing that counts.
+// A rank may stall while it holds stripes. The lane then bars the gate, so that it alone uses the copy and needs no
+// locks, until every stripe is free again. A copy that is replaced gets a new gate and new memory. Its old gate, and
+// the pages that a rank may still touch, are reused only once that rank has left.
 #pragma once
 
 #include <atomic>
@@ -20,6 +21,9 @@ struct alignas(64) Stripe {
   std::atomic<Holder> author;          // Of all writes that are not yet durable; `lane` if several, or remote.
   std::atomic<std::uint64_t> version;  // Twice the writes made, plus one during a write.
   std::atomic<std::uint64_t> settled;  // Twice the writes that are durable, while the copy has a mirror.
+  // The bytes that its holder is changing without a log. There are none while claim_end is 0.
+  std::atomic<SegmentId> claim_segment;
+  std::atomic<std::uint64_t> claim_begin, claim_end;
 };
 
 // Written by the lane. The segment is set last and cleared first.
@@ -30,11 +34,13 @@ struct Extent {
 };
 
 struct Gate {
+  static constexpr std::uint64_t kBarred = 1ull << 63;  // In `opening`: segments can be found, but not used.
+
   // 0 while closed. Every opening has a new value, and `shard` and `mirror` do not change during one.
   std::atomic<std::uint64_t> opening;
   std::atomic<ShardId> shard;
-  std::atomic<NodeId> mirror;     // Grants the lease. Without one, writes are not logged.
-  std::atomic<bool> unprotected;  // There should be a mirror.
+  std::atomic<NodeId> mirror;     // Grants the lease.
+  std::atomic<bool> unprotected;  // There should be a mirror. Writes are logged if there is one, or should be.
   std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
 
   // Local writes, pushed while their stripes are locked, so that conflicting ones are in the order applied.
@@ -62,7 +68,10 @@ struct Gate {
     return true;
   }
   void unlock(StripeSet set) {
-    each(set, [](Stripe& stripe) { stripe.holder.store(Holder::nobody, std::memory_order_release); });
+    each(set, [](Stripe& stripe) {
+      stripe.claim_end.store(0, std::memory_order_release);
+      stripe.holder.store(Holder::nobody, std::memory_order_release);
+    });
   }
   StripeSet held_by(Holder who) const {
     StripeSet set = 0;
@@ -70,6 +79,25 @@ struct Gate {
     return set;
   }
   bool is_unlocked() const { return held_by(Holder::nobody) == ~StripeSet{0}; }
+
+  // A rank claims and then checks the opening; the lane bars the gate and then reads the claims. So either the lane
+  // sees the claim, or the rank writes nothing.
+  void claim(StripeSet set, const ByteRange& range) {
+    each(set, [&](Stripe& stripe) {
+      stripe.claim_segment.store(range.segment, std::memory_order_release);
+      stripe.claim_begin.store(range.begin, std::memory_order_release);
+      stripe.claim_end.store(range.end, std::memory_order_release);
+    });
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
+  bool is_claimed(const ByteRange& range) {
+    bool claimed = false;
+    each(stripes_of(range.segment, range.begin, range.end - range.begin), [&](Stripe& stripe) {
+      const std::uint64_t end = stripe.claim_end;
+      claimed |= range.overlaps({stripe.claim_segment, stripe.claim_begin, end});
+    });
+    return claimed;
+  }
 
   // These two bracket a change to locked stripes, for the sake of readers that take no lock.
   void begin_write(StripeSet set, Holder who) {
@@ -90,6 +118,10 @@ struct Gate {
     each(set, [](Stripe& stripe) {
       stripe.settled.store(stripe.settled.load(std::memory_order_relaxed) + 2, std::memory_order_release);
     });
+  }
+  // Forgets which writes are not durable. No rank may be writing.
+  void settle_all() {
+    for (Stripe& stripe : stripes) stripe.settled = stripe.version.load();
   }
   bool is_settled(StripeSet set) {
     bool settled = true;

@@ -26,6 +26,13 @@ struct Inbox {
   MirrorLag mirror_lag;
 };
 
+// What lets the lane complete a logged write whose rank has stalled or died in the middle of it.
+struct LoggedWrite {
+  // Odd from before the write is logged until its last store. Meanwhile `before` and the op's payload do not change.
+  alignas(64) std::atomic<std::uint64_t> ticket;
+  alignas(64) std::byte before[kMaxPayload];  // The rows as they were, packed. Not kept for a put.
+};
+
 // What the agent must know about one local rank, even after its death.
 struct alignas(64) Seat {
   static constexpr std::uint32_t kHolds = 64;
@@ -36,6 +43,7 @@ struct alignas(64) Seat {
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open direct accesses, plus kHoldForWriting.
+  LoggedWrite logged_write;                  // A rank makes one at a time.
 };
 
 struct RankEntry {

@@ -49,7 +49,7 @@ struct Write {
   Tick visible_at = kNotYet;   // Every read that begins later must contain it.
   Tick banned_at = kNotYet;    // No read that begins later may.
   Tick replaced_at = kNotYet;  // For a swap: when another one returned its identity.
-  bool interrupted = false;    // Its rank is, or died, in the middle of applying it.
+  bool interrupted = false;    // Its rank is, or died, in the middle of applying it without a log.
   bool excused = false;        // It ended with an error, or its comparison failed, so no read need contain it.
   std::optional<std::uint64_t> expected, old;  // Of a compare-and-swap, and of any atomic that has returned.
 };

@@ -73,8 +73,10 @@ Task Process::write_directly(Slot& slot, bool& done) {
   if ((path.gate().wanted & stripes) != 0 || !path.try_lock(stripes)) co_return;
   co_await reach(Point::locked);
   if (is_atomic(action.verb)) op.result.value = old_value(action, path.base());
-  if (!path.begin_write(&op)) co_return;
-  done = slot.write->interrupted = true;
+  if (!(path.is_logged() ? path.begin_logged_write(op) : path.begin_unlogged_write(range_of(action, payload))))
+    co_return;
+  done = true;
+  slot.write->interrupted = !path.is_logged();
   ++direct_writes;
   co_await reach(Point::logged);
 

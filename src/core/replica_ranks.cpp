@@ -1,0 +1,122 @@
+// The part of Replica that deals with local ranks which stall or die inside it.
+#include <utility>
+
+#include "core/replica.h"
+
+namespace ferry {
+
+void Replica::on_logged(std::uint32_t seat, std::uint64_t ticket, const Action& action, Bytes payload) {
+  if (last_logged_.size() <= seat) last_logged_.resize(seat + 1);
+  last_logged_[seat] = {ticket, action, payload};
+}
+
+// The rank may be running. If its ticket is unchanged after the copies were taken, they are those of this write; and
+// if it has changed, the write is complete in the segment.
+void Replica::shadow_unfinished_writes() {
+  for (std::uint32_t seat = 0; seat < last_logged_.size(); ++seat) {
+    const auto& [ticket, action, staged] = last_logged_[seat];
+    const LoggedWrite& record = memory_.seat(seat).logged_write;
+    if (ticket % 2 == 0 || record.ticket != ticket) continue;
+    const std::vector<std::byte> payload(staged.begin(), staged.end());
+    const std::vector<std::byte> before(record.before, record.before + (action.verb == Verb::put ? 0 : action.bytes));
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (record.ticket != ticket || !touches_bytes(action.verb) || !is_well_formed(action, payload)) continue;
+    if (std::byte* segment = find(action.segment, reach_of(action, payload)))
+      stalled_.push_back({seat, ticket, segment, Shadow(action, payload, before)});
+  }
+  last_logged_.clear();
+}
+
+template <class Over>
+void Replica::drop_shadows(Over is_over) {
+  std::erase_if(stalled_, [&](const StalledWrite& write) {
+    if (!is_over(write)) return false;
+    write.shadow.copy_back(write.segment);
+    return true;
+  });
+}
+
+void Replica::drop_finished_shadows() {
+  drop_shadows(
+      [this](const StalledWrite& write) { return memory_.seat(write.seat).logged_write.ticket != write.ticket; });
+}
+
+bool Replica::is_shadowed(const ByteRange& range) const {
+  return std::ranges::any_of(stalled_, [&](const StalledWrite& write) { return write.shadow.range().overlaps(range); });
+}
+
+void Replica::read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const {
+  std::memcpy(row.data(), base + offset, row.size());
+  for (const StalledWrite& write : stalled_)
+    if (write.shadow.range().segment == segment) write.shadow.read(offset, row);
+}
+
+// A row may lie partly in the segment and partly in shadows, so it is put together, changed and taken apart again.
+Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::byte* base) {
+  Result result;
+  std::vector<std::byte> row;
+  for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+    row.resize(size);
+    read_row(action.segment, base, offset, row);
+    if (const Result of_row = apply_to_row(action, payload, packed, row); of_row != Result{}) result = of_row;
+    std::memcpy(base + offset, row.data(), size);
+    for (StalledWrite& write : stalled_)
+      if (write.shadow.range().segment == action.segment) write.shadow.write(offset, row);
+  });
+  return result;
+}
+
+bool Replica::is_accessed() const {
+  const std::uint64_t place = raw(memory_.place_of(&gate_));
+  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
+    for (const auto& hold : memory_.seat(seat).holds)
+      if ((hold & ~Seat::kHoldForWriting) == place) return true;
+  return false;
+}
+
+bool Replica::has_writer() const {
+  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | Seat::kHoldForWriting;
+  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
+    for (const auto& hold : memory_.seat(seat).holds)
+      if (hold == mark) return true;
+  return false;
+}
+
+bool Replica::is_occupied() const { return is_accessed() || !gate_.is_unlocked(); }
+
+// Without an open access, only writes that are shadowed can still store. Huge pages are kept or freed whole.
+void Replica::shrink() {
+  if (is_accessed()) return;
+  for (const auto& [segment, size] : std::exchange(segments_, {})) {
+    std::uint64_t begin = size, end = 0;
+    for (const StalledWrite& write : stalled_) {
+      const ByteRange& range = write.shadow.range();
+      if (range.segment != segment) continue;
+      begin = std::min(begin, range.begin - range.begin % kHugePageBytes);
+      end = std::max(end, std::min(size, round_up(range.end, kHugePageBytes)));
+    }
+    std::byte* const base = find(segment, size);
+    gate_.extents[slot_of(segment)].segment = SegmentId{};
+    if (begin > 0) heap_.release(memory_.place_of(base), begin);
+    if (end == 0) continue;
+    remnants_.emplace_back(base + begin, end - begin);
+    if (end < size) heap_.release(memory_.place_of(base + end), size - end);
+  }
+}
+
+void Replica::evict(std::uint32_t seat) {
+  drop_shadows([seat](const StalledWrite& write) { return write.seat == seat; });
+  const std::uint64_t place = raw(memory_.place_of(&gate_));
+  for (auto& hold : memory_.seat(seat).holds) {
+    if ((hold & ~Seat::kHoldForWriting) != place) continue;
+    damaged_ |= (hold & Seat::kHoldForWriting) != 0;
+    hold = 0;
+  }
+  // Readers must not see stores that the mirror lacks. The primary hands over before it next serves.
+  if (damaged_ && gate_.mirror != kNoNode) gate_.opening = 0;
+  const StripeSet stripes = gate_.held_by(holder_in(seat));
+  gate_.end_write(stripes);
+  gate_.unlock(stripes);
+}
+
+}  // namespace ferry
