@@ -52,7 +52,7 @@ TEST_P(Trap, RankKilledHalfwayThroughAnAccumulateLeavesNoDamage) {
   job->kill(r0);
   complete(r1, accumulate);
   complete(r2, get);
-  EXPECT_GT(placement(r0).epoch, 1);
+  EXPECT_EQ(placement(r0).epoch, 1) << "the lane completes the write, so no repair is needed";
 }
 
 TEST_P(Trap, FetchAddHandsOutNothingThatAFailoverTakesBack) {
@@ -68,7 +68,7 @@ TEST_P(Trap, FetchAddHandsOutNothingThatAFailoverTakesBack) {
 }
 
 TEST_P(Trap, LockedShardFillsItsQuotaAndFreezesNoNeighbour) {
-  start({.node_of = {0, 0, 1, 1, 2}, .limits = {.shard_quota = 1000}});
+  start({.node_of = {0, 0, 1, 1, 2}, .limits = {.shard_quota = 1000, .holder_patience = kLong}});
   issue(r0, accumulate);
   run_to(r0, Point::locked);
   for (std::uint32_t i = 0; i < kOpsPerSeat; ++i) issue(r2, put);
