@@ -251,23 +251,27 @@ TEST(Pause, AGetOfSealedMemoryThatOutlastsARepairLeavesNoLock) {
   });
 }
 
-// Rank 1 is stopped while it holds a stripe of rank 0's memory, so the copy to the returning node cannot begin.
+// Rank 0 has so much memory that the store is stopped during its copy to the returning node. So that repair cannot end.
 TEST(Pause, FlushesWarnUntilTheNewMirrorIsWhole) {
   Job job(ring(2, 2));
   const ferry_address memory = {job.allocate(32 * KiB), 0, 0};
+  job.on_all([] {
+    ferry_segment ballast;
+    EXPECT_OK(ferry_alloc(ferry_rank() == 0 ? 512 * MiB : 0, nullptr, &ballast));
+  });
   job.pause_node(1);
   await("a warning",
         [&] { return job.on(0, [=] { return put(memory, 1), ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
-  job.start(1, [=] { stop_at_first_store({memory.segment, 0, 8192}), add_pattern(memory, 32 * KiB, 1); });
-  job.await_paused(1);
+  job.on(1, [=] { add_pattern(memory, 32 * KiB, 1); });
   job.resume(1);
   await("a repair", [&] { return job.counter(0, &ferry_counters::shards_at_risk) > 0; });
+  job.pause_store();
   job.on(0, [] {
     for (int i = 0; i < 100; ++i, std::this_thread::sleep_for(5ms))
       ASSERT_EQ(ferry_flush(0), FERRY_ERR_UNPROTECTED) << "FERRY_OK would say that the put is on two nodes";
   });
-  job.resume(0);
-  job.finish(1);
+  EXPECT_GT(job.counter(0, &ferry_counters::shards_at_risk), 0u);
+  job.resume_store();
   for (int rank : {0, 1}) await("no warning", [&] { return job.on(rank, [] { return ferry_fence(); }) == FERRY_OK; });
 }
 
