@@ -157,6 +157,7 @@ bool Lane::poll(Instant now) {
   for (auto& [shard, holding] : holdings_) {
     if (holding.primary) worked |= holding.primary->poll();
     if (holding.mirror) holding.mirror->acknowledge();
+    if (holding.mirror && holding.replica) holding.replica->drop_finished_shadows();
   }
   worked |= drain_loopback();
   worked |= context_.heap.sweep();
