@@ -194,8 +194,8 @@ bool Lane::drain_loopback() {
 // A rank is reported as failed only when every write that it had handed over has been delivered, or never will be.
 void Lane::clear_exited_ranks() {
   const std::uint32_t exits = context_.memory.header().exits;
+  exits_seen_ = exits;  // Even if it is no news: a seat is marked before it is counted, and may be cleared in between.
   if (exits == exits_cleared_) return;
-  exits_seen_ = exits;
   for (std::uint32_t seat = 0; seat < exits_.size(); ++seat) {
     if (exits_[seat] == Exit::none && context_.memory.seat(seat).exited) {
       exits_[seat] = Exit::delivering;
