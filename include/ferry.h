@@ -94,6 +94,7 @@ typedef struct ferry_piece {
 /* ---- The job ---- */
 
 /* Joins the job that `ferry run` started. Started without a launcher, a program is a job of one rank.
+ * As one of several that mpirun or srun started, it gets FERRY_ERR_ARGUMENT unless FERRY_SEPARATE_JOBS is on.
  * ferry_mpi.h adds ferry_init_mpi(MPI_Comm). A child that a rank forks is outside the job. */
 ferry_status ferry_init(void);
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/notices.h"
+#include "memory/witness.h"
 #include "store/embedded.h"
 
 namespace ferry {
@@ -51,7 +52,8 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
       datagrams_(poller_, secret, name_, acceptor_.endpoint(), conductor_.view(),
                  [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),
       reception_(poller_, std::move(rank_listener), file.memory(), view.layout(),
-                 std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)) {
+                 std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
+      vigil_(name_.node, config.store, join_event().rules, conductor_.view(), *this) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   put_up_nameplate(file.memory(), config.job, secret, settings.lease);
   if (!datagrams_.is_open())
@@ -81,9 +83,11 @@ int Agent::run() {
     links_.flush();
     acceptor_.tidy(now);
     dialler_.tidy(now);
-    reception_.tidy();
+    reception_.tidy(now);
     if (const auto status = exit_status(now)) return *status;
-    sleep_until(conductor_.next_poll(), [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
+    const Instant look_at = conductor_.is_expelled() ? leave_at_ : vigil_.next_poll();
+    const Instant due = std::min({conductor_.next_poll(), reception_.next_poll(), look_at});
+    sleep_until(due, [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
   }
 }
 
@@ -95,6 +99,8 @@ void Agent::on_events(const std::vector<Event>& events) {
   conductor_.on_events(events);
   const View& view = conductor_.view();
   post_view(file_.memory(), view);
+  if (!config_.supervised && view.is_live(name_.node, name_.incarnation) && !std::exchange(told_of_joining_, true))
+    lifeline_.write({{"store", config_.store}});
   if (!conductor_.is_member() || std::exchange(shown_version_, view.version()) == view.version()) return;
   spdlog::debug("view {}: {} failures, {} shards at risk", view.version(), view.failures(),
                 file_.memory().header().shards_at_risk.get());
@@ -105,7 +111,7 @@ void Agent::on_events(const std::vector<Event>& events) {
 }
 
 void Agent::on_confirmed(Instant asked) {
-  store_silence_ = {};
+  vigil_.on_store_answered();
   conductor_.on_confirmed(asked);
 }
 
@@ -143,7 +149,9 @@ void Agent::read_lifeline() {
   if (lifeline_.is_cut()) return;
   while (const auto line = lifeline_.read(false))
     if (line->contains("exited")) reception_.report_exit(Rank{line->at("exited").get<std::uint32_t>()});
-  if (lifeline_.is_cut()) poller_.remove(lifeline_.fd());
+  if (!lifeline_.is_cut()) return;
+  poller_.remove(lifeline_.fd());
+  if (!config_.supervised) reception_.expect_no_more();
 }
 
 std::optional<int> Agent::exit_status(Instant now) {
@@ -156,23 +164,9 @@ std::optional<int> Agent::exit_status(Instant now) {
     return now >= leave_at_ ? std::optional(kExpelledStatus) : std::nullopt;
   }
   if (conductor_.view().over()) return 0;
-  return (config_.supervised ? lifeline_.is_cut() : is_abandoned(now)) ? std::optional(1) : std::nullopt;
-}
-
-// With no launcher to end it, the agent must notice by itself that its job will never be over. Until then it serves,
-// even if its own ranks have gone: the other nodes may need its memory, and its store.
-bool Agent::is_abandoned(Instant now) {
-  const NodeMemory& memory = file_.memory();
-  const bool ranks_have_gone = memory.header().exits == memory.shape().seats;
-  if (ranks_have_gone && !conductor_.view().started()) return true;
-  if (reception_.is_deserted() && now - started_at_ > settings_.expel) return true;
-
-  // The store died with its host, or its host has been silent for longer than any node is waited for.
-  store_silence_ += std::min<Duration>(now - std::exchange(looked_at_, now), settings_.lease / 4);
-  const Duration limit = 2 * (ranks_have_gone ? settings_.lease : std::max(settings_.lease, settings_.expel));
-  if (config_.node == 0 || store_silence_ < limit) return false;
-  if (!ranks_have_gone) spdlog::error("the job ends: node 0, which keeps its view, does not answer");
-  return true;
+  const bool ranks_have_gone = file_.memory().header().exits == file_.memory().shape().seats;
+  const bool abandoned = config_.supervised ? lifeline_.is_cut() : vigil_.has_job_ended(now, ranks_have_gone);
+  return abandoned ? std::optional(1) : std::nullopt;
 }
 
 int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener) {
@@ -183,8 +177,8 @@ int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, 
     config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
   const View view(config.node_of);
   NodeFile file(NodeId{config.node}, view.layout(), settings);
+  if (config.supervised) lifeline.hand_over(Witness::lock(file.fd()));
   Agent agent(config, settings, secret, view, file, lifeline, std::move(rank_listener));
-  if (!config.supervised) lifeline.write({{"store", config.store}});
   return agent.run();
 }
 

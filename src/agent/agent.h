@@ -5,6 +5,7 @@
 #include "agent/lane_thread.h"
 #include "agent/lifeline.h"
 #include "agent/reception.h"
+#include "agent/vigil.h"
 #include "core/conductor.h"
 #include "memory/node_file.h"
 #include "net/acceptor.h"
@@ -31,7 +32,6 @@ class Agent final : public Worker {
   void dial_for(Rank rank, DialRequest request);
   void read_lifeline();
   std::optional<int> exit_status(Instant now);
-  bool is_abandoned(Instant now);
   void send(NodeId to, const Message& message, Bytes payload) override;
   EventLog& event_log() override { return *log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
@@ -50,11 +50,11 @@ class Agent final : public Worker {
   Conductor conductor_;
   Datagrams datagrams_;
   Reception reception_;
+  Vigil vigil_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;
-  const Instant started_at_ = Clock::now();
-  Instant leave_at_ = kNever, looked_at_ = started_at_;
-  Duration store_silence_{};  // Time for which this process was itself stopped does not count.
+  Instant leave_at_ = kNever;
+  bool told_of_joining_ = false;
 };
 
 // An agent's whole life, once its configuration has been read. Returns the exit status, or throws if it cannot run.

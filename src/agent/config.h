@@ -3,13 +3,13 @@
 // `ferry-agent` takes no arguments. Settings come from its environment, and it inherits:
 //   descriptor 3, the lifeline: a stream socket that carries one JSON object a line.
 //       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
-//       from the agent: {"store": {"address": A, "port": P}} once it has its memory and its port, unless it is
-//                       supervised. Nobody else would notice an agent that never joins.
+//       from the agent: if it is supervised, an empty line with a descriptor for memory/witness.h. Otherwise
+//                       {"store": {"address": A, "port": P}} once it has joined, since nobody would miss it before.
 //   descriptor 4: a listening SOCK_SEQPACKET Unix socket with an abstract name, on which its ranks arrive.
 // A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.
 //
 // The agent exits with 0 when the job is over, with kExpelledStatus some time after it was expelled, and with 1 after a
-// message on stderr if it cannot run or its lifeline closes early; or, without a launcher, if the store has gone.
+// message on stderr if it cannot run or its lifeline closes early; or, without a launcher, as agent/vigil.h says.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -34,7 +34,7 @@ struct AgentConfig {
   std::vector<std::uint32_t> node_of;  // For every rank of the job. Every node has at least one.
   Endpoint listen;                     // Port 0 lets the system choose.
   Endpoint store;                      // Port 0: this agent hosts the store, on listen.address.
-  // Under a launcher the agent ends with its lifeline. Otherwise that only means that its first rank has gone.
+  // Under a launcher the agent ends with its lifeline. Otherwise that only means that no more ranks will come.
   bool supervised = true;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, job, secret, node, incarnation, machine, node_of, listen, store,

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "base/descriptors.h"
 #include "base/fd.h"
 
 namespace ferry {
@@ -35,6 +36,11 @@ class Lifeline {
   void write(const nlohmann::json& object) {
     const std::string line = object.dump() + '\n';
     or_throw(send(fd(), line.data(), line.size(), MSG_NOSIGNAL), "the lifeline");
+  }
+
+  void hand_over(const Fd& file) {
+    const int descriptor = file.get();
+    if (file) send_with_descriptors(fd(), bytes_of('\n'), {&descriptor, 1});
   }
 
  private:

@@ -8,6 +8,12 @@
 #include "base/descriptors.h"
 
 namespace ferry {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr std::uint32_t kMostTries = 5s / kRetryDelay;
+
+}  // namespace
 
 Reception::Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
                      std::function<void(std::uint32_t)> on_exit, std::function<void(Rank, DialRequest)> on_dial)
@@ -22,16 +28,44 @@ Reception::Reception(Poller& poller, Fd listener, const NodeMemory& memory, cons
   poller_.add(listener_.get(), on_listener_);
 }
 
-void Reception::admit() {
+// Returns whether there was a caller.
+bool Reception::admit() {
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  if (!socket) {
+    if (errno != EAGAIN) wait_for_descriptors();
+    return false;
+  }
+  failed_tries_ = 0;
   ucred peer{};
   socklen_t size = sizeof peer;
-  if (!socket || getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != geteuid()) return;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != geteuid()) return true;
   Guest& guest = guests_.emplace_back(Guest{std::move(socket), Fd(syscall(SYS_pidfd_open, peer.pid, 0))});
   guest.on_socket = [this, &guest](std::uint32_t) { greet(guest); };
   guest.on_process = [this, &guest](std::uint32_t) { see_off(guest); };
   poller_.add(guest.socket.get(), guest.on_socket);
   if (guest.process) poller_.add(guest.process.get(), guest.on_process);
+  return true;
+}
+
+// The listener would stay ready, and we would spin. If the shortage lasts, closing it gives the waiting ranks an error.
+void Reception::wait_for_descriptors() {
+  if (++failed_tries_ < kMostTries) {
+    poller_.remove(listener_.get());
+    resume_at_ = Clock::now() + kRetryDelay;
+    return;
+  }
+  spdlog::error("cannot let its ranks in: {} (see ulimit -n)", std::strerror(errno));
+  poller_.close(listener_);
+}
+
+void Reception::close_doors() {
+  while (listener_ && admit()) continue;
+  if (resume_at_ != kNever) return;
+  closing_ = false;
+  poller_.close(listener_);
+  for (Guest& guest : guests_)
+    if (guest.seat < 0) greet(guest);
+  for (Rank rank : layout_.ranks_on(memory_.shape().node)) report_exit(rank);
 }
 
 void Reception::greet(Guest& guest) {
@@ -54,7 +88,6 @@ void Reception::greet(Guest& guest) {
   }
   guest.seat = layout_.seat(Rank(greeting.rank));
   taken_[guest.seat] = true;
-  ++arrivals_;
   if (!descriptors_.empty()) welcome(guest);
 }
 
@@ -92,7 +125,12 @@ void Reception::report_exit(Rank rank) {
   on_exit_(layout_.seat(rank));
 }
 
-void Reception::tidy() {
+void Reception::tidy(Instant now) {
+  if (now >= resume_at_) {
+    resume_at_ = kNever;
+    poller_.add(listener_.get(), on_listener_);
+  }
+  if (closing_ && resume_at_ == kNever) close_doors();
   guests_.remove_if([](const Guest& guest) { return !guest.socket; });
 }
 

@@ -20,8 +20,10 @@ class Reception {
   // The launcher's word, which counts only for a rank that never came.
   void report_exit(Rank rank);
   void answer(Rank rank, DialRequest request, const Fd& connection) const;
-  bool is_deserted() const { return arrivals_ == 0; }
-  void tidy();  // Not from a handler.
+  // Every rank that will ever come has sent its greeting. The others count as having exited.
+  void expect_no_more() { closing_ = true; }
+  void tidy(Instant now);  // Not from a handler, and again by next_poll.
+  Instant next_poll() const { return resume_at_; }
 
  private:
   struct Guest {
@@ -29,7 +31,9 @@ class Reception {
     std::int64_t seat = -1;
     Poller::Handler on_socket, on_process;
   };
-  void admit();
+  bool admit();
+  void wait_for_descriptors();
+  void close_doors();
   void greet(Guest& guest);
   void welcome(const Guest& guest) const;
   void see_off(Guest& guest);
@@ -46,7 +50,9 @@ class Reception {
   Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
   std::list<Guest> guests_;
   std::vector<bool> taken_;  // By seat. A rank is let in only once.
-  std::uint32_t arrivals_ = 0;
+  bool closing_ = false;
+  Instant resume_at_ = kNever;  // Until then the listener is not watched.
+  std::uint32_t failed_tries_ = 0;
   std::vector<int> descriptors_;
 };
 

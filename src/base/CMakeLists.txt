@@ -1,4 +1,4 @@
-add_library(ferry_base STATIC checksum.cpp programs.cpp settings.cpp)
+add_library(ferry_base STATIC checksum.cpp other_launchers.cpp programs.cpp settings.cpp)
 target_include_directories(ferry_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(ferry_base PUBLIC Threads::Threads)
 target_include_directories(ferry_base PRIVATE ${xxhash_INCLUDE_DIRS})

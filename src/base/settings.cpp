@@ -44,6 +44,8 @@ const SettingDefinition kDefinitions[] = {
      "The port of a machine's first agent; further agents take the next ones. 0 lets the system choose."},
     {"FERRY_RANKS_PER_NODE", &Settings::ranks_per_node, "0", "0..4096",
      "Under MPI, splits each machine into nodes of this many ranks. 0 makes each machine one node."},
+    {"FERRY_SEPARATE_JOBS", &Settings::separate_jobs, "off", "",
+     "Lets each copy that mpirun or srun starts be a job of its own, which is otherwise refused as a mistake."},
     {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
      "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",

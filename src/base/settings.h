@@ -18,6 +18,7 @@ struct Settings {
   Size staging, cache, memory;
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
   bool merge;
+  bool separate_jobs;
   std::string sums, interface, agent, log, connect;
 
   // Both throw std::invalid_argument with a message for the user. A FERRY_* name that is not in the table is an error.

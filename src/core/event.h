@@ -27,8 +27,10 @@ enum class EventKind : std::uint32_t {
   decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.
   // Appended by launchers.
   agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
-  node_gone,     // So have all its ranks: nobody needs to wait out its leases.
+  node_gone,     // No process has its memory any more: nobody needs to wait out its leases.
   abort,         // The job must end everywhere with `status`, because of `rank` or else of `subject`.
+  // Appended by agents that have no launcher.
+  deserted,  // Every rank of the author has exited, though it may still be delivering their writes.
 };
 
 // What all agents must agree on. The first join of node 0 decides, or the first of all if node 0 fails before it.

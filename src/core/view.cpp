@@ -68,6 +68,9 @@ bool View::apply(const Event& event) {
       effective = authorised && node(event.author).original && !node(event.author).done;
       if (effective) nodes_[raw(event.author)].done = true, --busy_;
       return effective;
+    case EventKind::deserted:
+      if (authorised) nodes_[raw(event.author)].deserted = true;
+      return authorised;
     case EventKind::promote:
     case EventKind::remirror:
     case EventKind::hand_over:

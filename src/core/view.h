@@ -15,7 +15,7 @@ enum class NodeState : std::uint8_t { absent, live, failed };
 struct NodeInfo {
   NodeState state = NodeState::absent;
   bool original = true;  // The agent that the node's ranks were started with has not failed.
-  bool done = false;
+  bool done = false, deserted = false;
   bool gone = false;  // No process that trusted a lease of this node's original agent is left.
   std::uint32_t joins = 0;
   Incarnation incarnation{}, first_incarnation{};  // The second is set when the original agent fails.

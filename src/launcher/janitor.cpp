@@ -72,7 +72,8 @@ Janitor::Janitor(std::string pid_file)
 Janitor::~Janitor() {
   shared_->dismissed = true;
   lifeline_ = {};
-  waitpid(pid_, nullptr, 0);
+  // It may have been stopped, or have died and been reaped.
+  if (waitpid(pid_, nullptr, WNOHANG) == 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
   clean_up(reap_children());  // Orphans become our children, so without children there are no strays.
   munmap(shared_, sizeof(Shared));
 }

@@ -18,7 +18,7 @@ class Janitor {
   // Part of every rank's environment, by which descendants that have left their process group are recognised.
   const std::string& mark() const { return mark_; }
   void add_group(pid_t group);
-  void remove_group(pid_t group);  // It is empty, and its number may be given to a stranger.
+  void remove_group(pid_t group);  // It has been killed, and its number may be given to a stranger.
 
  private:
   void clean_up(bool seek_strays) const;

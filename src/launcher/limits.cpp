@@ -59,7 +59,7 @@ void secure_limits(const Plan& plan) {
   const std::uint64_t guests = lanes * (plan.all_nodes() - 1) * plan.ranks_per_node;
   const std::uint64_t in_agent =
       2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + (guests <= plan.settings.direct_gets ? guests : 0);
-  require(std::max<std::uint64_t>(in_agent, 2 * plan.nodes) + kSlack, "file descriptors in one process",
+  require(std::max<std::uint64_t>(in_agent, 3 * plan.nodes) + kSlack, "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 
   const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 2) + 4;

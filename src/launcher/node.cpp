@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "base/descriptors.h"
+
 namespace ferry {
 
 Node::Node(const AgentConfig& config, const std::string& agent_path, int input, std::optional<cpu_set_t> cores,
@@ -40,6 +42,7 @@ pid_t Node::start_rank(Rank rank, Command command) {
 
 std::optional<Rank> Node::on_exit(pid_t pid) {
   const std::optional<Rank> rank = processes_.extract(pid).mapped().rank;
+  receive_witness();
   if (rank)
     unsent_ += nlohmann::json{{"exited", raw(*rank)}}.dump() + '\n';
   else
@@ -63,9 +66,18 @@ void Node::signal(int number) const {
 
 bool Node::tend() {
   feed_lifeline();
-  if (!processes_.empty() || kill(-group_, SIGKILL) == 0) return false;
+  receive_witness();
+  if (!processes_.empty()) return false;
+  kill(-group_, SIGKILL);
   janitor_.remove_group(group_);
   return true;
+}
+
+void Node::receive_witness() {
+  if (witness_ || !lifeline_) return;
+  std::vector<Fd> descriptors;
+  receive_with_descriptors<char>(lifeline_.get(), descriptors, MSG_DONTWAIT);
+  if (!descriptors.empty()) witness_.emplace(std::move(descriptors[0]));
 }
 
 void Node::feed_lifeline() {

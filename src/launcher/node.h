@@ -7,6 +7,7 @@
 #include "core/event.h"
 #include "launcher/janitor.h"
 #include "launcher/process.h"
+#include "memory/witness.h"
 
 namespace ferry {
 
@@ -35,9 +36,11 @@ class Node {
   const std::vector<pid_t>& rank_pids() const { return rank_pids_; }
 
   void signal(int number) const;
-  // Call often. Feeds the lifeline, and once the agent and the ranks have exited, kills whatever they left running.
-  // True when the group is empty.
+  // Call often. Serves the lifeline, and once the agent and the ranks have exited, kills whatever they left in their
+  // group and returns true. That proves nothing about ranks that a wrapper has put elsewhere.
   bool tend();
+  // Once the agent has exited. There is none if it never came as far as making the node's memory.
+  std::optional<Witness> take_witness() { return std::exchange(witness_, std::nullopt); }
 
   std::optional<Instant> lost_at;  // When the agent died or the node was expelled.
 
@@ -47,6 +50,7 @@ class Node {
     bool stopped = false;
   };
   void feed_lifeline();
+  void receive_witness();
 
   const NodeId id_;
   const Incarnation incarnation_;
@@ -55,6 +59,7 @@ class Node {
   const std::string socket_name_;
   Fd listener_, lifeline_;
   std::string unsent_;  // A stopped agent does not read its lifeline.
+  std::optional<Witness> witness_;
   pid_t group_;
   std::map<pid_t, Process> processes_;  // Those not yet reaped.
   std::vector<pid_t> rank_pids_;

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/other_launchers.h"
 #include "base/programs.h"
 #include "launcher/binding.h"
 #include "launcher/limits.h"
@@ -25,6 +26,7 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 }  // namespace
 
 int launch(Plan plan) {
+  if (!plan.etcd) refuse_to_be_one_of_several(plan.settings, "For one job on several machines, give ferry run --etcd");
   const Command rank_command{.path = plan.rejoin ? "" : find_program(plan.program.at(0)), .arguments = plan.program};
   if (!plan.rejoin && rank_command.path.empty()) {
     spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);

@@ -42,6 +42,7 @@ void Supervisor::step() {
   check_deserters();
   restart_agents();
   tend_nodes();
+  report_gone_nodes();
 }
 
 void Supervisor::reap() {
@@ -74,6 +75,7 @@ void Supervisor::on_rank_exit(const Node& node, Rank rank, Exit exit) {
 }
 
 void Supervisor::on_agent_exit(Node& node, Exit exit) {
+  std::optional<Witness> witness = node.take_witness();
   if (exit.code() == 0 || is_finished()) return;
   const bool is_news = !node.lost_at && !ending_, expelled = exit.code() == kExpelledStatus;
   const std::string cause = fmt::format(
@@ -86,6 +88,7 @@ void Supervisor::on_agent_exit(Node& node, Exit exit) {
   outcome_.on_agent_death(node.id(), Clock::now());
   if (expelled && !node.rank_pids().empty()) outcome_.on_expulsion(node.id());
   store_.append(node.event(EventKind::agent_exited));
+  if (witness) remains_.push_back({node.event(EventKind::node_gone), std::move(*witness)});
   if (plan_.restart_agents) restarts_[node.id()] = Clock::now() + kRestartDelay;
 }
 
@@ -174,8 +177,16 @@ void Supervisor::tend_nodes() {
   }
   nodes_.remove_if([&](Node& node) {
     if (should_kill(node)) node.signal(SIGKILL);
-    if (!node.tend()) return false;
-    if (node.lost_at && !is_finished()) store_.append(node.event(EventKind::node_gone));
+    return node.tend();
+  });
+}
+
+// Mirrors skip the lease on this event, so nothing but the witness may vouch for it.
+void Supervisor::report_gone_nodes() {
+  if (is_finished()) remains_.clear();
+  remains_.remove_if([&](const Remains& remains) {
+    if (!remains.witness.is_memory_unused()) return false;
+    store_.append(remains.gone);
     return true;
   });
 }

@@ -37,6 +37,7 @@ class Supervisor {
   void on_stop_request(int signal);
   void check_deserters();
   void tend_nodes();
+  void report_gone_nodes();
   bool should_kill(const Node& node) const;
   void settle();
 
@@ -59,6 +60,11 @@ class Supervisor {
 
   std::list<Node> nodes_;  // Oldest first. A node that has been restarted may be here twice.
   std::unordered_map<pid_t, Node*> owners_;
+  struct Remains {  // Of a node whose agent has died, and whose memory may still be read.
+    Event gone;
+    Witness witness;
+  };
+  std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;

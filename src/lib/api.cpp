@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "base/other_launchers.h"
 #include "base/programs.h"
 #include "lib/collective.h"
 
@@ -16,7 +17,18 @@ Ticket parse_ticket(const std::string& text) {
   std::uint32_t rank;
   const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), rank);
   if (error != std::errc{} || *rest != '@') throw std::invalid_argument("FERRY_CONNECT is for the launcher to set");
-  return {Rank{rank}, rest + 1};
+  return greet_agent(Rank{rank}, rest + 1);
+}
+
+// Copies of a program that cannot find each other would each compute an answer alone, and succeed.
+void check_launcher(const ferry_bootstrap* bootstrap, const Settings& settings) {
+  if (bootstrap == nullptr && settings.connect.empty())
+    refuse_to_be_one_of_several(settings, "Start it with ferry run, or have it call ferry_init_mpi");
+  const bool follows_another = !settings.connect.empty() && !settings.connect.starts_with("0@");
+  if (bootstrap != nullptr && bootstrap->ranks == 1 && follows_another && !settings.separate_jobs)
+    throw std::invalid_argument(
+        "ferry run started several copies of this program, and each would be a job of its own. Start it with mpirun, "
+        "or have it call ferry_init");
 }
 
 constexpr ferry_bootstrap kAlone{
@@ -28,6 +40,7 @@ constexpr ferry_bootstrap kAlone{
 Status join(const ferry_bootstrap* bootstrap) {
   if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
   const Settings settings = bootstrap ? read_settings_together(*bootstrap) : Settings::from_environment();
+  check_launcher(bootstrap, settings);
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
   the_client = new Client(
       launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);

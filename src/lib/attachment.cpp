@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/descriptors.h"
-#include "net/local.h"
 
 namespace ferry {
 namespace {
@@ -22,10 +21,8 @@ Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
 
 }  // namespace
 
-Attachment::Attachment(const Ticket& ticket, const Settings& settings)
-    : settings_(settings), rank_(ticket.rank), socket_(connect_to_agent(ticket.socket_name)) {
-  const Greeting greeting{.rank = raw(rank_)};
-  or_throw(send(socket_.get(), &greeting, sizeof greeting, MSG_NOSIGNAL), "cannot reach this node's agent");
+Attachment::Attachment(Ticket ticket, const Settings& settings)
+    : settings_(settings), rank_(ticket.rank), socket_(std::move(ticket.socket)) {
   const Welcome welcome = await_welcome(socket_.get(), descriptors_);
   seat_ = welcome.seat;
   memory_.emplace(mapping_.emplace(memory_file(), welcome.memory_bytes).base());

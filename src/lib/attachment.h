@@ -17,7 +17,7 @@ namespace ferry {
 class Attachment {
  public:
   // Returns once every agent of the job has started. Throws std::runtime_error.
-  Attachment(const Ticket& ticket, const Settings& settings);
+  Attachment(Ticket ticket, const Settings& settings);
 
   const Settings& settings() const { return settings_; }
   const NodeMemory& memory() const { return *memory_; }

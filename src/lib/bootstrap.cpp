@@ -16,6 +16,8 @@
 #include <vector>
 
 #include "lib/spawn.h"
+#include "memory/welcome.h"
+#include "net/local.h"
 #include "net/socket.h"
 
 namespace ferry {
@@ -189,6 +191,13 @@ Endpoint receive_store(const Fd& lifeline) {
 
 }  // namespace
 
+Ticket greet_agent(Rank rank, const std::string& socket_name) {
+  Fd socket = connect_to_agent(socket_name);
+  const Greeting greeting{.rank = raw(rank)};
+  or_throw(send(socket.get(), &greeting, sizeof greeting, MSG_NOSIGNAL), "cannot reach this node's agent");
+  return {rank, std::move(socket)};
+}
+
 Settings read_settings_together(const ferry_bootstrap& bootstrap) {
   Settings settings{};
   Peers(bootstrap).together<std::invalid_argument>(true, [&] { settings = Settings::from_environment(); });
@@ -217,19 +226,13 @@ Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) 
       throw std::runtime_error("ferry-agent did not start");
     store = receive_store(lifeline);
   };
-  try {
-    peers.together(bootstrap.rank == 0, start_agent);
-    peers.broadcast(store);
-    peers.together(placement.leads && bootstrap.rank != 0, start_agent);
-  } catch (...) {
-    // An agent that has started would otherwise wait for its ranks.
-    for (int rank = 0; lifeline && rank < bootstrap.ranks; ++rank)
-      if (placement.node_of[rank] == placement.node) send_line(lifeline, R"({"exited":)" + std::to_string(rank) + '}');
-    throw;
-  }
-  static Fd held;  // Its closing tells the agent that this rank has gone.
-  held = std::move(lifeline);
-  return {static_cast<Rank>(bootstrap.rank), socket_name};
+  peers.together(bootstrap.rank == 0, start_agent);
+  peers.broadcast(store);
+  peers.together(placement.leads && bootstrap.rank != 0, start_agent);
+  // The lifeline closes only after this, or on a failure. Either way the agent then knows that no more ranks will come.
+  Ticket ticket;
+  peers.together(true, [&] { ticket = greet_agent(static_cast<Rank>(bootstrap.rank), socket_name); });
+  return ticket;
 }
 
 }  // namespace ferry

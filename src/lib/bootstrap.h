@@ -3,22 +3,26 @@
 
 #include <string>
 
+#include "base/fd.h"
 #include "base/ids.h"
 #include "base/settings.h"
 #include "ferry.h"
 
 namespace ferry {
 
-// What a rank needs in order to reach its agent.
+// A rank that has announced itself to its agent, and awaits its welcome.
 struct Ticket {
   Rank rank;
-  std::string socket_name;  // Abstract, without the leading NUL.
+  Fd socket;
 };
+
+// The name is abstract, without the leading NUL. Throws std::system_error.
+Ticket greet_agent(Rank rank, const std::string& socket_name);
 
 // Collective. This rank's settings. If any rank's are wrong, every rank throws std::invalid_argument with its message.
 Settings read_settings_together(const ferry_bootstrap& bootstrap);
 
-// Collective. Finds the nodes, and has the first rank of each start an agent. The socket is listening on return.
+// Collective. Finds the nodes, and has the first rank of each start an agent. On return, all agents have joined.
 // If any rank fails, every rank throws std::runtime_error with that rank's message.
 Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings);
 

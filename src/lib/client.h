@@ -9,7 +9,7 @@
 namespace ferry {
 
 struct Client {
-  Client(const Ticket& ticket, const Settings& settings) : attachment(ticket, settings) {}
+  Client(Ticket ticket, const Settings& settings) : attachment(std::move(ticket), settings) {}
 
   Attachment attachment;
   Meters meters{attachment.memory(), attachment.seat()};

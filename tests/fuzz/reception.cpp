@@ -72,7 +72,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (const auto welcome = choice == 8 ? receive_with_descriptors<Welcome>(rank.get(), descriptors) : std::nullopt)
       FERRY_CHECK(open && descriptors.size() == 1 && !std::exchange(welcomed.at(welcome->seat), true));
     if (input.ConsumeBool()) settle(poller);
-    reception.tidy();
+    reception.tidy(Clock::now());
   }
   return 0;
 }

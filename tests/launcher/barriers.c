@@ -9,7 +9,7 @@
 static int succeeded(ferry_status status) {
   if (status == FERRY_OK || status == FERRY_ERR_UNPROTECTED) return 1;
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_RANKS_FAILED) return 0;
-  printf("gives up: %s\n", ferry_status_name(status));
+  printf("gives up: %s: %s\n", ferry_status_name(status), ferry_last_error());
   exit(7);
 }
 

@@ -36,7 +36,7 @@ std::string describe(const Message& message) {
 std::string describe(const Event& event) {
   constexpr const char* kKinds[] = {"join",     "expel",        "rank_failed", "node_done", "promote",
                                     "remirror", "hand_over",    "invite",      "drained",   "repaired",
-                                    "decline",  "agent_exited", "node_gone",   "abort"};
+                                    "decline",  "agent_exited", "node_gone",   "abort",     "deserted"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

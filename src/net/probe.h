@@ -1,0 +1,22 @@
+// Tells a process that has ended from one that is paused or cut off, by dialling a port that it always listens on.
+//
+// The kernel of a paused process still accepts, and a cut gives silence or an ICMP error. Only a machine that is up and
+// has no such listener answers with a reset.
+#pragma once
+
+#include "base/endpoint.h"
+#include "base/fd.h"
+
+namespace ferry {
+
+class Probe {
+ public:
+  explicit Probe(Endpoint to);
+  bool was_reset() const;  // Ask once, when the answer has had time to come.
+
+ private:
+  Fd socket_;
+  int error_ = 0;
+};
+
+}  // namespace ferry

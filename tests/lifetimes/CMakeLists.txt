@@ -1,0 +1,13 @@
+# When a job's processes begin and end: proof of a node's death, agents that outlast nothing, and the wrong launcher.
+foreach(program stale_reader unlaunched_rank)
+  add_executable(${program} ${program}.c)
+  target_link_libraries(${program} PRIVATE ferry)
+endforeach()
+
+add_executable(lifetimes_test launched_test.cpp unlaunched_test.cpp wrong_launcher_test.cpp)
+target_compile_definitions(lifetimes_test PRIVATE
+  FERRY_PROGRAM="$<TARGET_FILE:ferry_cli>" AGENT_PROGRAM="$<TARGET_FILE:ferry_agent>"
+  BARRIERS_PROGRAM="$<TARGET_FILE:barriers>" STALE_READER_PROGRAM="$<TARGET_FILE:stale_reader>"
+  RANK_PROGRAM="$<TARGET_FILE:unlaunched_rank>")
+target_link_libraries(lifetimes_test PRIVATE test_processes GTest::gtest_main)
+gtest_discover_tests(lifetimes_test TEST_PREFIX lifetimes. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)

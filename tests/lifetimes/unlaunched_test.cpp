@@ -1,0 +1,146 @@
+// Without a launcher, as under MPI: agents end within 5 s of their job, and not before it.
+#include <deque>
+#include <thread>
+
+#include "lifetimes/scripts.h"
+
+namespace ferry::test {
+namespace {
+
+class Unlaunched : public testing::Test {
+ protected:
+  ~Unlaunched() override {
+    for (int rank = 0; rank < std::ssize(ranks); ++rank)
+      if (const pid_t pid = agent(rank)) kill(pid, SIGKILL);
+  }
+
+  // Nobody is ever expelled, as under libarmci. A later setting overrides an earlier one.
+  void start_rank(int count, const std::string& settings = "", const std::string& fatal_step = "") {
+    ranks.emplace_back(fmt::format("{} FERRY_EXPEL=1h FERRY_LEASE=500ms FERRY_RANKS_PER_NODE=1 {} exec " RANK_PROGRAM
+                                   " {} {} {} {}",
+                                   mark(ranks.size()), settings, scratch.path(), ranks.size(), count, fatal_step));
+  }
+  void start(int count) {
+    for (int rank = 0; rank < count; ++rank) start_rank(count);
+    for (const Child& rank : ranks) rank.await_output("ready");
+  }
+  void tell(int rank, const std::string& verb) const { scratch.write(fmt::format("{}-{}", verb, rank), ""); }
+  void kill_rank(int rank) {
+    if (ranks[rank].is_running()) ranks[rank].signal(SIGKILL);
+    ranks[rank].wait();
+  }
+
+  // The one that this rank started, or 0.
+  pid_t agent(int rank) const {
+    for (const auto& process : std::filesystem::directory_iterator("/proc"))
+      if (read_file(process.path() / "comm") == "ferry-agent\n" &&
+          read_file(process.path() / "environ").find(mark(rank)) != std::string::npos)
+        return std::stoi(process.path().filename());
+    return 0;
+  }
+  void signal_agent(int rank, int number) const {
+    const pid_t pid = agent(rank);
+    ASSERT_NE(pid, 0) << "the agent of rank " << rank << " has ended";
+    kill(pid, number);
+  }
+  void end_job() {
+    for (int rank = 0; rank < std::ssize(ranks); ++rank) kill_rank(rank);
+    const Instant limit = Clock::now() + 5s;
+    for (int rank = 0; rank < std::ssize(ranks); ++rank) {
+      while (agent(rank) != 0 && Clock::now() < limit) std::this_thread::sleep_for(20ms);
+      EXPECT_EQ(agent(rank), 0) << "the agent of rank " << rank << " is left";
+    }
+  }
+
+  const Scratch scratch;
+  std::deque<Child> ranks;
+
+ private:
+  std::string mark(int rank) const { return fmt::format("TEST_RANK={}/{}", scratch.path(), rank); }
+};
+
+// mpirun kills the process groups of the ranks that have not crashed, and their agents with them.
+TEST_F(Unlaunched, TheFirstAgentDoesNotOutliveTheOthers) {
+  start(3);
+  signal_agent(1, SIGKILL);
+  signal_agent(2, SIGKILL);
+  end_job();
+}
+
+TEST_F(Unlaunched, TheOthersDoNotOutliveTheFirstAgent) {
+  for (int rank = 0; rank < 3; ++rank) start_rank(3, "FERRY_LEASE=1min");
+  for (const Child& rank : ranks) rank.await_output("ready");
+  signal_agent(0, SIGKILL);
+  end_job();
+}
+
+TEST_F(Unlaunched, WritesThatCannotBeDeliveredKeepNoAgent) {
+  start(3);
+  signal_agent(2, SIGKILL);
+  for (int rank : {0, 1}) {
+    tell(rank, "put");
+    ranks[rank].await_output("has put");
+  }
+  end_job();
+}
+
+TEST_F(Unlaunched, AgentsWithoutRanksStayForAPausedNode) {
+  start(3);
+  kill_rank(0);
+  kill_rank(1);
+  for (int paused : {2, 0}) {
+    signal_agent(paused, SIGSTOP);
+    std::this_thread::sleep_for(2500ms);
+    signal_agent(paused, SIGCONT);
+  }
+  tell(2, "read");
+  EXPECT_EQ(ranks[2].wait(), 0);
+  end_job();
+}
+
+TEST_F(Unlaunched, AnAgentKilledBeforeItJoinsFailsEveryRank) {
+  // While the store is stopped, the second agent has its memory and its port, but cannot join.
+  const std::string held = write_script(
+      scratch, "agent", fmt::format("touch held; until [ -e go ]; do sleep 0.01; done; exec " AGENT_PROGRAM));
+  start_rank(2);
+  start_rank(2, "FERRY_AGENT=" + held);
+  await("the second agent", [&] { return std::filesystem::exists(scratch / "held"); });
+  signal_agent(0, SIGSTOP);
+  scratch.write("go", "");
+  await("the second agent", [&] { return agent(1) != 0; });
+  std::this_thread::sleep_for(500ms);
+  signal_agent(1, SIGKILL);
+  signal_agent(0, SIGCONT);
+  for (Child& rank : ranks) {
+    EXPECT_EQ(rank.wait(), 7);
+    EXPECT_THAT(rank.output(), HasSubstr("ferry-agent did not start"));
+  }
+  end_job();
+}
+
+TEST_F(Unlaunched, AStoreKilledBeforeTheOthersJoinFailsEveryRank) {
+  const std::string held = write_script(
+      scratch, "agent", fmt::format("touch held; until [ -e go ]; do sleep 0.01; done; exec " AGENT_PROGRAM));
+  start_rank(2);
+  start_rank(2, "FERRY_AGENT=" + held);
+  await("the second agent", [&] { return std::filesystem::exists(scratch / "held"); });
+  signal_agent(0, SIGKILL);
+  scratch.write("go", "");
+  for (Child& rank : ranks) EXPECT_EQ(rank.wait(), 7);
+  end_job();
+}
+
+// The parameters are the rank, which leads its node or does not, and the exchange after which it dies.
+class ARankKilledWhileJoining : public Unlaunched, public testing::WithParamInterface<std::tuple<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(, ARankKilledWhileJoining, testing::Combine(testing::Values(0, 1), testing::Range(6, 9)));
+
+TEST_P(ARankKilledWhileJoining, LeavesNoAgent) {
+  const auto [victim, step] = GetParam();
+  for (int rank = 0; rank < 4; ++rank)
+    start_rank(4, "FERRY_RANKS_PER_NODE=2", rank == victim ? std::to_string(step) : "");
+  EXPECT_EQ(ranks[victim].wait(), 128 + SIGKILL);
+  end_job();
+}
+
+}  // namespace
+}  // namespace ferry::test
