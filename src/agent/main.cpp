@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "agent/agent.h"
+#include "memory/process_limits.h"
 
 namespace ferry {
 namespace {
@@ -21,6 +22,8 @@ void prepare_process() {
   mallopt(M_MMAP_THRESHOLD, 4 * MiB);
   mallopt(M_TRIM_THRESHOLD, 64 * MiB);
   mallopt(M_TOP_PAD, 1 * MiB);
+  // Each thread's own arena would take 64 MiB of address space, used or not.
+  if (limit_on(kAddressSpace) != kNoLimit) mallopt(M_ARENA_MAX, 1);
 }
 
 int run() {

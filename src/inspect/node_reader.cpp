@@ -152,7 +152,7 @@ class NodeReader {
 
   StripeSet held_by(std::uint32_t seat, ShardId shard) const {
     const Place place = memory_.gate_of(shard);
-    const bool valid = place >= memory_.heap() && raw(place) <= NodeMemory::bytes_needed(shape_) - sizeof(Gate);
+    const bool valid = place >= memory_.heap() && memory_.keep(place, sizeof(Gate));
     if (!valid || memory_.at<Gate>(place)->shard != shard) return 0;
     return memory_.at<Gate>(place)->held_by(holder_in(seat));
   }

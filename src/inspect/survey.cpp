@@ -1,6 +1,5 @@
 #include "inspect/survey.h"
 
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include "inspect/node_reader.h"
@@ -11,30 +10,27 @@ namespace {
 
 class ReadOnlyMapping {
  public:
-  explicit ReadOnlyMapping(const Fd& file) {
+  explicit ReadOnlyMapping(Fd file) : file_(std::move(file)) {
     struct stat about;
-    if (!file || fstat(file.get(), &about) != 0 || std::size_t(about.st_size) < sizeof(NodeHeader)) return;
+    if (!file_ || fstat(file_.get(), &about) != 0 || std::size_t(about.st_size) < sizeof(NodeHeader)) return;
     bytes_ = about.st_size;
-    base_ = mmap(nullptr, bytes_, PROT_READ, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
-    if (base_ == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot map a node's memory");
-  }
-  ReadOnlyMapping(const ReadOnlyMapping&) = delete;
-  ~ReadOnlyMapping() {
-    if (bytes_ > 0) munmap(base_, bytes_);
+    if (!window_.emplace(file_.get(), bytes_, AddressRange::Access::read).keep(0, sizeof(NodeHeader)))
+      throw std::runtime_error("cannot map a node's memory: " + why_mapping_failed());
   }
 
   // 0 for an agent that has only just started.
-  std::uint64_t layout() const { return bytes_ > 0 ? header().nameplate.layout.load() : 0; }
+  std::uint64_t layout() const { return window_ ? header().nameplate.layout.load() : 0; }
   bool is_readable() const {
     return layout() == NodeMemory::kLayout && NodeMemory::bytes_needed(header().shape) == bytes_;
   }
-  NodeMemory memory() const { return NodeMemory(static_cast<std::byte*>(base_)); }
+  NodeMemory memory() { return NodeMemory::open(*window_); }
 
  private:
-  const NodeHeader& header() const { return *static_cast<const NodeHeader*>(base_); }
+  const NodeHeader& header() const { return *reinterpret_cast<const NodeHeader*>(window_->base()); }
 
-  void* base_ = nullptr;
+  Fd file_;
   std::size_t bytes_ = 0;
+  std::optional<Window> window_;
 };
 
 std::string host_name() {
@@ -50,7 +46,7 @@ Survey survey(const Selection& selection) {
   std::map<std::pair<std::string, std::uint64_t>, Snapshot> jobs;
   for (const Process& process : own_processes()) {
     if (process.name != "ferry-agent" || (selection.launcher != 0 && process.parent != selection.launcher)) continue;
-    const ReadOnlyMapping mapping(open_memory_file(process.pid, "ferry"));
+    ReadOnlyMapping mapping(open_memory_file(process.pid, "ferry"));
     if (!mapping.is_readable()) {
       found.unreadable += mapping.layout() != 0;
       continue;

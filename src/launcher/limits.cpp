@@ -73,7 +73,8 @@ void secure_limits(const Plan& plan) {
   for (std::string group = control_group(); group.starts_with("/sys/fs/cgroup"); group.resize(group.rfind('/')))
     require_threads(number_in(group + "/pids.max"), number_in(group + "/pids.current", 0), group + "/pids.max");
 
-  // A node's memory is one mapping, whatever the job's size. The rest is for the program's libraries, heap and stacks.
+  // A node's memory takes a few mappings, since neighbours are joined. The rest is for the program's libraries, heap
+  // and stacks.
   require(1024, "memory mappings in one process", number_in("/proc/sys/vm/max_map_count"), 0,
           "sysctl vm.max_map_count");
 }

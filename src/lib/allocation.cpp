@@ -2,11 +2,14 @@
 
 #include <thread>
 
+#include "memory/process_limits.h"
+
 namespace ferry {
 namespace {
 
 constexpr std::uint64_t kSmallPart = 2 * MiB;
-constexpr std::uint64_t kNeedsAdmission = 1;
+// The flags of the rounds: the Ulimits that cramp any node, so that every rank can name them, and this one.
+constexpr std::uint64_t kNeedsAdmission = 1 << 8;
 
 std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, MiB) / MiB) + " MiB"; }
 
@@ -22,10 +25,10 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, s
   backed = std::min(backed, bytes);
   const bool small = backed <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, shard, bytes, backed));
-  rounds_.flags = small ? 0 : kNeedsAdmission;
+  rounds_.flags = memory.shape().cramped_by | (small ? 0 : kNeedsAdmission);
   Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
 
-  if (status == FERRY_OK && rounds_.flags != 0) {
+  if (status == FERRY_OK && (rounds_.flags & kNeedsAdmission) != 0) {
     rounds_.refuse(admit(segment));
     status = rounds_.release_sizes(id);
     if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, shard, bytes, backed));
@@ -35,6 +38,9 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, s
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
   transfers_.errand(shard, {.segment = id, .verb = Verb::drop}, {});
   if (status != FERRY_ERR_ARGUMENT) rounds_.release_sizes(id);
+  memory.give_back(id);
+  if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY)
+    return elaborate(status, "a node's memory is bounded by " + names_of_limits(limits));
   return status;
 }
 
@@ -87,6 +93,7 @@ Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std
 Status Allocation::destroy(SegmentId id, const Segment& segment) {
   if (const Status status = rounds_.release_sizes(id)) return status;
   const NodeMemory& memory = attachment_.memory();
+  memory.give_back(id);
   const auto drop = [&](Rank rank) {
     transfers_.errand(shard_of(rank, segment.pinned), {.segment = id, .verb = Verb::drop}, {});
   };

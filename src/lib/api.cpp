@@ -6,6 +6,7 @@
 #include "base/other_launchers.h"
 #include "base/programs.h"
 #include "lib/collective.h"
+#include "memory/process_limits.h"
 
 namespace ferry {
 
@@ -42,8 +43,13 @@ Status join(const ferry_bootstrap* bootstrap) {
   const Settings settings = bootstrap ? read_settings_together(*bootstrap) : Settings::from_environment();
   check_launcher(bootstrap, settings);
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
-  the_client = new Client(
-      launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);
+  try {
+    the_client = new Client(
+        launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);
+  } catch (const std::runtime_error& error) {
+    // An agent that a limit has stopped cannot say so to its ranks, but they have the same limits.
+    throw std::runtime_error(error.what() + limits_in_force());
+  }
   // A child shares the rank's ops but not its books, so any call of its own would damage them.
   [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { the_client = nullptr; });
   return FERRY_OK;

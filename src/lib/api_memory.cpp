@@ -50,7 +50,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer) {
     if (const Status status = Patch(pointer, at.offset, 1).check(target.size, 1, 1)) return status;
     const DirectPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
                           client.attachment.seat());
-    if (!path) return FERRY_ERR_EXPELLED;  // Nothing else closes a pinned shard.
+    if (!path && client.attachment.is_expelled()) return FERRY_ERR_EXPELLED;  // Nothing else closes a pinned shard.
+    if (!path) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
     *pointer = path.base() + at.offset;
     return FERRY_OK;
   });

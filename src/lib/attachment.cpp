@@ -25,7 +25,9 @@ Attachment::Attachment(Ticket ticket, const Settings& settings)
     : settings_(settings), rank_(ticket.rank), socket_(std::move(ticket.socket)) {
   const Welcome welcome = await_welcome(socket_.get(), descriptors_);
   seat_ = welcome.seat;
-  memory_.emplace(mapping_.emplace(memory_file(), welcome.memory_bytes).base());
+  memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
+  if (!memory_->keep(memory_->staging(seat_), memory_->shape().staging_bytes))
+    throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());
 }
 
 void Attachment::submit(Op& op, std::uint32_t channel) const {

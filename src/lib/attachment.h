@@ -48,7 +48,7 @@ class Attachment {
   std::uint32_t seat_ = 0;
   Fd socket_;
   std::vector<Fd> descriptors_;  // As Welcome lists them.
-  std::optional<Mapping> mapping_;
+  std::optional<Window> window_;
   std::optional<NodeMemory> memory_;
 };
 

@@ -16,7 +16,7 @@ void* map_private(void* at, std::size_t bytes) {
 Buffers::Buffers(const Attachment& attachment)
     : place_(attachment.memory().buffers(attachment.seat())),
       bytes_(attachment.memory().shape().buffer_bytes),
-      window_(attachment.memory_file(), bytes_, raw(place_)),
+      window_(attachment.memory_file(), raw(place_), bytes_, AddressRange::Access::write),
       free_(0, bytes_) {}
 
 Buffers::~Buffers() {
@@ -30,11 +30,21 @@ Status Buffers::allocate(std::size_t bytes, void** buffer) {
   // Beyond its window a rank gets ordinary memory, which works as well but for a copy.
   const auto offset = free_.take(bytes, kPageBytes);
   auto* start = offset ? window_.base() + *offset : static_cast<std::byte*>(map_private(nullptr, bytes));
-  if (start == MAP_FAILED) return FERRY_ERR_NO_MEMORY;
-  if (offset && !reserve_pages(start, bytes)) return free_.give(*offset, bytes), FERRY_ERR_NO_MEMORY;
+  if (start == MAP_FAILED) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
+  if (const Status status = offset ? back(*offset, bytes) : FERRY_OK) {
+    free_.give(*offset, bytes);
+    return status;
+  }
   buffers_[start] = {bytes, offset ? Buffer::shared : Buffer::private_memory};
   *buffer = start;
   return FERRY_OK;
+}
+
+Status Buffers::back(std::uint64_t offset, std::size_t bytes) {
+  if (!window_.map(offset, bytes)) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
+  if (reserve_pages(window_.base() + offset, bytes)) return FERRY_OK;
+  window_.unmap(offset, bytes);
+  return FERRY_ERR_NO_MEMORY;
 }
 
 Status Buffers::free(void* buffer) {
@@ -42,12 +52,11 @@ Status Buffers::free(void* buffer) {
   const auto entry = buffers_.extract(static_cast<std::byte*>(buffer));
   if (!entry) return explain(FERRY_ERR_ARGUMENT, "that is not from ferry_buffer_alloc, or was freed already");
   const auto [bytes, kind] = entry.mapped();
-  if (kind == Buffer::private_memory) munmap(buffer, bytes);
-  if (kind == Buffer::withdrawn) map_private(buffer, bytes);  // A late reply may yet land there, so it is never reused.
-  if (kind == Buffer::shared) {
+  if (kind == Buffer::shared) {  // A late reply may yet land in one that was withdrawn, so that is never reused.
     discard_pages(entry.key(), bytes);
     free_.give(entry.key() - window_.base(), bytes);
   }
+  munmap(buffer, bytes);
   return FERRY_OK;
 }
 

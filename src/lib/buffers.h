@@ -29,9 +29,11 @@ class Buffers {
     enum { shared, withdrawn, private_memory } kind;
   };
 
+  Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
+
   const Place place_;
   const std::size_t bytes_;
-  Mapping window_;  // Our own view of those bytes, which withdraw may change.
+  AddressRange window_;  // Our own view of those bytes, which withdraw may change. Only live buffers are mapped.
   mutable std::mutex mutex_;
   RangeSet free_;
   std::map<std::byte*, Buffer, std::greater<>> buffers_;

@@ -1,5 +1,7 @@
 #include "lib/rounds.h"
 
+#include "base/check.h"
+
 namespace ferry {
 
 Status Rounds::begin(Transfers& transfers) {
@@ -32,11 +34,23 @@ Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes)
   sizes.own.resize(shared ? 0 : last_.steps);
   sizes.steps = sizes.own;
   sizes.dense = {};
-  if (shared && last_.dense)
-    sizes.dense = {attachment_.memory().at<DenseSize>(last_.table), last_.steps};
-  else if (shared)
-    sizes.steps = {attachment_.memory().at<SizeStep>(last_.table), last_.steps};
+  if (shared) read_table(segment, sizes);
   return status;
+}
+
+// The other ranks have gone ahead, so one that has no addresses left for the table makes do with a copy.
+void Rounds::read_table(SegmentId segment, Sizes& sizes) const {
+  const std::size_t bytes = last_.steps * (last_.dense ? sizeof(DenseSize) : sizeof(SizeStep));
+  const void* table = attachment_.memory().at(last_.table);
+  if (!attachment_.memory().borrow(last_.table, bytes, segment)) {
+    sizes.own.resize(bytes / sizeof(SizeStep) + 1);
+    FERRY_CHECK(pread(attachment_.memory_file(), sizes.own.data(), bytes, raw(last_.table)) == ssize_t(bytes));
+    table = sizes.own.data();
+  }
+  if (last_.dense)
+    sizes.dense = {static_cast<const DenseSize*>(table), last_.steps};
+  else
+    sizes.steps = {static_cast<const SizeStep*>(table), last_.steps};
 }
 
 Status Rounds::run(CollectiveCall call, MutableBytes values) {

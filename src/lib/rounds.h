@@ -42,6 +42,7 @@ class Rounds {
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
   Status run(CollectiveCall call, MutableBytes values);
+  void read_table(SegmentId segment, Sizes& sizes) const;
 
   const Attachment& attachment_;
   Ledger& ledger_;

@@ -35,6 +35,10 @@ Status explain(Status status, std::string reason) {
 
 Status explain(Status status, const char* reason) { return explain(status, std::string(reason)); }
 
+Status elaborate(Status status, const std::string& more) {
+  return explain(status, explanation.first == status ? explanation.second + "; " + more : more);
+}
+
 void report(const char* call, Status status) {
   const auto [explained, reason] = std::exchange(explanation, {});
   last_error = std::string(call) + ": " + (explained == status ? reason + ": " : "") + kWords[status].advice + " (" +

@@ -21,6 +21,8 @@ constexpr Status worse(Status a, Status b) { return is_done(a) == is_done(b) ? s
 // Says why this thread's current call is about to return `status`, where that is first understood.
 [[gnu::cold]] Status explain(Status status, std::string reason);
 [[gnu::cold]] Status explain(Status status, const char* reason);  // So that no hot function has to build a string.
+// Adds to what was said about `status`.
+[[gnu::cold]] Status elaborate(Status status, const std::string& more);
 // Makes ferry_last_error's text as the call returns.
 [[gnu::cold]] void report(const char* call, Status status);
 

@@ -19,7 +19,8 @@ auto counters_of(Set& set, std::uint64_t hash) {
 }  // namespace
 
 Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
-    : header_(memory.header()),
+    : memory_(memory),
+      header_(memory.header()),
       is_current_(std::move(is_current)),
       most_sets_(memory.shape().cache_bytes / (kWays * kLineBytes + sizeof(Set))),
       lines_(memory.at(memory.cache())),
@@ -34,18 +35,24 @@ void Cache::grow() {
   while (sets < wanted) {
     const std::uint64_t more = std::min(kStep - sets % kStep, wanted - sets);
     if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) continue;
-    if (!reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes)) return;
+    if (!map(sets) || !reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes)) return;
     sets += more;
   }
 }
 
 Cache::Set* Cache::set_of(std::uint64_t hash) const {
   const std::uint64_t sets = header_.cache_sets.load(std::memory_order_relaxed);
-  return sets == 0 ? nullptr : sets_ + ((hash >> 32) * sets >> 32);
+  const std::uint64_t set = (hash >> 32) * sets >> 32;
+  return sets != 0 && map(set) ? sets_ + set : nullptr;
 }
 
-void Cache::count(std::uint64_t hash) {
-  Set& set = *set_of(hash);
+// Its lines, with the rest of their huge page, and its tags.
+bool Cache::map(std::uint64_t set) const {
+  return memory_.keep(memory_.place_of(line(sets_[set], 0)), kWays * kLineBytes) &&
+         memory_.keep(memory_.place_of(sets_ + set), sizeof(Set));
+}
+
+void Cache::count(Set& set, std::uint64_t hash) {
   const unsigned least = frequency(set, hash);
   if (least >= kMostCounted) return;
   const auto [first, second] = counters_of(set, hash);
@@ -62,7 +69,9 @@ unsigned Cache::frequency(const Set& set, std::uint64_t hash) const {
 void Cache::age() {
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
   if (misses % kMissesPerAgeing != 0) return;
-  for (auto& counter : sets_[misses / kMissesPerAgeing % header_.cache_sets].counters)
+  const std::uint64_t set = misses / kMissesPerAgeing % header_.cache_sets;
+  if (!map(set)) return;
+  for (auto& counter : sets_[set].counters)
     counter.store(counter.load(std::memory_order_relaxed) / 2, std::memory_order_relaxed);
 }
 
@@ -86,7 +95,9 @@ bool Cache::wants(const CacheKey& key, bool is_part) const {
 }
 
 void Cache::fill(const CacheKey& key, Bytes data) {
-  Set& set = *set_of(hash_of(key));
+  Set* const found = set_of(hash_of(key));
+  if (found == nullptr) return;
+  Set& set = *found;
   const int way = victim(set, key);
   if (way < 0) return;
   Tag& tag = set.tags[way];

@@ -36,7 +36,7 @@ class Cache {
     const std::uint64_t hash = hash_of(key);
     Set* set = set_of(hash);
     if (set == nullptr) return false;
-    count(hash);
+    count(*set, hash);
     for (int way = 0; way < kWays; ++way) {
       if (set->hashes[way].load(std::memory_order_relaxed) != hash) continue;
       Tag& tag = set->tags[way];
@@ -76,13 +76,16 @@ class Cache {
   static std::uint64_t hash_of(const CacheKey& key) {
     return scramble(scramble(raw(key.segment) + (key.rank << 40)) + key.start);
   }
+  // Null if the cache is empty, or if this process cannot map the set.
   Set* set_of(std::uint64_t hash) const;
+  bool map(std::uint64_t set) const;
   std::byte* line(const Set& set, int way) const { return lines_ + ((&set - sets_) * kWays + way) * kLineBytes; }
-  void count(std::uint64_t hash);
+  void count(Set& set, std::uint64_t hash);
   unsigned frequency(const Set& set, std::uint64_t hash) const;
   void age();
   int victim(const Set& set, const CacheKey& key) const;
 
+  NodeMemory memory_;
   NodeHeader& header_;
   IsCurrent is_current_;
   std::size_t most_sets_;

@@ -10,18 +10,22 @@ namespace ferry {
 
 class DirectPath {
  public:
-  // Empty unless the gate is open and the segment reaches to `reach`.
+  // Empty unless the gate is open, the segment reaches to `reach`, and this process can map it.
+  // Otherwise the agent can still do the work.
   DirectPath(const NodeMemory& memory, ShardId shard, SegmentId segment, std::uint64_t reach, std::uint32_t seat)
       : memory_(memory), seat_(seat), me_(holder_in(seat)) {
     const Place place = memory.gate_of(shard).load(std::memory_order_acquire);
-    if (place == Place{}) return;
+    if (place == Place{} || !memory.keep(place, sizeof(Gate))) return;
     gate_ = memory.at<Gate>(place);
     opening_ = gate_->opening.load(std::memory_order_acquire);
     const Extent& extent = gate_->extents[slot_of(segment)];
-    if (opening_ == 0 || gate_->shard != shard || extent.segment != segment || extent.bytes < reach) return;
+    if (opening_ == 0 || gate_->shard != shard || extent.segment != segment) return;
+    const std::uint64_t bytes = extent.bytes;
+    const Place start = extent.place;
+    if (bytes < reach || !memory.borrow(start, bytes, segment)) return;
     mirror_ = gate_->mirror;
     logged_ = mirror_ != kNoNode || gate_->unprotected;
-    base_ = memory.at(extent.place.load());
+    base_ = memory.at(start);
   }
 
   explicit operator bool() const { return base_ != nullptr; }

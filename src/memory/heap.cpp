@@ -1,7 +1,11 @@
 #include "memory/heap.h"
 
-#include "base/check.h"
+#include <cstdio>
+#include <cstdlib>
+#include <thread>
+
 #include "memory/pages.h"
+#include "memory/process_limits.h"
 
 namespace ferry {
 namespace {
@@ -20,11 +24,33 @@ Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
 
 Place Heap::allocate(std::uint64_t bytes) {
   bytes = round_up(bytes, kPageBytes);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (bytes > allowance_.get()) return {};
-  const auto start = free_.take(bytes, alignment_for(bytes));
-  if (start) allowance_.set(allowance_.get() - bytes);
-  return Place{start.value_or(0)};
+  allowance_.set(allowance_.get() - bytes);
+  lock.unlock();
+  const Place place = take(bytes);
+  lock.lock();
+  if (place == Place{}) allowance_ += bytes;
+  return place;
+}
+
+// A heap that a ulimit has made small may have to finish its sweeping first.
+Place Heap::take(std::uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  auto start = free_.take(bytes, alignment_for(bytes));
+  while (!start && unswept_ > 0) {
+    lock.unlock();
+    if (!sweep()) std::this_thread::yield();  // Another thread has the last part.
+    lock.lock();
+    start = free_.take(bytes, alignment_for(bytes));
+  }
+  if (!start) start = free_.take(bytes, kPageBytes);
+  if (!start) return {};
+  lock.unlock();
+  if (memory_.keep(Place{*start}, bytes)) return Place{*start};
+  lock.lock();
+  free_.give(*start, bytes);
+  return {};
 }
 
 bool Heap::reserve(Place place, std::uint64_t bytes) {
@@ -42,15 +68,18 @@ void Heap::release(Place place, std::uint64_t bytes) {
 }
 
 Place Heap::allocate_books(std::uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
-  const auto start = free_.take(round_up(bytes, kPageBytes), alignment_for(bytes));
-  FERRY_CHECK(start);  // The heap has more address space than the limit lets segments take.
-  return Place{*start};
+  const Place place = take(round_up(bytes, kPageBytes));
+  if (place != Place{}) return place;
+  // Without a ulimit, the heap is far larger than all that segments and books can take.
+  std::fprintf(stderr, "ferry: node %u: no room is left for the agent's own tables%s\n", raw(memory_.shape().node),
+               limits_in_force().c_str());
+  std::_Exit(1);
 }
 
 void Heap::release_books(Place place, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   litter_.push_back({raw(place), round_up(bytes, kPageBytes)});
+  unswept_ += round_up(bytes, kPageBytes);
   littered_ = true;
 }
 
@@ -67,6 +96,7 @@ bool Heap::sweep() {
   discard_pages(memory_.at(Place{part.start}), part.bytes);
   lock.lock();
   free_.give(part.start, part.bytes);
+  unswept_ -= part.bytes;
   return littered_;
 }
 

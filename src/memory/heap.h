@@ -36,6 +36,8 @@ class Heap {
     std::uint64_t start, bytes;
   };
 
+  Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
+
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
   std::atomic<bool> littered_ = false;
@@ -43,6 +45,7 @@ class Heap {
   RangeSet free_;
   Counter& allowance_;
   std::vector<Block> litter_;
+  std::uint64_t unswept_ = 0;  // Bytes of litter, with the parts that are being swept.
   std::vector<Gate*> spare_gates_;
 };
 

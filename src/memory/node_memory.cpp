@@ -1,5 +1,6 @@
 #include "memory/node_memory.h"
 
+#include <stdexcept>
 #include <utility>
 
 namespace ferry {
@@ -28,6 +29,13 @@ NodeMemory NodeMemory::format(std::byte* base, const NodeShape& shape, const Lay
   return memory;
 }
 
+NodeMemory NodeMemory::open(Window& window) {
+  const auto& header = *reinterpret_cast<const NodeHeader*>(window.base());
+  if (!window.keep(0, sizeof header) || !window.keep(0, table_bytes(header.shape)))
+    throw std::runtime_error("cannot map the node's memory: " + why_mapping_failed());
+  return NodeMemory(window.base()).through(window);
+}
+
 Op* NodeMemory::checked_op(Place place) const {
   const std::uint64_t offset = raw(place) - regions_.ops;
   const bool valid = offset % sizeof(Op) == 0 && offset / sizeof(Op) < shape().seats * shape().ops_per_seat;
@@ -36,7 +44,7 @@ Op* NodeMemory::checked_op(Place place) const {
 
 MutableBytes NodeMemory::checked_bytes(Place place, std::size_t bytes) const {
   const bool valid = raw(place) >= regions_.ops && raw(place) <= regions_.cache && bytes <= regions_.cache - raw(place);
-  return valid ? MutableBytes(at(place), bytes) : MutableBytes();
+  return valid && keep(place, bytes) ? MutableBytes(at(place), bytes) : MutableBytes();
 }
 
 Op* NodeMemory::reverse(Place newest) const {

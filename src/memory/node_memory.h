@@ -1,4 +1,4 @@
-// Everything that the processes of one node share: one sparse file, mapped whole and once by each of them.
+// Everything that the processes of one node share: one sparse file, of which each maps the parts that it uses.
 //
 //   header | tables by rank and by node | seats | logbooks | ops | bounce buffers | registered buffers | cache | heap
 //
@@ -12,10 +12,9 @@
 #include "memory/gate.h"
 #include "memory/telemetry.h"
 #include "memory/welcome.h"
+#include "memory/window.h"
 
 namespace ferry {
-
-inline constexpr std::size_t kHugePageBytes = 2 * MiB;
 
 // The door to one thread of the agent.
 struct Inbox {
@@ -70,6 +69,7 @@ struct NodeShape {
   std::uint32_t ranks, nodes, seats, ops_per_seat;
   std::uint64_t staging_bytes, buffer_bytes;  // For each seat.
   std::uint64_t cache_bytes, heap_bytes;
+  std::uint32_t cramped_by = 0;  // The Ulimit that made the heap smaller than usual, if any.
 };
 
 struct NodeHeader {
@@ -103,9 +103,32 @@ class NodeMemory {
       kProtocolVersion + scramble(sizeof(NodeHeader) + scramble(sizeof(Seat) + sizeof(Desk) * sizeof(RankEntry))));
 
   static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
+  // The part up to the bounce buffers, which every process maps, and the part that includes them.
+  static std::uint64_t table_bytes(const NodeShape& shape) { return Regions(shape).staging; }
+  static std::uint64_t fixed_bytes(const NodeShape& shape) { return Regions(shape).buffers; }
   // `base` must be zeroed.
   static NodeMemory format(std::byte* base, const NodeShape& shape, const Layout& layout);
   explicit NodeMemory(std::byte* base) : base_(base), regions_(header().shape) {}
+  // The same memory for a process that does not have all of it mapped.
+  NodeMemory through(Window& window) const {
+    NodeMemory memory = *this;
+    memory.window_ = &window;
+    return memory;
+  }
+  // For a rank or an observer: maps the tables. Throws.
+  static NodeMemory open(Window& window);
+
+  // `at` is only for what this process has mapped: the tables, a rank's own bounce buffers, and in the agent all bounce
+  // buffers and all that its Heap has handed out. Anything else needs one of these first. See Window.
+  [[nodiscard]] bool keep(Place place, std::uint64_t bytes) const {
+    return !window_ || window_->keep(raw(place), bytes);
+  }
+  [[nodiscard]] bool borrow(Place place, std::uint64_t bytes, SegmentId segment) const {
+    return !window_ || window_->borrow(raw(place), bytes, segment);
+  }
+  void give_back(SegmentId segment) const {
+    if (window_) window_->give_back(segment);
+  }
 
   template <class T = std::byte>
   T* at(Place place) const {
@@ -150,6 +173,7 @@ class NodeMemory {
   Op* reverse(Place newest) const;
 
   std::byte* base_;
+  Window* window_ = nullptr;
   Regions regions_;
 };
 

@@ -1,12 +1,12 @@
 #include "memory/pages.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <string>
 
 #include "base/check.h"
-#include "base/fd.h"
 #include "memory/node_memory.h"
 
 namespace ferry {
@@ -46,23 +46,6 @@ std::uint64_t spare_in_control_groups() {
 }
 
 }  // namespace
-
-Mapping::Mapping(int fd, std::size_t bytes, std::size_t offset) : bytes_(round_up(bytes, kPageBytes)) {
-  const auto map = [&](void* at, std::size_t length, int protection, int flags, int file, off_t from) {
-    void* mapped = mmap(at, length, protection, flags | MAP_NORESERVE | (file < 0 ? MAP_ANONYMOUS : 0), file, from);
-    or_throw(mapped == MAP_FAILED ? -1 : 0, "cannot map " + std::to_string(bytes / MiB) +
-                                                " MiB of address space (raise ulimit -v, or lower FERRY_MEMORY)");
-    return static_cast<std::byte*>(mapped);
-  };
-  std::byte* room = map(nullptr, bytes_ + kHugePageBytes, PROT_NONE, MAP_PRIVATE, -1, 0);
-  const std::size_t lead = -reinterpret_cast<std::uintptr_t>(room) % kHugePageBytes;
-  base_ = map(room + lead, bytes_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, offset);
-  if (lead != 0) munmap(room, lead);
-  munmap(base_ + bytes_, kHugePageBytes - lead);
-  madvise(base_, bytes_, MADV_DONTDUMP);  // A core dump would fill in every hole.
-}
-
-Mapping::~Mapping() { munmap(base_, bytes_); }
 
 bool reserve_pages(std::byte* start, std::size_t bytes) {
   // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1

@@ -5,20 +5,7 @@
 
 namespace ferry {
 
-// Maps a whole shared file at an address that suits huge pages.
-class Mapping {
- public:
-  Mapping(int fd, std::size_t bytes, std::size_t offset = 0);  // Throws. An fd of -1 gives anonymous shared memory.
-  Mapping(const Mapping&) = delete;
-  ~Mapping();
-  std::byte* base() const { return base_; }
-
- private:
-  std::byte* base_;
-  std::size_t bytes_;
-};
-
-// Backs a range of a Mapping with memory now, so that touching it later cannot fail. Its contents stay.
+// Backs a mapped range of the node's file with memory now, so that touching it later cannot fail. Its contents stay.
 [[nodiscard]] bool reserve_pages(std::byte* start, std::size_t bytes);
 // Gives the memory back. The range reads as zeros afterwards.
 void discard_pages(std::byte* start, std::size_t bytes);

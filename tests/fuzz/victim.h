@@ -6,7 +6,7 @@
 
 #include "core/conductor.h"
 #include "core/lane.h"
-#include "memory/pages.h"
+#include "sim/pages.h"
 
 namespace ferry::fuzz {
 

@@ -6,6 +6,23 @@
 #include "base/bytes.h"
 #include "memory/pages.h"
 
+namespace ferry {
+
+// Stands in for a node's file. All of it is mapped.
+class Mapping {
+ public:
+  Mapping(int fd, std::size_t bytes, std::size_t offset = 0);
+  Mapping(const Mapping&) = delete;
+  ~Mapping();
+  std::byte* base() const { return base_; }
+
+ private:
+  std::byte* base_;
+  std::size_t bytes_;
+};
+
+}  // namespace ferry
+
 namespace ferry::sim {
 
 // While this is set, reserve_pages fails. It is set for the length of a step on a machine that is full.

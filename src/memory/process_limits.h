@@ -1,0 +1,22 @@
+// The limits that a shell or a batch system has put on this process's memory.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ferry {
+
+inline constexpr std::uint64_t kNoLimit = UINT64_MAX;
+
+// A set of these fits into an integer.
+enum Ulimit : std::uint32_t { kAddressSpace = 1, kFileSize = 2 };
+
+std::uint64_t limit_on(Ulimit what);  // In bytes, or kNoLimit.
+std::uint64_t address_space_in_use();
+
+// "ulimit -v", "ulimit -f", or both.
+std::string names_of_limits(std::uint32_t set);
+// For the end of an error message: " (ulimit -v is 512 MiB)". Empty if neither limit is set.
+std::string limits_in_force();
+
+}  // namespace ferry

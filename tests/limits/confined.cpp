@@ -1,0 +1,189 @@
+// confined SCENE: a rank that runs under some limit on its memory. It prints "rank N: ..." and exits with 0 if all is
+// as the scene expects.
+#include <ferry.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <string>
+#include <vector>
+
+#define REQUIRE(condition) ((condition) ? void() : fail(#condition))
+#define OK(call) REQUIRE((call) == FERRY_OK)
+
+namespace {
+
+constexpr std::size_t MiB = 1 << 20;
+constexpr ferry_alloc_options kUnmirrored{.size = sizeof kUnmirrored, .unmirrored = 1};
+int me, ranks;
+
+[[noreturn]] void fail(const char* what) {
+  std::printf("rank %d: not so: %s; %s\n", ferry_rank(), what, ferry_last_error());
+  std::exit(1);
+}
+
+std::size_t address_space() {
+  std::size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  return pages * getpagesize();
+}
+
+// The memory that the node's file really takes.
+std::size_t node_memory() {
+  for (const auto& link : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored;
+    struct stat about;
+    if (read_symlink(link, ignored) == "/memfd:ferry (deleted)" && stat(link.path().c_str(), &about) == 0)
+      return about.st_blocks * 512;
+  }
+  fail("the node's file is open");
+}
+
+void join() {
+  OK(ferry_init());
+  me = ferry_rank();
+  ranks = ferry_size();
+}
+
+// Every rank adds to the end of every part, and reads it back, unsealed and then through the cache.
+void use(ferry_segment segment, std::size_t bytes) {
+  constexpr std::size_t kBlock = 64 << 10, kWords = kBlock / 8;
+  const std::vector<std::int64_t> ones(kWords, 1);
+  for (int rank = 0; rank < ranks; ++rank)
+    OK(ferry_accumulate({segment, rank, bytes - kBlock}, ones.data(), kBlock, FERRY_INT64, nullptr, nullptr));
+  OK(ferry_barrier());
+  void* buffer;
+  OK(ferry_buffer_alloc(kBlock, &buffer));
+  for (int round = 0; round < 4; ++round) {
+    for (int rank = 0; rank < ranks; ++rank) {
+      static_cast<std::int64_t*>(buffer)[kWords - 1] = 0;
+      OK(ferry_get(buffer, {segment, rank, bytes - kBlock}, kBlock, nullptr));
+      REQUIRE(static_cast<std::int64_t*>(buffer)[kWords - 1] == ranks);
+    }
+    if (round == 0) OK(ferry_seal(segment));
+  }
+  OK(ferry_buffer_free(buffer));
+}
+
+void use_and_free(std::size_t bytes) {
+  ferry_segment segment;
+  OK(ferry_alloc(bytes, nullptr, &segment));
+  use(segment, bytes);
+  OK(ferry_free(segment));
+  OK(ferry_barrier());
+}
+
+// Together the segments are far beyond the limit, so freed room must be used again.
+void fit() {
+  join();
+  for (std::size_t round = 0; round < 8; ++round) use_and_free((24 + round) * MiB);
+}
+
+void ask_for_too_much() {
+  join();
+  ferry_segment segment;
+  REQUIRE(ferry_alloc(me == 0 ? 1024 * MiB : 8, &kUnmirrored, &segment) == FERRY_ERR_NO_MEMORY);
+  std::printf("rank %d: %s\n", me, ferry_last_error());
+  use_and_free(MiB);
+}
+
+void fail_to_join() {
+  signal(SIGTERM, SIG_IGN);  // The launcher ends the job, and this rank is to be heard first.
+  REQUIRE(ferry_init() != FERRY_OK);
+  std::printf("refused: %s\n", ferry_last_error());
+  std::exit(0);
+}
+
+void lock_before_joining() {
+  REQUIRE(mlockall(MCL_CURRENT | MCL_FUTURE) == 0);
+  join();
+  use_and_free(8 * MiB);
+  REQUIRE(node_memory() < 100 * MiB);
+}
+
+// The hole that a freed segment leaves must not be filled in either.
+void lock_after_joining() {
+  join();
+  use_and_free(64 * MiB);
+  ferry_segment segment;
+  OK(ferry_alloc(MiB, nullptr, &segment));
+  while (node_memory() > 64 * MiB) usleep(1000);
+  OK(ferry_barrier());
+  REQUIRE(mlockall(MCL_CURRENT | MCL_FUTURE) == 0);
+  use(segment, MiB);
+  REQUIRE(node_memory() < 100 * MiB);
+}
+
+void give_addresses_back() {
+  join();
+  const std::size_t before = address_space();
+  REQUIRE(before < 256 * MiB);
+  use_and_free(64 * MiB);
+  REQUIRE(address_space() < before + 48 * MiB);
+}
+
+// The rank's own data has left it no addresses for its neighbour's memory.
+void run_out_of_addresses() {
+  join();
+  rlimit limit;
+  getrlimit(RLIMIT_AS, &limit);
+  limit.rlim_cur = address_space() + 24 * MiB;
+  REQUIRE(setrlimit(RLIMIT_AS, &limit) == 0);
+  ferry_segment segment;
+  OK(ferry_alloc(32 * MiB, &kUnmirrored, &segment));
+  use(segment, 32 * MiB);
+  void* pointer;
+  REQUIRE(ferry_pointer({segment, me, 0}, &pointer) == FERRY_ERR_NO_MEMORY);
+  std::printf("rank %d: %s\n", me, ferry_last_error());
+  REQUIRE(ferry_buffer_alloc(32 * MiB, &pointer) == FERRY_ERR_NO_MEMORY);
+  std::printf("rank %d: %s\n", me, ferry_last_error());
+  use_and_free(32 * MiB);
+}
+
+// A survivor's node takes over a shard whose gate and memory the survivor has never mapped.
+void outlive_a_node() {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(16 * MiB, nullptr, &segment));
+  const std::int64_t mark = me + 1;
+  OK(ferry_put({segment, me, 16 * MiB - 8}, &mark, 8, nullptr));
+  OK(ferry_barrier());
+  if (me == ranks - 1) kill(0, SIGKILL);
+  REQUIRE(ferry_barrier() == FERRY_ERR_RANKS_FAILED);
+  for (int rank = 0; rank < ranks; ++rank) {
+    std::int64_t found = 0;
+    OK(ferry_get(&found, {segment, rank, 16 * MiB - 8}, 8, nullptr));
+    REQUIRE(found == rank + 1);
+  }
+}
+
+void look_from_outside() {
+  join();
+  if (me == 0) REQUIRE(std::system(("$STATUS local-" + std::to_string(getppid())).c_str()) == 0);
+}
+
+const std::map<std::string, void (*)()> kScenes{{"fit", fit},
+                                                {"too-much", ask_for_too_much},
+                                                {"refused", fail_to_join},
+                                                {"lock-before", lock_before_joining},
+                                                {"lock-after", lock_after_joining},
+                                                {"give-back", give_addresses_back},
+                                                {"no-addresses", run_out_of_addresses},
+                                                {"outlive", outlive_a_node},
+                                                {"status", look_from_outside}};
+
+}  // namespace
+
+int main(int, char** argv) {
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  kScenes.at(argv[1])();
+  const ferry_status status = ferry_finalize();
+  REQUIRE(status == FERRY_OK || status == FERRY_ERR_RANKS_FAILED);
+}

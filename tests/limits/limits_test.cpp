@@ -1,0 +1,95 @@
+// Jobs under ulimit -v, ulimit -f and mlockall. They work if their needs fit, and otherwise name the limit.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include "store/child.h"
+
+namespace ferry::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr char kFourRanks[] = "--nodes 2 --ranks-per-node 2";
+
+Child start(const std::string& prefix, const std::string& scene, const std::string& options = kFourRanks) {
+  return Child(fmt::format("exec {} " FERRY_PROGRAM " run {} -- " CONFINED_PROGRAM " {}", prefix, options, scene));
+}
+
+// The output of a job that must succeed.
+std::string run(const std::string& prefix, const std::string& scene, const std::string& options = kFourRanks) {
+  Child job = start(prefix, scene, options);
+  EXPECT_EQ(job.wait(), 0) << job.output();
+  return job.output();
+}
+
+struct Limit {
+  const char *name, *words, *enough, *too_little;
+};
+void PrintTo(const Limit& limit, std::ostream* out) { *out << limit.name; }
+
+using Under = testing::TestWithParam<Limit>;
+INSTANTIATE_TEST_SUITE_P(
+    Ulimit, Under,
+    testing::Values(Limit{"AddressSpace", "ulimit -v", "prlimit --as=$((400 << 20))", "prlimit --as=$((120 << 20))"},
+                    Limit{"FileSize", "ulimit -f", "prlimit --fsize=$((200 << 20))", "prlimit --fsize=$((4 << 20))"}));
+
+TEST_P(Under, AJobThatFitsRuns) { run(GetParam().enough, "fit"); }
+
+TEST_P(Under, SurvivorsReachMemoryThatMovesToTheirNode) {
+  run(GetParam().enough, "outlive", "--nodes 3 --ranks-per-node 1 --survive");
+}
+
+TEST_P(Under, EveryRankIsToldWhatBoundsASegment) {
+  const std::string output = run(GetParam().enough, "too-much");
+  for (int rank = 0; rank < 4; ++rank)
+    EXPECT_THAT(output, ContainsRegex(fmt::format("rank {}: ferry_alloc[^\n]*{}", rank, GetParam().words)));
+}
+
+TEST_P(Under, AJobThatCannotStartNamesTheLimit) {
+  Child job = start(GetParam().too_little, "refused");
+  EXPECT_LT(job.wait(), 128);
+  EXPECT_THAT(job.output(), HasSubstr(GetParam().words));
+  EXPECT_THAT(job.output(), Not(HasSubstr("not so")));
+}
+
+TEST_P(Under, ARankThatStartsItsOwnAgentNamesTheLimit) {
+  Child rank(fmt::format("exec {} " CONFINED_PROGRAM " refused", GetParam().too_little));
+  EXPECT_EQ(rank.wait(), 0);
+  EXPECT_THAT(rank.output(), ContainsRegex(fmt::format("refused: [^\n]*{}", GetParam().words)));
+}
+
+TEST(AddressSpace, ComesBackWhenASegmentIsFreed) { run("", "give-back"); }
+
+TEST(AddressSpace, ARankWithoutAnyGoesThroughItsAgent) {
+  const std::string output = run("", "no-addresses");
+  for (int rank = 0; rank < 4; ++rank)
+    for (const char* call : {"ferry_pointer", "ferry_buffer_alloc"})
+      EXPECT_THAT(output, ContainsRegex(fmt::format("rank {}: {}[^\n]*ulimit -v", rank, call)));
+}
+
+TEST(AddressSpace, StatusNeedsLittle) {
+  EXPECT_THAT(run("env STATUS='prlimit --as=200000000 " FERRY_PROGRAM " status'", "status"), HasSubstr("2 up"));
+}
+
+// FERRY_MEMORY keeps the machine safe, should the whole file ever be locked again. It would then take 4.5 GiB.
+class Mlockall : public testing::Test {
+ protected:
+  static constexpr char kSafely[] = "env FERRY_MEMORY=256MiB";
+
+  void SetUp() override {
+    constexpr std::size_t kBytes = 512 << 20;
+    void* probe = mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0);
+    if (probe == MAP_FAILED) GTEST_SKIP() << "ulimit -l is too low";
+    munmap(probe, kBytes);
+  }
+};
+
+TEST_F(Mlockall, BeforeJoining) { run(kSafely, "lock-before"); }
+TEST_F(Mlockall, AfterJoining) { run(kSafely, "lock-after"); }
+TEST_F(Mlockall, InTheAgentToo) { run(std::string(kSafely) + " LD_PRELOAD=" LOCK_EVERYTHING, "lock-before"); }
+
+}  // namespace
+}  // namespace ferry::test
