@@ -18,13 +18,14 @@ endif()
 find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_example_test(Python "trace = 3003600" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/gram.py)
 add_test(NAME Bindings.Python COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Interface)
+add_test(NAME Bindings.PythonValues COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_values_test.py)
 add_test(NAME Bindings.PythonSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 1
   --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Survival)
 add_test(NAME Bindings.PythonLoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Loss)
 add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
 set_tests_properties(Example.Python Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
-  Bindings.PythonCommunicator PROPERTIES
+  Bindings.PythonValues Bindings.PythonCommunicator PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 if(TARGET ferry_fortran)

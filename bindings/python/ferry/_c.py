@@ -1,6 +1,7 @@
 """ferry.h in ctypes, which releases the GIL for the length of each call."""
 
 import ctypes
+import operator
 import pathlib
 from ctypes import POINTER, Structure, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint64, c_void_p
 
@@ -12,6 +13,14 @@ lib = ctypes.CDLL(str(pathlib.Path(__file__).parent / PATH))
 
 DIMENSIONS = 8
 TYPES = [np.dtype(name) for name in ("int32", "int64", "float32", "float64", "complex64", "complex128")]
+
+
+def integer(value, ctype=ctypes.c_int):
+    """ctypes would silently keep the low bits of one that does not fit."""
+    value = operator.index(value)
+    if ctype(value).value != value:
+        raise OverflowError(f"{value} does not fit into {ctypes.sizeof(ctype)} bytes")
+    return value
 
 
 def type_of(dtype):

@@ -68,7 +68,7 @@ def size():
 
 def node_of(rank):
     """The node on which a rank was started, or -1."""
-    return lib.ferry_node_of(rank)
+    return lib.ferry_node_of(_c.integer(rank))
 
 
 def failed_ranks():
@@ -78,7 +78,7 @@ def failed_ranks():
 
 def flush(rank):
     """Returns when this rank's writes to `rank` are visible to everyone, and mirrored."""
-    check(lib.ferry_flush(rank))
+    check(lib.ferry_flush(_c.integer(rank)))
 
 
 def fence():

@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import math
-import operator
 
 import numpy as np
 
@@ -11,10 +10,12 @@ from . import _c
 from ._c import lib
 from .errors import UNREACHABLE, RanksFailed, check, persist
 from .request import run
+from .values import RemoteValues
 
 
-class RemoteArray:
+class RemoteArray(RemoteValues):
     """A view of one rank's part of a segment. Indexing with integers and slices gives a view, and moves no data.
+    Comparing it, converting it or computing with it gets the data each time.
 
     Writes return when `values` is free again, and are complete after a flush, a fence or a collective. With
     wait=False any transfer or atomic returns a Request at once; leave its arrays alone until that is done.
@@ -41,6 +42,8 @@ class RemoteArray:
 
         offset, shape, strides = self._address.offset, [], []
         for item, length, stride in zip(index, self.shape, self.strides):
+            if isinstance(item, (bool, np.bool_)):
+                raise TypeError("a remote array cannot be indexed with a mask")
             chosen = range(length)[item]
             if isinstance(chosen, int):
                 offset += chosen * stride
@@ -54,10 +57,10 @@ class RemoteArray:
         return RemoteArray(address, self.dtype, tuple(shape), tuple(strides))
 
     def __setitem__(self, index, values):
+        if isinstance(values, RemoteArray) and not values.shape:
+            # In `a[0], a[1] = a[1], a[0]` the second element would be read after the first store.
+            raise TypeError("a remote element is a view, and not the value that it had: assign its get()")
         self[index].put(values)
-
-    def __array__(self, dtype=None, copy=None):
-        return np.asarray(self.get(), dtype)
 
     # ---- Transfers ----
 
@@ -182,7 +185,10 @@ class RemoteArray:
         return _c.Shape(len(counts), tuple(counts), tuple(local), tuple(remote))
 
     def _operand(self, values, shape):
-        values = np.asarray(values).astype(self.dtype, casting="same_kind", copy=False)
+        given = np.asarray(values)
+        values = given.astype(self.dtype, casting="same_kind", copy=False)
+        if self.dtype.kind in "iu" and not np.can_cast(given.dtype, self.dtype) and np.any(values != given):
+            raise OverflowError(f"the values do not fit into {self.dtype}")
         return np.ascontiguousarray(np.broadcast_to(values, shape))
 
     def _scale(self, scale):
@@ -207,6 +213,6 @@ class RemoteArray:
 
     def _atomic(self, call, operands, wait):
         old = np.zeros((), np.int64)
-        arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *map(operator.index, operands),
-                     old.ctypes.data)
+        operands = [_c.integer(operand, ctypes.c_int64) for operand in operands]
+        arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *operands, old.ctypes.data)
         return run(call, arguments, old, returns=True, wait=wait)

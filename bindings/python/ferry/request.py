@@ -5,10 +5,13 @@ import ctypes
 from . import _c
 from ._c import lib
 from .errors import Error, Timeout, check
+from .values import NoValue
 
 
-class Request:
+class Request(NoValue):
     """An accepted operation. It keeps its arrays alive, and belongs to one thread at a time."""
+
+    _advice = "wait() gives its result, and test() says whether it is done"
 
     def __init__(self, local, returns):
         self._handle = _c.Handle()

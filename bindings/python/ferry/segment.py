@@ -11,10 +11,13 @@ from . import _c, job
 from ._c import lib
 from .errors import check
 from .remote import RemoteArray
+from .values import NoValue
 
 
-class Segment:
+class Segment(NoValue):
     """One array on each rank: segment[r] is rank r's. In a `with` block it is freed at the end."""
+
+    _advice = "segment[rank] is that rank's array"
 
     def __init__(self, shape, dtype):
         self._handle = _c.Handle()
@@ -22,7 +25,7 @@ class Segment:
         self.dtype = dtype
 
     def __getitem__(self, rank):
-        nbytes = ctypes.c_size_t()
+        rank, nbytes = _c.integer(rank), ctypes.c_size_t()
         check(lib.ferry_segment_size(self._handle, rank, nbytes))
         strides = [math.prod(self._shape[axis + 1:]) * self.dtype.itemsize for axis in range(len(self._shape))]
         shape = self._shape
@@ -83,7 +86,7 @@ def alloc(shape, dtype=float, *, mirrored=True, sums="serial", quantum=0.0, grou
                               _c.choice(sums, ("serial", "exact", "relaxed")), quantum)
     if group is None:
         return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
-    ranks = (ctypes.c_int * len(group))(*group)
+    ranks = (ctypes.c_int * len(group))(*map(_c.integer, group))
     return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
 
 

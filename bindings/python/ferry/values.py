@@ -1,0 +1,85 @@
+"""What Python's operators and NumPy make of this package's objects: the true answer, or an exception.
+
+Python's defaults would give neither. By them any object is true, differs from every number, and fits into an array.
+"""
+
+import operator
+
+import numpy as np
+
+
+class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
+    """For a view of remote memory. Each use as a value gets the data anew, and acts as NumPy does on that copy."""
+
+    __hash__ = None
+
+    def __array__(self, dtype=None, copy=None):
+        if copy is False:
+            raise ValueError("remote memory cannot become an array without a copy: see access() and in_place()")
+        array = np.asarray(self.get(), dtype)
+        array.flags.writeable = bool(copy)  # A store into np.asarray(view) would never reach the remote memory.
+        return array
+
+    def __array_ufunc__(self, ufunc, method, *inputs, **options):
+        targets = inputs[:1] if method == "at" else options.get("out", ())
+        if any(isinstance(target, RemoteValues) for target in targets):
+            raise TypeError("arithmetic in place would lose other ranks' updates: use accumulate(), or get() and put()")
+        options = {name: _fetched(option) for name, option in options.items()}
+        return getattr(ufunc, method)(*map(_fetched, inputs), **options)
+
+    def __bool__(self):
+        return bool(self.get())
+
+    def __int__(self):
+        return int(self.get())
+
+    def __float__(self):
+        return float(self.get())
+
+    def __complex__(self):
+        return complex(self.get())
+
+    def __index__(self):
+        return operator.index(self.get())
+
+    def __format__(self, spec):
+        return format(self.get(), spec) if spec else repr(self)
+
+    def __len__(self):
+        if not self.shape:
+            raise TypeError("a single remote element has no length")
+        return self.shape[0]
+
+    def __iter__(self):
+        """As in NumPy, rows are views and elements are values."""
+        rows = range(len(self))
+        return iter(self.get()) if len(self.shape) == 1 else (self[row] for row in rows)
+
+    def __contains__(self, value):
+        return _fetched(value) in np.asarray(self)
+
+    def __copy__(self, memo=None):
+        raise TypeError("a copy of a remote view would change with it: use get()")
+
+    __deepcopy__ = __copy__
+
+
+def _fetched(operand):
+    return operand.get() if isinstance(operand, RemoteValues) else operand
+
+
+class NoValue:
+    """For a handle, which stands for data without being it. It can be compared only with its own kind, and None."""
+
+    _advice = ""
+
+    def _refuse(self, *_, **__):
+        raise TypeError(f"a {type(self).__name__} is not a value: {self._advice}")
+
+    __bool__ = __array__ = __contains__ = __copy__ = __deepcopy__ = _refuse
+    __hash__ = object.__hash__
+
+    def __eq__(self, other):
+        if other is not None and not isinstance(other, type(self)):
+            self._refuse()
+        return self is other

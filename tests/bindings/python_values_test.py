@@ -1,0 +1,78 @@
+"""Whatever Python or NumPy does with a remote view gives the true answer, or raises. Runs on two nodes of two ranks."""
+import copy
+import operator
+import unittest
+
+import ferry
+import numpy as np
+from numpy.testing import assert_array_equal
+
+COMPARISONS = [operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge]
+ARITHMETIC = [operator.add, operator.sub, operator.mul, operator.pow, np.maximum]
+
+
+class Values(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.enterClassContext(ferry.session())
+        cls.model = np.arange(6).reshape(2, 3)
+        cls.segment = ferry.alloc((2, 3), np.int64)
+        cls.segment[ferry.rank()].put(cls.model)
+        ferry.barrier()
+        cls.remote = cls.segment[(ferry.rank() + 1) % ferry.size()]
+
+    def tearDown(self):
+        assert_array_equal(self.remote.get(), self.model)
+
+    def test_operators_agree_with_numpy(self):
+        for index in (0, 0), (0, 1), 1, ...:
+            remote, model = self.remote[index], self.model[index]
+            for function in COMPARISONS + ARITHMETIC:
+                for other in 1, 1.0, np.float64(1), np.arange(3):
+                    assert_array_equal(function(remote, other), function(model, other), strict=True)
+                    assert_array_equal(function(other, remote), function(other, model), strict=True)
+                assert_array_equal(function(remote, self.segment[0][index]), function(model, model), strict=True)
+
+    def test_an_element_converts(self):
+        for function in bool, int, float, complex, operator.index, abs, "{:3d}".format, lambda x: x in [0, 7]:
+            for index in (0, 0), (1, 2):
+                self.assertEqual(function(self.remote[index]), function(self.model[index]))
+
+    def test_sequences_agree_with_numpy(self):
+        for function in (len, sum, np.sum, np.array, np.any, lambda x: 4 in x, lambda x: 9 in x, lambda x: max(x[1]),
+                         lambda x: any(x[0, :1]), lambda x: list(reversed(x[1])), lambda x: x @ np.ones(3),
+                         lambda x: np.array([x[0, 1], x[1, 1]]), lambda x: np.add.reduce(x, axis=1)):
+            assert_array_equal(function(self.remote), function(self.model))
+
+    def test_what_has_no_true_answer_raises(self):
+        remote, element = self.remote, self.remote[0, 1]
+        for mistake in (lambda: bool(remote), lambda: float(remote), lambda: hash(element), lambda: sum(element),
+                        lambda: len(element), lambda: copy.deepcopy(remote), lambda: remote[True]):
+            self.assertRaises((TypeError, ValueError), mistake)
+
+    def test_no_store_goes_astray(self):
+        remote, row = self.remote, self.remote[0]
+        for mistake in (lambda: operator.iadd(row, 1), lambda: np.add(1, 1, out=row), lambda: np.add.at(row, 0, 1),
+                        lambda: np.asarray(remote).fill(7), lambda: np.copyto(remote, 7)):
+            self.assertRaises((TypeError, ValueError), mistake)
+        with self.assertRaises(TypeError):
+            row[0], row[1] = row[1], row[0]
+
+    def test_integers_do_not_wrap(self):
+        self.assertRaises(OverflowError, lambda: self.segment[2**32])
+        self.assertRaises(OverflowError, self.remote[0, 0].fetch_add, 2**64 + 1)
+        with ferry.alloc(1, np.int32) as narrow:
+            self.assertRaises(OverflowError, narrow[0].put, 2**32 + 1)
+
+    def test_handles_are_not_values(self):
+        request = self.remote[0, 0].get(wait=False)
+        for handle in request, self.segment:
+            for mistake in bool, np.asarray, copy.copy, lambda x: x == 0, lambda x: 0 != x, lambda x: 0 in x:
+                self.assertRaises(TypeError, mistake, handle)
+            self.assertIn(handle, [None, handle])
+            self.assertIn(handle, {handle})
+        self.assertEqual(request.wait(), 0)
+
+
+if __name__ == "__main__":
+    unittest.main(failfast=True)
