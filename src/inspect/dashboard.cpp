@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "inspect/copies.h"
 #include "inspect/diagnosis.h"
 #include "inspect/status.h"
 #include "inspect/words.h"
@@ -103,6 +104,14 @@ class Dashboard {
     Line line{{"nodes ", Tone::faint}};
     for (const auto& [health, count] : nodes)
       line.push_back({fmt::format(" {} {} ", count, kHealthNames[raw(health)]), tone_of(health)});
+    const Copies copies = copies_of(job_);
+    if (copies.unmirrored > 0 || !copies.unmirrored_lost.empty()) {
+      line.push_back({"  unmirrored ", Tone::faint});
+      line.push_back({fmt::format(" {} ", volume_of(copies.unmirrored))});
+    }
+    if (!copies.unmirrored_lost.empty())
+      line.push_back({fmt::format(" lost on {} ", counted(copies.unmirrored_lost.size(), "rank")), Tone::alarm});
+    if (!uses_shards(job_)) return line;
     std::map<ShardState, std::size_t> shards;
     RepairReport repairs;
     for (const auto& [rank, shard] : job_.view.shards) {

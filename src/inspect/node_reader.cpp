@@ -72,6 +72,10 @@ class NodeReader {
     const Logbook& book = memory_.logbook(index);
     RankReport& rank = report_.ranks[index];
     rank.pid = book.pid;
+    rank.mirrored_bytes = seat.exposure[false].bytes;
+    rank.unmirrored_bytes = seat.exposure[true].bytes;
+    rank.has_used_mirrored = seat.exposure[false].ever;
+    rank.has_used_unmirrored = seat.exposure[true].ever;
     const auto process = find_process(rank.pid);
     rank.state = seat.finalised     ? finalised
                  : seat.exited      ? exited
@@ -188,6 +192,7 @@ ViewReport read_view(const NodeMemory& memory) {
   for (std::uint32_t rank = 0; rank < view.ranks; ++rank) {
     const RankEntry& entry = memory.entry(Rank{rank});
     if (entry.failed_at != 0) view.failed_ranks.insert(rank);
+    if (entry.lost[true]) view.ranks_of_lost_nodes.insert(rank);
     const ShardReport shard{raw(entry.home), raw(entry.primary.load()), raw(entry.mirror.load()),
                             Phase{entry.phase.load()}};
     if (shard.phase != Phase::serving || shard.primary != shard.home || shard.mirror == kNobody)

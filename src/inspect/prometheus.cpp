@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "inspect/copies.h"
 #include "inspect/diagnosis.h"
 
 namespace ferry::inspect {
@@ -92,14 +93,21 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
   Exposition out;
   for (const Snapshot& job : jobs) {
     const std::string of_job = fmt::format(R"(ferry_job="{}")", escaped(job.job));  // Prometheus sets "job" itself.
-    out.counter("failovers_total", "Times that a shard lost its primary or its mirror.", of_job, job.view.failovers);
+    const ViewReport view = view_in_use(job);
+    out.counter("failovers_total", "Times that a shard lost its primary or its mirror.", of_job, view.failovers);
     out.gauge("failed_nodes", "Nodes that are out of the job.", of_job, job.view.failed_nodes.size());
     out.gauge("failed_ranks", "Ranks that have failed.", of_job, job.view.failed_ranks.size());
     std::array<std::size_t, kShardStateNames.size()> shards{};
-    for (const auto& [rank, shard] : job.view.shards) ++shards[raw(state_of(shard))];
+    for (const auto& [rank, shard] : view.shards) ++shards[raw(state_of(shard))];
     for (std::size_t state = 0; state < shards.size(); ++state)
       out.gauge("shards", "Shards that are not at home and mirrored.",
                 fmt::format(R"({},state="{}")", of_job, kShardStateNames[state]), shards[state]);
+    const Copies copies = copies_of(job);
+    for (const auto& [state, bytes] :
+         {std::pair("mirrored", copies.mirrored), std::pair("unprotected", copies.unprotected),
+          std::pair("unmirrored", copies.unmirrored)})
+      out.gauge("exposed_bytes", "Memory of the ranks seen. Only what is mirrored has two copies.",
+                fmt::format(R"({},state="{}")", of_job, state), bytes);
     for (const auto& [id, node] : job.nodes) {
       const std::string of_node = fmt::format(R"({},node="{}")", of_job, id);
       out.gauge("node_up", "Whether the node is a member whose agent runs.", of_node, health_of(job, id) == Health::up);

@@ -78,8 +78,11 @@ struct RankReport {
   std::uint32_t rank = 0;
   std::int32_t pid = 0;
   State state{};
+  std::uint64_t mirrored_bytes = 0, unmirrored_bytes = 0;  // Its parts of the segments of each kind.
+  bool has_used_mirrored = false, has_used_unmirrored = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankReport, rank, pid, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankReport, rank, pid, state, mirrored_bytes, unmirrored_bytes, has_used_mirrored,
+                                   has_used_unmirrored)
 
 // Locks on the memory of `target` that a stopped rank holds.
 struct HeldStripes {
@@ -123,10 +126,11 @@ struct ViewReport {
   std::uint64_t version = 0, failovers = 0;
   std::uint32_t nodes = 0, ranks = 0;
   Ranks absent_nodes, failed_nodes, failed_ranks;
+  Ranks ranks_of_lost_nodes;                    // Their unmirrored memory is gone.
   std::map<std::uint32_t, ShardReport> shards;  // By rank: those that are not serving at home with a mirror.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks, absent_nodes, failed_nodes,
-                                   failed_ranks, shards)
+                                   failed_ranks, ranks_of_lost_nodes, shards)
 
 struct Snapshot {
   std::string job;

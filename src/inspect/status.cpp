@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "inspect/copies.h"
 #include "inspect/diagnosis.h"
 #include "inspect/words.h"
 
@@ -69,6 +70,7 @@ std::string fate_of(const ShardReport& shard) {
 
 Lines shard_lines(const Snapshot& job) {
   if (!job.view.absent_nodes.empty()) return {"none are placed until every node has joined"};
+  if (!uses_shards(job)) return {};
   std::map<std::string, std::pair<Ranks, RepairReport>> groups;
   for (const auto& [rank, shard] : job.view.shards) {
     auto& [ranks, progress] = groups[fate_of(shard)];
@@ -115,14 +117,36 @@ Json damaged_links(const Snapshot& job) {
   return links;
 }
 
+Lines copy_lines(const Snapshot& job) {
+  const Copies copies = copies_of(job);
+  const char* scope = job.nodes.size() < job.view.nodes ? " on the nodes seen" : "";
+  Lines lines;
+  for (const auto& [bytes, verdict] : {std::pair(copies.mirrored, "mirrored, and has two copies"),
+                                       std::pair(copies.unprotected, "unprotected, and has one copy"),
+                                       std::pair(copies.unmirrored, "unmirrored, and would be lost with its node")})
+    if (bytes > 0) lines.push_back(fmt::format("{}{} is {}", volume_of(bytes), scope, verdict));
+  if (!copies.unmirrored_lost.empty())
+    lines.push_back(fmt::format("the unmirrored memory of {} is lost", named("rank", copies.unmirrored_lost)));
+  return lines;
+}
+
+Json copies_json(const Snapshot& job) {
+  const Copies copies = copies_of(job);
+  return {{"mirrored_bytes", copies.mirrored},
+          {"unprotected_bytes", copies.unprotected},
+          {"unmirrored_bytes", copies.unmirrored},
+          {"unmirrored_lost", copies.unmirrored_lost}};
+}
+
 Json or_null(std::uint32_t id) { return id == kNobody ? Json() : Json(id); }
 
 }  // namespace
 
 std::string headline(const Snapshot& job) {
+  const std::uint64_t failovers = view_in_use(job).failovers;
   return fmt::format("job {}: {}, {}, running for {}{}", job.job, counted(job.view.nodes, "node"),
                      counted(job.view.ranks, "rank"), time_of(job.age()),
-                     job.view.failovers > 0 ? ", " + counted(job.view.failovers, "failover") : "");
+                     failovers > 0 ? ", " + counted(failovers, "failover") : "");
 }
 
 std::string status_text(const Snapshot& job, double least_wait) {
@@ -131,8 +155,8 @@ std::string status_text(const Snapshot& job, double least_wait) {
   if (waits.empty()) waits.push_back("nobody has waited for over " + time_of(least_wait));
   std::string text = headline(job) + "\n\n";
   for (auto [title, lines] :
-       {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)), std::pair("Shards", shard_lines(job)),
-        std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
+       {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)), std::pair("Copies", copy_lines(job)),
+        std::pair("Shards", shard_lines(job)), std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
     for (const std::string& line : lines) text += fmt::format("{:9}{}\n", std::exchange(title, ""), line);
   return text;
 }
@@ -152,7 +176,8 @@ Json status_json(const Snapshot& job, double least_wait) {
     for (const HeldStripes& held : node.held_stripes)
       held_stripes.push_back({{"holder", held.holder}, {"target", held.target}, {"stripes", held.stripes}});
   }
-  for (const auto& [rank, shard] : job.view.shards) {
+  const ViewReport view = view_in_use(job);
+  for (const auto& [rank, shard] : view.shards) {
     shards.push_back({{"rank", rank},
                       {"state", kShardStateNames[raw(state_of(shard))]},
                       {"home", shard.home},
@@ -172,10 +197,11 @@ Json status_json(const Snapshot& job, double least_wait) {
                      {"reason", holdup.reason}});
   return {{"job", job.job},
           {"seconds", job.age()},
-          {"failovers", job.view.failovers},
+          {"failovers", view.failovers},
           {"nodes", nodes},
           {"ranks", ranks},
           {"failed_ranks", job.view.failed_ranks},
+          {"copies", copies_json(job)},
           {"shards", shards},
           {"held_stripes", held_stripes},
           {"damaged_links", damaged_links(job)},

@@ -76,6 +76,10 @@ Status destroy(Client& client, Rounds& rounds, Segment& segment) {
   return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
 }
 
+Exposure& exposure_of(Client& client, const Segment& segment) {
+  return client.attachment.memory().seat(client.attachment.seat()).exposure[segment.pinned];
+}
+
 Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
                 ferry_segment* handle) {
   ferry_alloc_options options;
@@ -89,6 +93,8 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
                 create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
           return status;
         client.attachment.memory().header().exposed += bytes;
+        exposure_of(client, *segment).bytes += bytes;
+        exposure_of(client, *segment).ever = true;
         handle->id = raw(segment->id.load());
         return FERRY_OK;
       });
@@ -204,8 +210,10 @@ ferry_status ferry_free(ferry_segment handle) {
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       const Status status = destroy(client, rounds, *segment);
-      if (status == FERRY_OK) client.attachment.memory().header().exposed -= mine;
-      return status;
+      if (status != FERRY_OK) return status;
+      client.attachment.memory().header().exposed -= mine;
+      exposure_of(client, *segment).bytes -= mine;
+      return FERRY_OK;
     });
   });
 }

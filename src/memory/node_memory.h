@@ -41,6 +41,7 @@ struct alignas(64) Seat {
   std::atomic<bool> exited;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint64_t> cache_hits, cache_misses;
+  Exposure exposure[2];                      // Indexed by is_pinned. For observers.
   std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open direct accesses, plus kHoldForWriting.
   LoggedWrite logged_write;                  // A rank makes one at a time.
 };

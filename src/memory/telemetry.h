@@ -84,6 +84,12 @@ struct alignas(64) Desk {
 };
 
 // One for each seat. A desk costs memory only once a thread has used it.
+// A rank's part in the segments of one kind.
+struct Exposure {
+  std::atomic<std::uint64_t> bytes;
+  std::atomic<bool> ever;  // It has taken part in one, if only with no bytes.
+};
+
 struct Logbook {
   static constexpr std::uint32_t kDesks = 64;  // Further threads share the last, and may lose each other's counts.
 

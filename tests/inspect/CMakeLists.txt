@@ -1,7 +1,7 @@
 add_executable(scenes scenes.cpp)
 target_link_libraries(scenes PRIVATE ferry Threads::Threads)
 
-add_executable(inspect_test counters_test.cpp status_test.cpp)
+add_executable(inspect_test copies_test.cpp counters_test.cpp status_test.cpp)
 target_compile_definitions(inspect_test PRIVATE FERRY_PROGRAM="$<TARGET_FILE:ferry_cli>"
                            SCENES_PROGRAM="$<TARGET_FILE:scenes>" BARRIERS_PROGRAM="$<TARGET_FILE:barriers>")
 target_link_libraries(inspect_test PRIVATE ferry_inspect test_processes GTest::gtest_main)

@@ -81,6 +81,7 @@ const std::map<std::string, void (*)()> kScenes{{"read", read_from_rank_1},
                                                 {"late", keep_rank_2_from_a_barrier},
                                                 {"mutex", let_rank_1_keep_a_mutex},
                                                 {"stripes", stop_rank_0_inside_a_put},
+                                                {"unmirrored", idle},
                                                 {"count", make_80000_gets}};
 
 }  // namespace
@@ -91,7 +92,7 @@ int main(int, char** argv) {
   insist(ferry_init);
   me = ferry_rank();
   const ferry_alloc_options pinned{.size = sizeof pinned, .unmirrored = 1};
-  insist([] { return ferry_alloc(16 << 20, nullptr, &mirrored); });
+  if (argv[1] != std::string("unmirrored")) insist([] { return ferry_alloc(16 << 20, nullptr, &mirrored); });
   insist([&] { return ferry_alloc(4096, &pinned, &unmirrored); });
   std::printf("rank %d of %d is ready\n", me, ferry_size());
   kScenes.at(argv[1])();

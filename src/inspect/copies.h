@@ -1,0 +1,23 @@
+// How many copies a job's memory has. Shards say nothing about that by themselves: they are placed and moved whether
+// or not they hold anything, and unmirrored segments are in none of them.
+#pragma once
+
+#include "inspect/snapshot.h"
+
+namespace ferry::inspect {
+
+// What the ranks that can be seen have exposed, in bytes.
+struct Copies {
+  std::uint64_t mirrored = 0;     // It has two copies now.
+  std::uint64_t unprotected = 0;  // It should have two, and has one.
+  std::uint64_t unmirrored = 0;   // It was allocated with one.
+  Ranks unmirrored_lost;          // Their nodes have failed, in a job that has unmirrored segments.
+};
+Copies copies_of(const Snapshot& job);
+
+// False if the job has allocated segments, and only unmirrored ones, as a Global Arrays program does.
+bool uses_shards(const Snapshot& job);
+// The view without the shards and their failovers, if the job does not use them.
+ViewReport view_in_use(const Snapshot& job);
+
+}  // namespace ferry::inspect
