@@ -51,13 +51,26 @@ void Cluster::check_outcome(const Process& process, RankSet team, const Outcome&
   }
 }
 
+// A shard does not move while a write access to it is open.
+bool Cluster::is_kept_from_home(Rank rank) {
+  if (!view().is_live(view().layout().home(rank))) return true;
+  const ShardId shard = shard_of(rank, false);
+  const auto& lane = agent(view().placement(shard).primary).lanes[lane_of(shard, config.rules.lanes)].lane;
+  return stalled_ != 0 && lane->copy_of(shard) != nullptr && lane->copy_of(shard)->has_writer();
+}
+
 // Empty when there is nothing left for the job to do.
 std::string Cluster::what_is_unsettled() {
   const auto running =
       std::ranges::count_if(machines, [](auto& machine) { return machine.agents.back()->is_running(); });
-  for (Process& process : processes)
-    if (!process.is_halted() && (!process.is_idle() || view().failed_at(process.rank) != 0))
+  std::vector<Process::Claim> claims;
+  for (const Process& process : processes)
+    if (!process.is_halted() && (stalled_ & set_of(process.rank)) && process.claim) claims.push_back(*process.claim);
+  for (Process& process : processes) {
+    const bool excused = (stalled_ & set_of(process.rank)) || (stalled_ != 0 && process.waits_only_for_ranks(claims));
+    if (!process.is_halted() && (!(process.is_idle() || excused) || view().failed_at(process.rank) != 0))
       return fmt::format("rank {} waits for {}", raw(process.rank), process.what_it_waits_for());
+  }
   if (running == 0) return "";
   if (has_unnoticed_death()) return "a dead agent is still a member";
   for (const Machine& machine : machines) {
@@ -71,7 +84,7 @@ std::string Cluster::what_is_unsettled() {
     if (process.is_halted() && view().failed_at(process.rank) == 0) return "a dead rank has not been reported";
     const NodeId home = view().layout().home(process.rank);
     const Placement shard = view().placement(shard_of(process.rank, false));
-    const bool at_rest = shard.phase == Phase::serving && (shard.primary == home || !view().is_live(home)) &&
+    const bool at_rest = shard.phase == Phase::serving && (shard.primary == home || is_kept_from_home(process.rank)) &&
                          (shard.mirror != kNoNode || running == 1);
     if (!at_rest && shard.phase != Phase::lost) return fmt::format("s{} is {}", raw(process.rank), describe(shard));
   }
@@ -88,6 +101,10 @@ void Cluster::finish() {
     world.require(settled, "no progress: {}", settled ? "" : what_is_unsettled());
   };
   settle();
+  if (stalled_ != 0) {
+    end_stalls();
+    settle();
+  }
   give_all({Order::allreduce});
   for (Process& reader : processes)
     for (const auto& [id, allocation] : reader.allocations())

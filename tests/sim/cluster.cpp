@@ -73,6 +73,23 @@ void Cluster::kill(Rank rank) {
   machines[raw(view().layout().home(rank))].agents.front()->conductor.report_exit(process(rank).seat);
 }
 
+void Cluster::stall(Rank rank) {
+  world.trace("FAULT: rank {} stalls for good", raw(rank));
+  process(rank).pause_until(kForever);
+  stalled_ |= set_of(rank);
+}
+
+// Some die, and the others wake, to show that they can do no harm.
+void Cluster::end_stalls() {
+  for (Process& process : processes) {
+    if (!(stalled_ & set_of(process.rank))) continue;
+    world.trace("the stall of rank {} ends", raw(process.rank));
+    if (world.random.one_in(4)) kill(process.rank);
+    process.resume();
+  }
+  stalled_ = 0;
+}
+
 void Cluster::kill_agent(NodeId node, Duration lingering) {
   if (!agent(node).is_running()) return;
   world.trace("FAULT: the agent of n{} is killed", raw(node));
@@ -117,7 +134,7 @@ void Cluster::heal() {
   store.heal();
   for (Process& process : processes) {
     process.on_point = [](Point) {};
-    process.resume();
+    if (!(stalled_ & set_of(process.rank))) process.resume();
   }
   for (Machine& machine : machines) {
     machine.full_until = {};

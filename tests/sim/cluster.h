@@ -24,6 +24,7 @@ class Cluster : public Surroundings {
   void cut(NodeId from, NodeId to, Duration duration);
   void isolate(NodeId node, Duration duration);
   void kill(Rank rank);
+  void stall(Rank rank);  // Outlasts the healing: all that does not need the rank must finish without it.
   // Its ranks go on for `lingering`. The launcher reports both ends.
   void kill_agent(NodeId node, Duration lingering);
   // Agent and ranks at once. Unless `reported`, the launcher died with them.
@@ -43,12 +44,15 @@ class Cluster : public Surroundings {
   void on_view_change(const Event& event, const View& before);
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();
+  void end_stalls();
+  bool is_kept_from_home(Rank rank);
   std::string what_is_unsettled();
   void audit_collectives(RankSet survivors);
   void audit_copies(RankSet survivors);
   void wind_up();
   bool has_unnoticed_death();
 
+  RankSet stalled_ = 0;
   std::deque<Store::Client> launchers_;
   // By rank: the agents that held its shard when it last served.
   std::vector<std::vector<std::pair<NodeId, Incarnation>>> holders_;

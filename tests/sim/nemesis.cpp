@@ -57,13 +57,14 @@ Duration Nemesis::any_duration() {
   return std::clamp<Duration>(end_ - world_.now(), 1ns, drawn);
 }
 
-// The rank stops just here, and the world may change around it; or it dies.
+// The rank stops just here, perhaps for good, and the world may change around it; or it dies.
 void Nemesis::on_point(Process& process) {
   if (!random_.one_in(point_odds_)) return;
   const NodeId home = cluster_.view().layout().home(process.rank);
   const Duration duration = any_duration();
   world_.trace("FAULT: rank {} pauses for {} ms", raw(process.rank), duration / 1.0ms);
   process.pause_until(world_.now() + duration);
+  if (random_.one_in(6)) cluster_.stall(process.rank);
   if (random_.one_in(3)) world_.after(1ns, [=, this] { strike(home); });
   if (random_.one_in(4)) cluster_.isolate(home, random_.up_to(duration));
   if (deaths_left_ > 0 && random_.one_in(4)) {

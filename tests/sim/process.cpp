@@ -47,6 +47,24 @@ std::string Process::what_it_waits_for() const {
   return text;
 }
 
+bool Process::waits_only_for_ranks(const std::vector<Claim>& claims) const {
+  if (in_collective_) return true;
+  // An accumulate that may merge can come to wait with the blocked writes of another rank.
+  const auto is_blocked = [&](const Slot& slot) {
+    return slot.busy && std::ranges::any_of(claims, [&](const Claim& claim) {
+             const Action& action = slot.op->action;
+             return claim.shard == slot.op->shard &&
+                    (action.has(Action::mergeable) || claim.range.overlaps(range_of(action, payload_of(slot))));
+           });
+  };
+  const auto may_wait = [&](const Slot& slot) {
+    return !slot.busy || is_blocked(slot) || std::ranges::any_of(slots_, [&](const Slot& other) {
+      return other.relayed_write && other.op->shard == slot.op->shard && is_blocked(other);
+    });
+  };
+  return !is_fenced() && std::ranges::all_of(slots_, may_wait);
+}
+
 Process::Pause Process::sleep(Duration duration) {
   waiting_ = false;
   wake_at(world_.now() + duration);

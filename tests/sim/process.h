@@ -26,6 +26,15 @@ class Process : public Actor {
   bool is_idle() const { return program_.empty() && is_fenced(); }
   std::string what_it_waits_for() const;
 
+  // The bytes of a write without a log.
+  struct Claim {
+    ShardId shard;
+    ByteRange range;
+  };
+  std::optional<Claim> claim;  // Of the one that it is in the middle of.
+  // Whether it is in a collective, or else all its ops need such bytes or may have to follow a write that does.
+  bool waits_only_for_ranks(const std::vector<Claim>& claims) const;
+
   const Rank rank;
   const std::uint32_t seat;
   std::function<void(Point)> on_point = [](Point) {};
@@ -100,7 +109,7 @@ class Process : public Actor {
   std::array<Slot, kOpsPerSeat> slots_;
   std::map<SegmentId, Allocation> allocations_;
   RankSet reported_ = 0;
-  bool waiting_ = false;
+  bool waiting_ = false, in_collective_ = false;
   Task main_;
   std::coroutine_handle<> resume_at_;
 };

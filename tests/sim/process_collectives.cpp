@@ -27,7 +27,9 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal) {
   const bool pushed = memory_.header().inboxes[NodeHeader::kConductor].ops.push(*slot.op, memory_.place_of(slot.op));
   world_.require(pushed, "an inbox is closed");
   agent_.conductor.ring();
+  in_collective_ = true;
   co_await fence();
+  in_collective_ = false;
 
   const auto answer = load<CollectiveCall>(payload);
   const auto [present, all_holders] = load<std::array<RankSet, 2>>(payload + values_at);

@@ -77,6 +77,7 @@ Task Process::write_directly(Slot& slot, bool& done) {
     co_return;
   done = true;
   slot.write->interrupted = !path.is_logged();
+  if (!path.is_logged()) claim = {op.shard, range_of(action, payload)};
   ++direct_writes;
   co_await reach(Point::logged);
 
@@ -93,6 +94,7 @@ Task Process::write_directly(Slot& slot, bool& done) {
   co_await reach(Point::applied);
   path.end_write();
   slot.write->interrupted = false;
+  claim.reset();
   if (path.is_logged())
     agent_.thread(lane_of(op.shard, memory_.header().lanes)).ring();
   else

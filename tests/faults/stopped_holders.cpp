@@ -1,0 +1,168 @@
+// A rank that is stopped in the middle of a write to memory on its own node. Node n starts out mirrored on node n + 1.
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+constexpr size_t kBytes = 32 * KiB;  // Of the stopped write. A stripe covers 64 KiB.
+
+Shape ring(int nodes) {
+  return {nodes, 2, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_MIRROR_WIDTH=1"}};
+}
+
+ferry_address beyond(ferry_address start, size_t bytes) { return {start.segment, start.rank, start.offset + bytes}; }
+
+// Rank 1 has added pattern 1 to the first quarter of the bytes.
+void stop_inside_a_write(Job& job, ferry_address memory) {
+  job.start(1, [=] {
+    stop_at_first_store(beyond(memory, kBytes / 4));
+    add_pattern(memory, kBytes, 1);
+  });
+  job.await_paused(1);
+}
+
+void wake(Job& job) {
+  job.resume(0);
+  job.finish(1);
+  job.on(1, [] { flush(0); });
+}
+
+TEST(StoppedHolder, MirroredBytesAreServedWithoutAFailoverAndItsWriteCountsOnce) {
+  Job job({3, 2, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address memory = {job.allocate(MiB), 0, 0};
+  stop_inside_a_write(job, memory);
+  for (int rank : {0, 4}) job.on(rank, [=] { add_pattern(memory, 2 * kBytes, 2 << rank), flush(0); });
+  const auto check = [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 1 + 2 + 32)); };
+  for (int rank : {0, 2}) job.on(rank, check);
+  wake(job);
+  job.on_all(check);
+  EXPECT_EQ(job.counter(0, &ferry_counters::failovers), 0u);
+  job.crash_node(0);
+  job.on_all(check);
+}
+
+// The rows of the stopped accumulate overlap each other, and later writes cover both them and the gaps between them.
+TEST(StoppedHolder, AStridedWriteIsCompletedRowByRow) {
+  Job job(ring(2));
+  const ferry_address memory = {job.allocate(64 * KiB), 0, 0};
+  job.start(1, [=] {
+    stop_at_first_store(beyond(memory, 8 * KiB));
+    const std::vector<int64_t> ones(512, 1);
+    std::vector<ferry_piece> pieces;
+    for (size_t offset : {0, 2, 8, 10, 20}) pieces.push_back({(void*)ones.data(), offset * KiB, 4 * KiB});
+    EXPECT_OK(ferry_accumulate_vector(memory, pieces.data(), pieces.size(), FERRY_INT64, nullptr, nullptr));
+  });
+  job.await_paused(1);
+  job.on(2, [=] { add_pattern(memory, kBytes, 4), flush(0); });
+  const auto check = [=] {
+    std::vector<uint64_t> expected = pattern(kBytes, 4), words(kBytes / 8);
+    for (size_t offset : {0, 2, 8, 10, 20})
+      for (size_t word = 0; word < 512; ++word) ++expected[offset * KiB / 8 + word];
+    EXPECT_OK(patiently([&] { return ferry_get(words.data(), memory, kBytes, nullptr); }));
+    EXPECT_TRUE(words == expected);
+  };
+  job.on(3, check);
+  wake(job);
+  job.on_all(check);
+}
+
+TEST(StoppedHolder, TwoCrashesOneAfterTheOtherLoseNothing) {
+  Job job(ring(4));
+  const ferry_address memory = {job.allocate(MiB), 0, 0};
+  job.on(6, [=] { put_pattern(memory, kBytes, 8), flush(0); });
+  stop_inside_a_write(job, memory);
+  job.crash_node(1);
+  await("a failover", [&] { return job.counter(0, &ferry_counters::failovers) > 0; });
+  job.await_mirrors();
+  job.crash_node(0);
+  job.on(6, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 9)); });
+}
+
+TEST(StoppedHolder, WithNoMirrorLeftItsBytesAreServedAndProtectedAgain) {
+  Job job(ring(2));
+  const ferry_address memory = {job.allocate(MiB), 0, 0};
+  job.pause_node(1);
+  await("a warning", [&] {
+    return job.on(0, [=] { return put(beyond(memory, kBytes), 1), ferry_flush(0); }) == FERRY_ERR_UNPROTECTED;
+  });
+  stop_inside_a_write(job, memory);
+  job.on(0, [=] { add_pattern(memory, kBytes, 2); });
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 3)); });
+  job.resume(1);
+  await("no warning", [&] { return job.on(0, [] { return ferry_flush(0); }) == FERRY_OK; });
+  job.resume(0);
+  job.finish(1);
+  job.on(1, [] { EXPECT_STATUS(ferry_flush(0), FERRY_ERR_UNPROTECTED); });  // As it was when the write was logged.
+  job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 3)); });
+}
+
+TEST(StoppedHolder, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
+  Job job(ring(2));
+  const ferry_address memory = {job.allocate(8 * MiB, {.unmirrored = true}), 0, 0};
+  const ferry_address same_stripe = beyond(memory, kBytes), alias = beyond(memory, 4 * MiB),
+                      later = beyond(memory, MiB);
+  stop_inside_a_write(job, memory);
+  job.on(2, [=] {
+    add_pattern(memory, kBytes, 2);
+    put(later, 7);
+    expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(0); });
+    EXPECT_EQ(get(alias), 0u);
+  });
+  for (int rank : {0, 3})
+    job.on(rank, [=] {
+      for (ferry_address free : {same_stripe, alias}) {
+        put_pattern(free, kBytes, 5 + rank), flush(0);
+        EXPECT_TRUE(holds_pattern(free, kBytes, 5 + rank));
+      }
+      EXPECT_EQ(get(later), 0u) << "a write overtook a blocked one of the same rank";
+      uint64_t word;
+      expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&word, memory, sizeof word, nullptr); });
+    });
+  wake(job);
+  job.on(2, [] { flush(0); });
+  job.on_all([=] {
+    EXPECT_TRUE(holds_pattern(memory, kBytes, 3));
+    EXPECT_EQ(get(later), 7u);
+  });
+}
+
+TEST(StoppedHolder, TheMutexOfARankThatDiedWithABlockedWriteIsTakenOver) {
+  for (bool unmirrored : {false, true}) {
+    Job job(ring(3));
+    const ferry_address memory = {job.allocate(MiB, {.unmirrored = unmirrored}), 0, 0};
+    const ferry_address mutex = {job.allocate(8), 5, 0};
+    job.on(2, [=] { EXPECT_OK(patiently([&] { return ferry_lock(mutex); })); });
+    stop_inside_a_write(job, memory);
+    job.on(2, [=] { add_pattern(memory, kBytes, 2); });
+    job.crash_rank(2);
+    job.on(4, [=] { EXPECT_TRUE(is_done(patiently([&] { return ferry_lock(mutex); }))); });
+    wake(job);
+    job.expect_failures_reported();
+    job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, kBytes, unmirrored ? 1 : 3)); });
+  }
+}
+
+TEST(StoppedHolder, InsideAnAccessInPlaceItDelaysNeitherWritesNorARepair) {
+  Job job(ring(3));
+  const ferry_address memory = {job.allocate(MiB), 0, 0}, next = beyond(memory, 8);
+  static void* word;
+  job.on(1, [=] {
+    EXPECT_OK(patiently([&] { return ferry_access_begin(memory, 8, FERRY_WRITE, &word); }));
+    *static_cast<uint64_t*>(word) = 5;
+  });
+  job.pause_rank(1);
+  job.crash_node(1);
+  job.on(4, [=] { put(next, 6), flush(0); });
+  job.await_mirrors();
+  job.resume(0);
+  job.on(1, [] {
+    EXPECT_OK(ferry_access_end(word));
+    flush(0);
+  });
+  job.crash_node(0);
+  job.on(4, [=] { EXPECT_EQ(get(memory) + get(next), 11u); });
+}
+
+}  // namespace
+}  // namespace ferry::test
