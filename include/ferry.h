@@ -40,7 +40,7 @@ typedef enum ferry_status {
    * Do not issue it again: wait or flush again, and FERRY_OK then means exactly once. */
   FERRY_ERR_TIMEOUT,
   /* Done, and results are valid, but with a warning. A later one in this list outranks an earlier one. */
-  FERRY_ERR_UNPROTECTED,  /* no second node is left to mirror on */
+  FERRY_ERR_UNPROTECTED,  /* no second node is left to mirror on, or none has room */
   FERRY_ERR_INEXACT,      /* an exact sum left its range */
   FERRY_ERR_RANKS_FAILED, /* a collective completed among the survivors; ranks have failed since the previous one */
   /* Final. */
@@ -212,8 +212,8 @@ ferry_status ferry_resume(ferry_request* request);  /* the request of this threa
 /* ---- Completion ---- */
 
 /* On FERRY_OK every earlier write of this rank to the target is visible to everyone, and mirrored. A warning, or
- * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. Flushes and
- * fences go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again. */
+ * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. Flushes,
+ * fences and collectives go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again. */
 ferry_status ferry_flush(int rank);
 ferry_status ferry_fence(void); /* every target */
 

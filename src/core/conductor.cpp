@@ -11,7 +11,8 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
       join_(join),
       self_(memory.shape().node),
       liveness_(memory, view_, outbox),
-      failover_(self_, view_, liveness_, outbox),
+      failover_(memory, view_, liveness_, outbox),
+      room_offers_(memory, heap, view_, outbox),
       collectives_(memory, heap, view_, outbox),
       reported_(memory.shape().seats) {
   outbox_.propose(join_);
@@ -24,7 +25,7 @@ void Conductor::on_events(std::span<const Event> events) {
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
     if (!view_.apply(event)) continue;
     if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
-    if (event.kind == EventKind::decline && event.status != kOutOfTouch) failover_.on_decline(event.author, now);
+    if (event.kind == EventKind::decline && event.status != kOutOfTouch && event.incarnation == join_.incarnation) room_offers_.on_own_decline(now);
     joined_ |= view_.node(self_).incarnation == join_.incarnation;
   }
   if (joined_ && !view_.is_live(self_, join_.incarnation)) memory_.header().expelled = true;
@@ -70,6 +71,7 @@ void Conductor::poll(Instant now) {
   }
   liveness_.poll(now, lanes_at);
   if (tick) failover_.poll(now, now - confirmed_at_ < lease);
+  if (tick) room_offers_.poll(now);
   if (failover_.is_alone_for_good()) memory_.header().expelled = true;
 
   Inbox& inbox = memory_.header().inboxes[NodeHeader::kConductor];

@@ -5,6 +5,7 @@
 
 #include "core/collectives.h"
 #include "core/failover.h"
+#include "core/room.h"
 
 namespace ferry {
 
@@ -42,6 +43,7 @@ class Conductor {
   const NodeId self_;
   Liveness liveness_;
   Failover failover_;
+  RoomOffers room_offers_;
   Collectives collectives_;
 
   bool joined_ = false, done_ = false;

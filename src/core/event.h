@@ -25,6 +25,7 @@ enum class EventKind : std::uint32_t {
   drained,      // The author, its primary, has stopped serving, and both copies are equal. The shard moves homeward.
   repaired,     // The author, its mirror, now holds a whole copy.
   decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.
+  offer,        // The author has more room than when it last declined.
   // Appended by launchers.
   agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
   node_gone,     // No process has its memory any more: nobody needs to wait out its leases.
@@ -53,6 +54,7 @@ struct Event {
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
   std::uint32_t epoch = 0;            // The shard's epoch, or for a join the node's earlier joins.
   std::int32_t status = 0;            // For abort; or kOutOfTouch.
+  std::uint64_t too_large = 0;        // For decline and offer: as NodeInfo::too_large.
   // For join.
   Endpoint endpoint;
   std::uint64_t machine = 0;  // Nodes with equal values fail together.

@@ -6,10 +6,13 @@ namespace ferry {
 
 void Failover::on_view() {
   shards_.clear();
+  sole_holders_.clear();
   const auto known = std::exchange(standing_by_, {});
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     if (shard.led_by(self_) || shard.heir() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
+    if (shard.phase != Phase::lost && (shard.heir() == kNoNode || shard.phase == Phase::orphaned))
+ sole_holders_.insert(shard.phase == Phase::orphaned ? shard.previous : shard.primary);
     if (shard.previous != self_ || shard.mirror == kNoNode || shard.mirror == self_) continue;
     const auto found = known.find(Rank{rank});
     const bool same = found != known.end() && found->second.epoch == shard.epoch;
@@ -124,11 +127,11 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     return propose(EventKind::remirror, choose_mirror(rank, now));
   if (!trusted || shard.phase != Phase::serving || shard.mirror == home) return;
   // The way home is to become the mirror first. The two change places when that copy is whole.
-  const bool may_go_home = home != self_ && liveness_.is_steady(home, now) && has_room(home, now);
+  const bool may_go_home = home != self_ && liveness_.is_steady(home, now) && has_room(home, rank);
   if (shard.mirror == kNoNode) {
     const NodeId mirror = may_go_home ? home : choose_mirror(rank, now);
     if (mirror != kNoNode) propose(EventKind::remirror, mirror);
-  } else if (may_go_home) {
+  } else if (may_go_home && !is_room_needed(home)) {
     invite(rank, shard.epoch, home);
   }
 }
@@ -148,13 +151,15 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   return view_.choose_mirror(rank, self_,
-                             [&](NodeId node) { return !liveness_.is_silent(node, now) && has_room(node, now); });
+                             [&](NodeId node) { return !liveness_.is_silent(node, now) && has_room(node, rank); });
 }
 
-bool Failover::has_room(NodeId node, Instant now) const {
-  const auto found = full_until_.find(node);
-  return found == full_until_.end() || now >= found->second;
+bool Failover::has_room(NodeId node, Rank rank) const {
+  return memory_.entry(rank).copy_bytes < view_.node(node).too_large;
 }
+
+// Going home is optional, and protection is not. So a node's room goes first to any shard that it could protect.
+bool Failover::is_room_needed(NodeId node) const { return sole_holders_.size() > sole_holders_.count(node); }
 
 void Failover::expel(NodeId node) {
   const Incarnation incarnation = view_.node(node).incarnation;

@@ -11,11 +11,10 @@ namespace ferry {
 
 class Failover {
  public:
-  Failover(NodeId self, const View& view, Liveness& liveness, Outbox& outbox)
-      : self_(self), view_(view), liveness_(liveness), outbox_(outbox) {}
+  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, Outbox& outbox)
+      : memory_(memory), self_(memory.shape().node), view_(view), liveness_(liveness), outbox_(outbox) {}
 
   void on_view();
-  void on_decline(NodeId node, Instant now) { full_until_[node] = now + view_.rules().expel; }
   void add_partners(std::set<NodeId>& partners) const;
 
   // Nothing is proposed on the strength of silence unless the store is answering: it would land much too late.
@@ -41,10 +40,12 @@ class Failover {
   void invite(Rank rank, std::uint32_t epoch, NodeId node);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
   NodeId choose_mirror(Rank rank, Instant now) const;
-  bool has_room(NodeId node, Instant now) const;
+  bool has_room(NodeId node, Rank rank) const;
+  bool is_room_needed(NodeId node) const;
   bool is_overdue(NodeId node, Instant now) const;
   void expel(NodeId node);
 
+  NodeMemory memory_;
   const NodeId self_;
   const View& view_;
   Liveness& liveness_;
@@ -54,7 +55,7 @@ class Failover {
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   std::map<Rank, Invitation> invited_;   // The latest for each shard.
   std::set<std::pair<NodeId, Incarnation>> accused_;
-  std::map<NodeId, Instant> full_until_;
+  std::set<NodeId> sole_holders_;  // The primaries of all shards that have no second copy.
   Instant doubt_from_ = kNever, doubt_until_;
   bool alone_for_good_ = false;
 };

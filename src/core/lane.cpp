@@ -115,6 +115,7 @@ void Lane::on_message(NodeId from, const Message& message, Payload payload) {
       if (!mine || !mine->primary || message.failures > context_.view->failures()) return ask_again(Kind::retry);
       return mine->primary->on_request({from, message, std::move(payload)});
     case Kind::log_write:
+    case Kind::log_begin:
     case Kind::log_filter:
     case Kind::log_end:
       if (!mine || !mine->mirror || from != mine->placement.primary) return ask_again(Kind::log_retry);
@@ -158,12 +159,19 @@ bool Lane::poll(Instant now) {
     if (holding.primary) worked |= holding.primary->poll();
     if (holding.mirror) holding.mirror->acknowledge();
     if (holding.mirror && holding.replica) holding.replica->drop_finished_shadows();
+    if (holding.replica && !is_pinned(shard)) publish_size(owner_of(shard), holding.replica->bytes());
   }
   worked |= drain_loopback();
   worked |= context_.heap.sweep();
   if (next_round_ == kNever && (awaits_peers() || !retired_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;
   return worked || has_work();
+}
+
+// Ranks read the same cache line all the time, so it is written only when the size changes.
+void Lane::publish_size(Rank rank, std::uint64_t bytes) {
+  std::atomic<std::uint64_t>& published = context_.memory.entry(rank).copy_bytes;
+  if (published.load(std::memory_order_relaxed) != bytes) published = bytes;
 }
 
 bool Lane::drain_inbox() {

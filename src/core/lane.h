@@ -46,6 +46,7 @@ class Lane {
   Stream& stream(ShardId shard);
   Holding* holding(ShardId shard);
   void submit(Op& op);
+  void publish_size(Rank rank, std::uint64_t bytes);
   bool drain_inbox();
   bool drain_loopback();
   void clear_exited_ranks();

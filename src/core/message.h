@@ -11,6 +11,7 @@ enum class Kind : std::uint32_t {
   write,       // Origin to primary: number `sequence` of its stream. All up to `acked` was confirmed by then.
   get,         // Origin to primary: named `index`, and to see its stream up to `sequence`.
   log_write,   // Primary to mirror: entry `index` is the write `sequence` of `origin`, if any, with its result.
+  log_begin,   // A repair begins, of a copy that takes `sequence` bytes.
   log_filter,  // In a repair: `origin` is applied up to `sequence`. The payload holds its SavedResults.
   log_end,     // The repair is complete.
   probe,       // Ignored. It makes a connection that the other end has forgotten fail.

@@ -21,19 +21,19 @@ std::unique_ptr<Replica> Mirror::on_entry(const Message& entry, Bytes payload) {
   owes_ack_ = true;
   if (entry.index <= applied_) return nullptr;
   if (!apply(entry, payload)) {
-    replica_ = nullptr;
-    incomplete_.reset();
-    propose(EventKind::decline);
+    decline(entry);
     return nullptr;
   }
   ++applied_;
   if (entry.kind != Kind::log_end || !incomplete_) return nullptr;
+  incomplete_->end_claim();
   propose(EventKind::repaired);
   return std::move(incomplete_);
 }
 
 // Fails, having changed nothing, if this node cannot do what the primary did.
 bool Mirror::apply(const Message& entry, Bytes payload) {
+  if (entry.kind == Kind::log_begin) return incomplete_ && incomplete_->claim(entry.sequence);
   const bool has_origin = raw(entry.origin) < context_.view->layout().nodes();
   if (entry.kind == Kind::log_filter && has_origin) {
     Progress& progress = replica_->filter()[entry.origin];
@@ -54,8 +54,16 @@ void Mirror::acknowledge() {
                   {.kind = Kind::logged, .shard = shard_, .epoch = placement_.epoch, .index = applied_});
 }
 
-void Mirror::propose(EventKind kind) {
-  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch});
+// Only a claim that was refused tells what would fit. After any other failure nothing is known to.
+void Mirror::decline(const Message& entry) {
+  replica_ = nullptr;
+  incomplete_.reset();
+  const bool was_claim = entry.kind == Kind::log_begin;
+  propose(EventKind::decline, was_claim ? std::min(entry.sequence, context_.heap.room().least() + 1) : 0);
+}
+
+void Mirror::propose(EventKind kind, std::uint64_t too_large) {
+  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch, .too_large = too_large});
 }
 
 }  // namespace ferry

@@ -19,7 +19,8 @@ class Mirror {
 
  private:
   bool apply(const Message& entry, Bytes payload);
-  void propose(EventKind kind);
+  void decline(const Message& entry);
+  void propose(EventKind kind, std::uint64_t too_large = 0);
 
   LaneContext& context_;
   const ShardId shard_;

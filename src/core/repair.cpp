@@ -5,31 +5,43 @@
 namespace ferry {
 
 Repair::Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, RepairProgress& progress)
-    : replica_(replica), log_(log), limits_(limits), progress_(progress), segment_(replica.segments().begin()) {
+    : replica_(replica), log_(log), limits_(limits), progress_(progress) {
+  log_.append({{.kind = Kind::log_begin, .sequence = replica.bytes()}});
   std::uint64_t total = 0;
-  for (const auto& [segment, size] : replica.segments()) total += size;
+  for (const auto& [segment, size] : replica.segments()) {
+    append({.segment = segment, .offset = size, .verb = Verb::define});
+    for (const auto& [start, end] : replica.backed(segment)) {
+      ranges_.push_back({segment, start, end});
+      total += end - start;
+    }
+  }
   progress_.total_kib = total / KiB;
 }
 
 void Repair::advance() {
-  while (!ended_ && log_.weight() < limits_.repair_window)
-    segment_ != replica_.segments().end() ? append_image() : append_end();
+  while (!ended_ && log_.weight() < limits_.repair_window) ranges_.empty() ? append_end() : append_image();
+}
+
+void Repair::append(const Action& action, Payload data) {
+  log_.append({{.kind = Kind::log_write, .action = action}, std::move(data)});
 }
 
 void Repair::append_image() {
-  const auto [segment, size] = *segment_;
-  const auto append = [&, segment = segment](Verb verb, std::uint64_t offset, std::uint32_t bytes, Payload data = {}) {
-    const Action action{.segment = segment, .offset = offset, .bytes = bytes, .verb = verb};
-    log_.append({{.kind = Kind::log_write, .action = action}, std::move(data)});
-  };
-  if (offset_ == 0) append(Verb::define, size, 0);
-  if (offset_ % kMaxReserve == 0) append(Verb::reserve, offset_, std::min(size - offset_, kMaxReserve));
-  const std::uint32_t bytes = std::min(size - offset_, limits_.image_bytes);
-  Payload image = replica_.read({.segment = segment, .offset = offset_, .bytes = bytes}, {});
-  append(Verb::put, offset_, bytes, image.is_lasting() ? std::move(image) : Payload::lasting(image.bytes()));
-  offset_ += bytes;
+  const auto [segment, start, end] = ranges_.front();
+  const std::uint64_t offset = start + done_;
+  if (done_ % kMaxReserve == 0) {
+    const std::uint32_t bytes = std::min(end - offset, kMaxReserve);
+    append({.segment = segment, .offset = offset, .bytes = bytes, .verb = Verb::reserve});
+  }
+  const std::uint32_t bytes = std::min(end - offset, limits_.image_bytes);
+  Payload image = replica_.read({.segment = segment, .offset = offset, .bytes = bytes}, {});
+  append({.segment = segment, .offset = offset, .bytes = bytes, .verb = Verb::put},
+         image.is_lasting() ? std::move(image) : Payload::lasting(image.bytes()));
   progress_.sent_kib = (sent_ += bytes) / KiB;
-  if (offset_ == size) ++segment_, offset_ = 0;
+  done_ += bytes;
+  if (start + done_ < end) return;
+  ranges_.pop_front();
+  done_ = 0;
 }
 
 void Repair::append_end() {

@@ -1,5 +1,6 @@
-// Describes a replica as log entries, from which an empty mirror becomes its equal: each segment's definition and
-// bytes, then the filter with its saved results, then the end. The replica must not change meanwhile.
+// Describes a replica as log entries, from which an empty mirror becomes its equal: the room that it takes, each
+// segment's definition, the bytes that have memory behind them, the filter with its saved results, and the end.
+// The replica must not change meanwhile.
 #pragma once
 
 #include "core/replica.h"
@@ -16,6 +17,12 @@ class Repair {
   void advance();
 
  private:
+  struct Range {
+    SegmentId segment;
+    std::uint64_t start, end;
+  };
+
+  void append(const Action& action, Payload data = {});
   void append_image();
   void append_end();
 
@@ -23,8 +30,8 @@ class Repair {
   ShardLog& log_;
   const LaneLimits& limits_;
   RepairProgress& progress_;
-  std::map<SegmentId, std::uint64_t>::const_iterator segment_;
-  std::uint64_t offset_ = 0, sent_ = 0;
+  std::deque<Range> ranges_;  // Still to be sent, except for the first `done_` bytes of the first.
+  std::uint64_t done_ = 0, sent_ = 0;
   bool ended_ = false;
 };
 

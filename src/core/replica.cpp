@@ -12,6 +12,7 @@ Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
 }
 
 Replica::~Replica() {
+  end_claim();
   if (abandoned_) return;
   while (!segments_.empty()) drop(segments_.begin()->first);
   for (const MutableBytes pages : remnants_) heap_.release(memory_.place_of(pages.data()), pages.size());
@@ -45,16 +46,33 @@ Result Replica::execute(const Action& action, Bytes payload) {
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
   if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);
   if (action.verb != Verb::reserve) return apply(action, payload, base);
-  return {0, heap_.reserve(memory_.place_of(base + action.offset), action.bytes) ? FERRY_OK : FERRY_ERR_NO_MEMORY};
+  return {0, reserve(action.segment, action.offset, action.bytes)};
+}
+
+ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes) {
+  std::uint64_t end = start + bytes;
+  if (!heap_.reserve(memory_.place_of(find(segment, end) + start), bytes, claimed_)) return FERRY_ERR_NO_MEMORY;
+  // Ranges that touch the new one become part of it.
+  Ranges& ranges = backed_.at(segment);
+  for (auto after = ranges.upper_bound(end); after != ranges.begin() && std::prev(after)->second >= start;) {
+    const auto touching = std::prev(after);
+    start = std::min(start, touching->first);
+    end = std::max(end, touching->second);
+    ranges.erase(touching);
+  }
+  if (start < end) ranges[start] = end;
+  return FERRY_OK;
 }
 
 ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
   if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
   Extent& extent = gate_.extents[slot_of(segment)];
-  const Place place = heap_.allocate(bytes);
+  const Place place = heap_.allocate(bytes, claimed_);
   if (place == Place{}) return FERRY_ERR_NO_MEMORY;
   drop(extent.segment);  // Left behind if whoever was to drop it failed first.
   segments_[segment] = bytes;
+  backed_[segment] = {};
+  bytes_ += round_up(bytes, kPageBytes);
   extent.place = place;
   extent.bytes = bytes;
   extent.segment = segment;
@@ -65,6 +83,8 @@ void Replica::drop(SegmentId segment) {
   const auto entry = segments_.extract(segment);
   if (!entry) return;
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
+  backed_.erase(segment);
+  bytes_ -= round_up(entry.mapped(), kPageBytes);
   Extent& extent = gate_.extents[slot_of(segment)];
   extent.segment = SegmentId{};
   heap_.release(extent.place, entry.mapped());

@@ -30,6 +30,15 @@ class Replica {
   std::unordered_map<NodeId, Progress>& filter() { return filter_; }
   const std::map<SegmentId, std::uint64_t>& segments() const { return segments_; }  // With their sizes.
 
+  // The ranges of a segment that have memory, from each start to its end. Nothing is written outside them.
+  using Ranges = std::map<std::uint64_t, std::uint64_t>;
+  const Ranges& backed(SegmentId segment) const { return backed_.at(segment); }
+  std::uint64_t bytes() const { return bytes_; }  // The room that the segments take.
+
+  // Sets room aside for segments that are about to be defined, until the claim is ended.
+  [[nodiscard]] bool claim(std::uint64_t bytes) { return heap_.claim(bytes, claimed_); }
+  void end_claim() { heap_.give_back(claimed_); }
+
   // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
   std::byte* find(SegmentId segment, std::uint64_t reach) const;
   // The rows of a well-formed get that is within bounds, packed. Unless the payload owns them, they are the segment's.
@@ -78,12 +87,16 @@ class Replica {
   void drop_shadows(Over is_over);
   bool is_accessed() const;
   ferry_status define(SegmentId segment, std::uint64_t bytes);
+  ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void drop(SegmentId segment);
 
   NodeMemory memory_;
   Heap& heap_;
   Gate& gate_;
   std::map<SegmentId, std::uint64_t> segments_;
+  std::map<SegmentId, Ranges> backed_;
+  std::uint64_t bytes_ = 0;
+  Room claimed_;
   std::unordered_map<NodeId, Progress> filter_;
   std::vector<LocalWrite> last_logged_;  // By seat.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.

@@ -71,6 +71,10 @@ bool View::apply(const Event& event) {
     case EventKind::deserted:
       if (authorised) nodes_[raw(event.author)].deserted = true;
       return authorised;
+    case EventKind::offer:
+      effective = authorised && event.too_large > node(event.author).too_large;
+      if (effective) nodes_[raw(event.author)].too_large = event.too_large;
+      return effective;
     case EventKind::promote:
     case EventKind::remirror:
     case EventKind::hand_over:
@@ -101,6 +105,7 @@ bool View::join(const Event& event) {
   info.machine = event.machine;
   info.kernel = event.kernel;
   info.cores = event.cores;
+  info.too_large = kNoLimit;
   ++info.joins;
   if (first) {
     if (!std::exchange(has_rules_, true) || event.author == NodeId{0}) rules_ = event.rules;
@@ -183,6 +188,7 @@ bool View::move_shard(const Event& event) {
       return true;
     default:
       if (shard.mirror != author) return false;
+      if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
       lose_mirror(shard, shard.heir());
       return true;
   }

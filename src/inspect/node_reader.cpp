@@ -27,6 +27,7 @@ class NodeReader {
     for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank) {
       const RankEntry& entry = memory_.entry(Rank{rank});
       if (entry.home == shape_.node) report_.ranks.push_back({rank});
+      if (holds_copy(entry)) report_.copies[rank] = entry.copy_bytes;
       if (const std::uint64_t total = entry.repair.total_kib)
         report_.repairs[rank] = {entry.repair.sent_kib * KiB, total * KiB};
     }
@@ -39,6 +40,10 @@ class NodeReader {
  private:
   double age_of(Instant then) const { return std::max(now_ - then, Duration{}) / 1.0s; }
 
+  bool holds_copy(const RankEntry& entry) const {
+    return memory_.header().lanes != 0 && (entry.primary == shape_.node || entry.mirror == shape_.node);
+  }
+
   void read_agent(bool is_stopped) {
     using enum NodeReport::Agent;
     const NodeHeader& header = memory_.header();
@@ -47,6 +52,8 @@ class NodeReader {
     report_.silent = age_of(header.nameplate.heartbeat);
     const bool is_late = report_.silent > std::max(header.nameplate.lease / 2, kLeastStall) / 1.0s;
     report_.agent = header.expelled ? expelled : is_stopped ? stopped : is_late ? stalled : running;
+    report_.allowance_bytes = header.allowance.get();
+    report_.spare_bytes = header.spare.get();
     Counts& counts = report_.counts;
     counts.agent_cpu_ns = cpu_ns_of(header.agent_pid);
     for (const Inbox& inbox : header.inboxes) {

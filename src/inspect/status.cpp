@@ -4,6 +4,7 @@
 
 #include "inspect/copies.h"
 #include "inspect/diagnosis.h"
+#include "inspect/headroom.h"
 #include "inspect/words.h"
 
 namespace ferry::inspect {
@@ -138,6 +139,19 @@ Json copies_json(const Snapshot& job) {
           {"unmirrored_lost", copies.unmirrored_lost}};
 }
 
+Lines room_lines(const Snapshot& job) {
+  const auto headroom = headroom_of(job);
+  return headroom ? Lines{describe(*headroom)} : Lines{};
+}
+
+Json room_json(const Snapshot& job) {
+  const auto headroom = headroom_of(job);
+  if (!headroom) return {};
+  return {{"crashes", headroom->crashes},
+          {"lacking_bytes", headroom->lacking_bytes},
+          {"lacks_room_now", headroom->lacks_room_now}};
+}
+
 Json or_null(std::uint32_t id) { return id == kNobody ? Json() : Json(id); }
 
 }  // namespace
@@ -156,7 +170,8 @@ std::string status_text(const Snapshot& job, double least_wait) {
   std::string text = headline(job) + "\n\n";
   for (auto [title, lines] :
        {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)), std::pair("Copies", copy_lines(job)),
-        std::pair("Shards", shard_lines(job)), std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
+        std::pair("Shards", shard_lines(job)), std::pair("Room", room_lines(job)), std::pair("Links", link_lines(job)),
+        std::pair("Waiting", waits)})
     for (const std::string& line : lines) text += fmt::format("{:9}{}\n", std::exchange(title, ""), line);
   return text;
 }
@@ -203,6 +218,7 @@ Json status_json(const Snapshot& job, double least_wait) {
           {"failed_ranks", job.view.failed_ranks},
           {"copies", copies_json(job)},
           {"shards", shards},
+          {"room", room_json(job)},
           {"held_stripes", held_stripes},
           {"damaged_links", damaged_links(job)},
           {"waits", waits}};

@@ -5,7 +5,7 @@
 namespace ferry {
 
 Status Rounds::begin(Transfers& transfers) {
-  const Status status = transfers.flush(std::nullopt);
+  const Status status = transfers.flush_and_vouch(std::nullopt);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   warning_ = std::max(status, std::exchange(history_.untold, FERRY_OK));
   return FERRY_OK;

@@ -16,7 +16,7 @@ constexpr Words kWords[] = {
     {"FERRY_ERR_NO_MEMORY", "out of memory; nothing was done"},
     {"FERRY_ERR_UNREACHABLE", "nothing was done, and it is safe to issue it again"},
     {"FERRY_ERR_TIMEOUT", "it is still under way: do not issue it again, but wait or flush again"},
-    {"FERRY_ERR_UNPROTECTED", "done, but no second node is left to mirror on"},
+    {"FERRY_ERR_UNPROTECTED", "done, but no second node is left to mirror on, or none has room"},
     {"FERRY_ERR_INEXACT", "done, but an exact sum left its range; use a larger quantum"},
     {"FERRY_ERR_RANKS_FAILED", "done, but ranks have failed; ferry_rank_failed tells which"},
     {"FERRY_ERR_LOST", "every copy of that memory is gone"},

@@ -15,6 +15,12 @@ constexpr std::uint64_t kCheckEvery = 16 * MiB;  // Asking the kernel what is sp
 
 std::uint64_t alignment_for(std::uint64_t bytes) { return bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes; }
 
+// The kernel's figure never stands still. Rounding it keeps a full node from reporting every flicker.
+std::uint64_t unpromised(std::uint64_t spare, std::uint64_t promised) {
+  spare -= spare % kCheckEvery;
+  return spare - std::min(spare, promised);
+}
+
 }  // namespace
 
 Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
@@ -22,9 +28,12 @@ Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
   allowance_.set(limit);
 }
 
-Place Heap::allocate(std::uint64_t bytes) {
+Place Heap::allocate(std::uint64_t bytes, Room& claimed) {
   bytes = round_up(bytes, kPageBytes);
   std::unique_lock lock(mutex_);
+  const std::uint64_t prepaid = std::min(bytes, claimed.allowance);
+  claimed.allowance -= prepaid;
+  allowance_ += prepaid;
   if (bytes > allowance_.get()) return {};
   allowance_.set(allowance_.get() - bytes);
   lock.unlock();
@@ -53,7 +62,10 @@ Place Heap::take(std::uint64_t bytes) {
   return {};
 }
 
-bool Heap::reserve(Place place, std::uint64_t bytes) {
+bool Heap::reserve(Place place, std::uint64_t bytes, Room& claimed) {
+  const std::uint64_t prepaid = std::min(bytes, claimed.spare);
+  claimed.spare -= prepaid;
+  promised_ -= prepaid;
   if ((unchecked_ += bytes) >= kCheckEvery) {
     if (spare_memory() < kCheckEvery) return false;
     unchecked_ = 0;
@@ -66,6 +78,26 @@ void Heap::release(Place place, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   allowance_ += round_up(bytes, kPageBytes);
 }
+
+bool Heap::claim(std::uint64_t bytes, Room& claimed) {
+  const std::uint64_t spare = spare_memory();
+  const std::lock_guard lock(mutex_);
+  if (bytes > allowance_.get() || bytes > unpromised(spare, promised_)) return false;
+  allowance_.set(allowance_.get() - bytes);
+  promised_ += bytes;
+  claimed.allowance += bytes;
+  claimed.spare += bytes;
+  return true;
+}
+
+void Heap::give_back(Room& claimed) {
+  const std::lock_guard lock(mutex_);
+  allowance_ += claimed.allowance;
+  promised_ -= claimed.spare;
+  claimed = {};
+}
+
+Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory(), promised_)}; }
 
 Place Heap::allocate_books(std::uint64_t bytes) {
   const Place place = take(round_up(bytes, kPageBytes));

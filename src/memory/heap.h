@@ -9,15 +9,29 @@
 
 namespace ferry {
 
+// What a node could still take, by each of its two limits.
+struct Room {
+  std::uint64_t allowance = 0;  // By FERRY_MEMORY. `allocate` uses it up.
+  std::uint64_t spare = 0;      // By the machine. `reserve` uses it up.
+
+  std::uint64_t least() const { return std::min(allowance, spare); }
+};
+
 class Heap {
  public:
   // `limit` bounds what allocate has handed out at any time.
   Heap(const NodeMemory& memory, std::uint64_t limit);
 
   // Zeroed address space, or nowhere. Memory is taken by `reserve`.
-  Place allocate(std::uint64_t bytes);
-  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes);
+  // Both draw first on what the caller has `claimed`.
+  Place allocate(std::uint64_t bytes, Room& claimed);
+  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& claimed);
   void release(Place place, std::uint64_t bytes);
+
+  // Sets room aside, all or none, so that two copies which do not both fit cannot each get a half and fail.
+  [[nodiscard]] bool claim(std::uint64_t bytes, Room& claimed);
+  void give_back(Room& claimed);
+  Room room() const;  // What nobody has claimed. It asks the kernel.
 
   // The same for the agent's own small tables, which do not count against the limit and cannot be refused.
   Place allocate_books(std::uint64_t bytes);
@@ -40,6 +54,7 @@ class Heap {
 
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
+  std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all claims.
   std::atomic<bool> littered_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;

@@ -55,6 +55,7 @@ struct RankEntry {
   std::atomic<bool> lost[2];             // These three are indexed by is_pinned.
   std::atomic<std::uint32_t> epoch[2];
   std::atomic<Place> gate[2];
+  std::atomic<std::uint64_t> copy_bytes;  // The room that this node's whole copy of the mirrored shard takes.
   RepairProgress repair;
 };
 
@@ -87,6 +88,7 @@ struct NodeHeader {
   std::atomic<std::uint32_t> failures;  // As View::failures, before any rank can learn of one.
   std::atomic<Instant> member_until;    // Until then, no collective will complete without this node.
   Counter allowance;                    // What FERRY_MEMORY still lets the node take.
+  Counter spare;                        // What the machine could still give it, when last measured.
   Counter failovers, shards_at_risk;
   Counter damaged_log_records;         // Between this node and the event log, either way.
   std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.

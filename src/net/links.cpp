@@ -132,8 +132,7 @@ void Links::send(NodeId to, const Message& message, Bytes bytes) {
   Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 
-  if (message.kind == Kind::log_write && message.index == 1 && message.origin == kNoNode)
-    let_speed_up(connection->socket.get());  // A repair begins.
+  if (message.kind == Kind::log_begin) let_speed_up(connection->socket.get());
 
   const auto [header, payload] = framer_.frame(message, bytes);
   const bool writable = connection->is_writable();

@@ -168,7 +168,7 @@ Agent::Agent(Surroundings& around, NodeId node)
       mapping(-1, NodeMemory::bytes_needed(shape_of(around.store.view().layout(), node))),
       memory(NodeMemory::format(mapping.base(), shape_of(around.store.view().layout(), node),
                                 around.store.view().layout())),
-      heap(memory, 16 * MiB),
+      heap(memory, around.config.memory.empty() ? 16 * MiB : around.config.memory[raw(node)]),
       on_done([](Op&) {}),
       conductor(*this) {
   for (std::uint32_t lane = 0; lane < around.config.rules.lanes; ++lane) lanes.emplace_back(*this, lane);

@@ -29,6 +29,12 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     const Placement placement = view().placement(shard);
     if (placement == before.placement(shard)) continue;
     if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
+    // Only silence, a death or a lack of room in the mirror itself may cost a shard its second copy.
+    const Placement was = before.placement(shard);
+    const bool lost_its_heir = was.heir() != kNoNode && placement.heir() == kNoNode && view().is_live(was.heir());
+    const bool was_optional = was.optional || event.kind == EventKind::invite || event.kind == EventKind::drained;
+    world.require(!lost_its_heir || !was_optional || event.kind == EventKind::promote,
+                  "s{} gave up a whole copy on its way home", rank);
     if (placement.phase == Phase::serving) {
       holders_[rank].clear();
       for (NodeId node : {placement.primary, placement.mirror})
@@ -59,6 +65,39 @@ bool Cluster::is_kept_from_home(Rank rank) {
   return stalled_ != 0 && lane->copy_of(shard) != nullptr && lane->copy_of(shard)->has_writer();
 }
 
+// By the true size of the primary's copy and the true state of the node's heap, whatever either has said.
+bool Cluster::has_room(NodeId node, Rank rank) {
+  const ShardId shard = shard_of(rank, false);
+  const NodeId primary = view().placement(shard).primary;
+  if (node == primary || !view().is_live(node)) return false;
+  const Replica* copy = agent(primary).lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
+  if (copy == nullptr) return true;
+  // An old copy keeps room for as long as a rank is stalled inside it. All other old copies must have gone.
+  if (std::ranges::any_of(view().layout().ranks_on(node), [&](Rank local) { return stalled_ & set_of(local); }))
+    return copy->bytes() <= agent(node).memory.header().allowance.get();
+  std::uint64_t taken = copy->bytes();
+  for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
+    const Placement other = view().placement(ShardId{index});
+    const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
+    if (held != nullptr && (other.primary == node || other.mirror == node)) taken += held->bytes();
+  }
+  return config.memory.empty() || taken <= config.memory[raw(node)];
+}
+
+// A shard has a mirror if any node has room for one. It is at home if there is room, unless some shard has no mirror.
+bool Cluster::is_at_rest(Rank rank) {
+  const Placement shard = view().placement(shard_of(rank, false));
+  const NodeId home = view().layout().home(rank);
+  if (shard.phase != Phase::serving) return false;
+  bool all_are_mirrored = true;
+  for (std::uint32_t node = 0; node < nodes(); ++node) {
+    if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
+    all_are_mirrored &= !view().serves_alone(NodeId{node});
+  }
+  if (shard.primary == home || is_kept_from_home(rank)) return true;
+  return shard.mirror != home && (!all_are_mirrored || !has_room(home, rank));
+}
+
 // Empty when there is nothing left for the job to do.
 std::string Cluster::what_is_unsettled() {
   const auto running =
@@ -82,11 +121,9 @@ std::string Cluster::what_is_unsettled() {
   }
   for (const Process& process : processes) {
     if (process.is_halted() && view().failed_at(process.rank) == 0) return "a dead rank has not been reported";
-    const NodeId home = view().layout().home(process.rank);
     const Placement shard = view().placement(shard_of(process.rank, false));
-    const bool at_rest = shard.phase == Phase::serving && (shard.primary == home || is_kept_from_home(process.rank)) &&
-                         (shard.mirror != kNoNode || running == 1);
-    if (!at_rest && shard.phase != Phase::lost) return fmt::format("s{} is {}", raw(process.rank), describe(shard));
+    if (shard.phase != Phase::lost && !is_at_rest(process.rank))
+      return fmt::format("s{} is {}", raw(process.rank), describe(shard));
   }
   return "";
 }

@@ -31,6 +31,15 @@ Config draw_config(Random& random, bool datagrams) {
   return config;
 }
 
+// A segment takes a page in each copy, or 17 if it straddles. From too little for two copies, to room for three.
+void draw_tight_memory(Config& config, Random& random) {
+  const std::uint32_t pages_per_shard = random.one_of({1, 2, 3, 3, 20});
+  for (std::uint32_t node = 0; node <= config.node_of.back(); ++node) {
+    const std::uint32_t own = pages_per_shard * std::ranges::count(config.node_of, node);
+    config.memory.push_back(random.between(2 * own - 1, 3 * own + 1) * kPageBytes);
+  }
+}
+
 // Phases of transfers, with a collective after each.
 class Programs {
  public:
@@ -154,7 +163,10 @@ void add_up(Cluster& cluster, Coverage& total) {
 
 std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
   Random random(~seed);
-  Cluster cluster(draw_config(random, datagrams), seed, tracing);
+  Config drawn = draw_config(random, datagrams);
+  // Drawn apart, so that a seed tells the same story of faults with and without it.
+  if (Random memory(scramble(seed)); memory.one_in(3)) draw_tight_memory(drawn, memory);
+  Cluster cluster(drawn, seed, tracing);
   const Config& config = cluster.config;
   cluster.world.trace("ranks on nodes {}; {} lanes; lease {} ms, expel {} ms; window {}, quota {}",
                       fmt::join(config.node_of, " "), config.rules.lanes, kLease / 1ms, config.rules.expel / 1ms,

@@ -46,6 +46,8 @@ class Cluster : public Surroundings {
   void heal();
   void end_stalls();
   bool is_kept_from_home(Rank rank);
+  bool has_room(NodeId node, Rank rank);
+  bool is_at_rest(Rank rank);
   std::string what_is_unsettled();
   void audit_collectives(RankSet survivors);
   void audit_copies(RankSet survivors);

@@ -20,6 +20,7 @@ struct Config {
   Duration replay = 4 * kLease;  // The latest that a stray copy of a datagram arrives.
   Duration reaction = 20us;      // The most that a woken thread takes to run.
   double drift = 0;              // Clocks run this much fast or slow.
+  std::vector<std::uint64_t> memory;  // FERRY_MEMORY of each node. Empty gives them plenty.
   bool may_expel_the_living = true;
   bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
 };

@@ -18,9 +18,9 @@ std::string describe(const Placement& placement) {
 }
 
 std::string describe(const Message& message) {
-  constexpr const char* kKinds[] = {"write", "get",    "log_write", "log_filter", "log_end", "probe",
-                                    "ping",  "arrive", "query",     "outcome",    "data",    "durable",
-                                    "retry", "logged", "log_retry", "pong"};
+  constexpr const char* kKinds[] = {"write",   "get",   "log_write", "log_begin", "log_filter", "log_end",
+                                    "probe",   "ping",  "arrive",    "query",     "outcome",    "data",
+                                    "durable", "retry", "logged",    "log_retry", "pong"};
   const char* kind = raw(message.kind) < std::size(kKinds) ? kKinds[raw(message.kind)] : "message";
   if (is_datagram(message)) kind = message.kind == Kind::ping ? "repeated ping" : "pong to a repeat";
   if (message.kind == Kind::ping || message.kind == Kind::probe) return kind;
@@ -34,9 +34,9 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",     "expel",        "rank_failed", "node_done", "promote",
-                                    "remirror", "hand_over",    "invite",      "drained",   "repaired",
-                                    "decline",  "agent_exited", "node_gone",   "abort",     "deserted"};
+  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
+                                    "hand_over",    "invite",    "drained",     "repaired",  "decline", "offer",
+                                    "agent_exited", "node_gone", "abort",       "deserted"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

@@ -1,0 +1,145 @@
+#include "inspect/headroom.h"
+
+#include <fmt/format.h>
+
+#include "inspect/copies.h"
+#include "inspect/diagnosis.h"
+#include "inspect/words.h"
+
+namespace ferry::inspect {
+namespace {
+
+// Who holds which copy, and what room is left.
+class Holdings {
+ public:
+  void add(std::uint32_t id, const NodeReport& report) {
+    const auto host = hosts_.try_emplace(report.host, hosts_.size()).first;
+    spare_.resize(hosts_.size());
+    spare_[host->second] = report.spare_bytes;
+    nodes_[id] = {host->second, report.allowance_bytes};
+    for (const auto& [rank, bytes] : report.copies) {
+      Shard& shard = shards_[rank];
+      shard.bytes = std::max(shard.bytes, bytes);
+      shard.second = std::exchange(shard.first, id);
+    }
+  }
+
+  std::vector<std::uint32_t> nodes() const {
+    std::vector<std::uint32_t> ids;
+    for (const auto& [id, node] : nodes_) ids.push_back(id);
+    return ids;
+  }
+
+  std::uint64_t total_room() const {
+    std::uint64_t total = 0;
+    for (const auto& [id, node] : nodes_) total += room_of(node);
+    return total;
+  }
+
+  // Other nodes of its machine can use the memory that it held.
+  void crash(std::uint32_t id) {
+    for (auto& [rank, shard] : shards_) {
+      if (shard.first == id) std::swap(shard.first, shard.second);
+      if (shard.second != id) continue;
+      shard.second = kNobody;
+      spare_[nodes_.at(id).host] += shard.bytes;
+    }
+    nodes_.erase(id);
+  }
+
+  // Returns the bytes for which no mirror was found.
+  std::uint64_t find_mirrors() {
+    std::uint64_t lacking = 0;
+    for (auto& [rank, shard] : shards_) {
+      if (shard.second != kNobody) continue;
+      shard.second = roomiest_except(shard.first);
+      Node& mirror = nodes_.at(shard.second);
+      if (room_of(mirror) < shard.bytes) {
+        lacking += shard.bytes;
+        continue;
+      }
+      mirror.allowance -= shard.bytes;
+      spare_[mirror.host] -= shard.bytes;
+    }
+    return lacking;
+  }
+
+ private:
+  struct Node {
+    std::size_t host;
+    std::uint64_t allowance;
+  };
+  struct Shard {
+    std::uint64_t bytes = 0;
+    std::uint32_t first = kNobody, second = kNobody;
+  };
+
+  std::uint64_t room_of(const Node& node) const { return std::min(node.allowance, spare_[node.host]); }
+
+  std::uint32_t roomiest_except(std::uint32_t holder) const {
+    std::uint32_t best = kNobody;
+    std::uint64_t most = 0;
+    for (const auto& [id, node] : nodes_) {
+      if (id == holder || (best != kNobody && room_of(node) <= most)) continue;
+      best = id;
+      most = room_of(node);
+    }
+    return best;
+  }
+
+  std::map<std::string, std::size_t> hosts_;
+  std::vector<std::uint64_t> spare_;  // By host. Its nodes share it.
+  std::map<std::uint32_t, Node> nodes_;
+  std::map<std::uint32_t, Shard> shards_;
+};
+
+// Crashes the node that leaves the most without a mirror, or else the least room. Returns the former.
+std::uint64_t crash_worst(Holdings& holdings) {
+  std::optional<Holdings> worst;
+  std::uint64_t most_lacking = 0;
+  for (const std::uint32_t victim : holdings.nodes()) {
+    Holdings after = holdings;
+    after.crash(victim);
+    most_lacking = std::max(most_lacking, after.find_mirrors());
+    if (!worst || after.total_room() < worst->total_room()) worst = std::move(after);
+  }
+  holdings = std::move(*worst);
+  return most_lacking;
+}
+
+std::string crashes(std::uint32_t count) { return count == 1 ? "1 crash" : fmt::format("{} crashes", count); }
+
+}  // namespace
+
+std::optional<Headroom> headroom_of(const Snapshot& job) {
+  if (!uses_shards(job)) return std::nullopt;
+  Holdings holdings;
+  for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
+    const Health health = health_of(job, id);
+    if (health == Health::unseen || health == Health::joining) return std::nullopt;
+    // The others take over from a node that is stopped, so what it last reported no longer counts.
+    if (health == Health::up) holdings.add(id, job.nodes.at(id));
+  }
+  if (holdings.nodes().size() < 2) return std::nullopt;
+
+  Headroom headroom{.lacking_bytes = holdings.find_mirrors()};
+  headroom.lacks_room_now = headroom.lacking_bytes > 0;
+  while (headroom.lacking_bytes == 0 && headroom.crashes < Headroom::kMostCrashes && holdings.nodes().size() > 2) {
+    headroom.lacking_bytes = crash_worst(holdings);
+    headroom.crashes += headroom.lacking_bytes == 0;
+  }
+  return headroom;
+}
+
+std::string describe(const Headroom& headroom) {
+  const std::string lacking = volume_of(headroom.lacking_bytes);
+  if (headroom.lacks_room_now) return fmt::format("too little: no node can mirror {}", lacking);
+  if (headroom.crashes == 0 && headroom.lacking_bytes > 0)
+    return fmt::format("too little for new mirrors: a crash would leave {} unprotected", lacking);
+  if (headroom.crashes == 0) return "a crash would leave one node, and so no mirrors";
+  const std::string enough = "enough for new mirrors after " + crashes(headroom.crashes);
+  if (headroom.lacking_bytes > 0) return fmt::format("{}; one more would leave {} unprotected", enough, lacking);
+  return enough + (headroom.crashes == Headroom::kMostCrashes ? " or more" : "; one more would leave one node");
+}
+
+}  // namespace ferry::inspect
