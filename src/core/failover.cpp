@@ -12,7 +12,7 @@ void Failover::on_view() {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     if (shard.led_by(self_) || shard.heir() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
     if (shard.phase != Phase::lost && (shard.heir() == kNoNode || shard.phase == Phase::orphaned))
- sole_holders_.insert(shard.phase == Phase::orphaned ? shard.previous : shard.primary);
+      sole_holders_.insert(shard.phase == Phase::orphaned ? shard.previous : shard.primary);
     if (shard.previous != self_ || shard.mirror == kNoNode || shard.mirror == self_) continue;
     const auto found = known.find(Rank{rank});
     const bool same = found != known.end() && found->second.epoch == shard.epoch;

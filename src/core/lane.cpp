@@ -124,7 +124,7 @@ void Lane::on_message(NodeId from, const Message& message, Payload payload) {
       return;
     case Kind::logged:
     case Kind::log_retry:
-      if (mine && mine->primary) mine->primary->on_log_reply(from, message);
+      if (mine && mine->primary) mine->primary->on_log_reply(from, message, payload.bytes());
       return;
     case Kind::data:
     case Kind::durable:

@@ -23,7 +23,7 @@ enum class Kind : std::uint32_t {
   data,       // Answers the get `index`, and repeats the flags of its action.
   durable,    // The stream is durable up to `sequence`. The payload holds the results that are not zero.
   retry,      // A request of this `attempt` was dropped. Send everything again, later.
-  logged,     // The mirror has applied the log up to `index`.
+  logged,     // The mirror has applied the log up to `index`. The payload lists entries that it had no room for.
   log_retry,  // As retry, for the log.
   pong,       // `index` is the ping's. If result.value is set, a lease for whoever has seen view `sequence`.
               // `acked` is set if the sender's lanes are following the event log.

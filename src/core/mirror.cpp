@@ -25,6 +25,8 @@ std::unique_ptr<Replica> Mirror::on_entry(const Message& entry, Bytes payload) {
     return nullptr;
   }
   ++applied_;
+  std::erase_if(refusals_,
+                [&](const Refusal& old) { return old.origin == entry.origin && old.sequence <= entry.acked; });
   if (entry.kind != Kind::log_end || !incomplete_) return nullptr;
   incomplete_->end_claim();
   propose(EventKind::repaired);
@@ -43,15 +45,29 @@ bool Mirror::apply(const Message& entry, Bytes payload) {
   }
   if (entry.kind != Kind::log_write) return true;
   if (entry.action.verb == Verb::get || !is_well_formed(entry.action, payload)) return false;
-  if (!is_refusal(entry.result.status) && is_refusal(replica_->execute(entry.action, payload).status)) return false;
+  if (!is_refusal(entry.result.status) && is_refusal(replica_->execute(entry.action, payload).status))
+    return has_origin && refuse_allocation(entry);
   if (has_origin) replica_->record(entry.origin, entry.sequence, entry.acked, entry.result);
   return true;
 }
 
+// An allocation that fits the primary and not this node must fail, or it would cost the whole shard its mirror. Nobody
+// has been told its result yet, so the primary can still make its own copy agree with this one.
+bool Mirror::refuse_allocation(const Message& entry) {
+  if (entry.action.verb != Verb::define && entry.action.verb != Verb::reserve) return false;
+  if (entry.action.verb == Verb::define) replica_->clear_slot_of(entry.action.segment);  // As the primary did.
+  replica_->record(entry.origin, entry.sequence, entry.acked, {0, FERRY_ERR_NO_MEMORY});
+  refusals_.push_back({entry.origin, entry.sequence, entry.index});
+  return true;
+}
+
 void Mirror::acknowledge() {
-  if (std::exchange(owes_ack_, false))
-    context_.send(placement_.primary,
-                  {.kind = Kind::logged, .shard = shard_, .epoch = placement_.epoch, .index = applied_});
+  if (!std::exchange(owes_ack_, false)) return;
+  std::vector<std::uint64_t> refused;
+  for (const Refusal& refusal : refusals_) refused.push_back(refusal.index);
+  context_.send(placement_.primary,
+                {.kind = Kind::logged, .shard = shard_, .epoch = placement_.epoch, .index = applied_},
+                Payload(std::as_bytes(std::span(refused))));
 }
 
 // Only a claim that was refused tells what would fit. After any other failure nothing is known to.

@@ -18,7 +18,13 @@ class Mirror {
   void acknowledge();
 
  private:
+  struct Refusal {
+    NodeId origin;
+    std::uint64_t sequence, index;
+  };
+
   bool apply(const Message& entry, Bytes payload);
+  bool refuse_allocation(const Message& entry);
   void decline(const Message& entry);
   void propose(EventKind kind, std::uint64_t too_large = 0);
 
@@ -28,6 +34,7 @@ class Mirror {
   std::unique_ptr<Replica> incomplete_;
   Replica* replica_;  // Null after declining.
   std::uint64_t applied_ = 0;
+  std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.
   bool owes_ack_ = false;
 };
 

@@ -3,6 +3,15 @@
 #include "base/plant.h"
 
 namespace ferry {
+namespace {
+
+bool is_listed(std::uint64_t index, Bytes list) {
+  for (; list.size() >= sizeof index; list = list.subspan(sizeof index))
+    if (load<std::uint64_t>(list.data()) == index) return true;
+  return false;
+}
+
+}  // namespace
 
 Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own)
     : context_(context),
@@ -302,14 +311,15 @@ void Primary::commit(NodeId origin, const Message& write, Result result, Payload
                stripes});
 }
 
-void Primary::on_log_reply(NodeId from, const Message& reply) {
+void Primary::on_log_reply(NodeId from, const Message& reply, Bytes payload) {
   if (from != placement_.mirror || reply.epoch != placement_.epoch || state_ == State::stopped) return;
-  reply.kind == Kind::logged ? on_durable(reply.index) : log_.on_retry(reply.attempt);
+  reply.kind == Kind::logged ? on_durable(reply.index, payload) : log_.on_retry(reply.attempt);
 }
 
-void Primary::on_durable(std::uint64_t index) {
+void Primary::on_durable(std::uint64_t index, Bytes refused) {
   log_.advance(index, [&](const ShardLog::Entry& entry) {
     if (state_ != State::serving) return;
+    if (is_listed(entry.message.index, refused)) replica_.undo_allocation(entry.message);
     if (entry.message.index > uncounted_index_) gate_.settle(entry.stripes);
     confirm(entry.message.origin, entry.message.sequence);
   });

@@ -24,7 +24,7 @@ class Primary {
 
   void on_view();  // The epoch is unchanged.
   void on_request(Envelope request);
-  void on_log_reply(NodeId from, const Message& reply);
+  void on_log_reply(NodeId from, const Message& reply, Bytes payload);
   ShardLog& log() { return log_; }
 
   // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
@@ -70,7 +70,7 @@ class Primary {
   void commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes);
   void confirm(NodeId origin, std::uint64_t sequence);
   void send_confirmations();
-  void on_durable(std::uint64_t index);
+  void on_durable(std::uint64_t index, Bytes refused);
   void refuse(const Envelope& request);
   bool is_logged() const { return placement_.mirror != kNoNode; }
   bool ranks_log_writes() const { return is_logged() || gate_.unprotected; }

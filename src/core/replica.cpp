@@ -98,4 +98,12 @@ void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked,
   if (result != Result{}) results.push_back({sequence, result});
 }
 
+// Pages that were reserved stay until their segment goes. Nobody writes to them.
+void Replica::undo_allocation(const Message& entry) {
+  if (entry.action.verb == Verb::define) drop(entry.action.segment);
+  auto& results = filter_[entry.origin].results;
+  const auto later = std::ranges::upper_bound(results, entry.sequence, {}, &SavedResult::sequence);
+  results.insert(later, {entry.sequence, {0, FERRY_ERR_NO_MEMORY}});
+}
+
 }  // namespace ferry

@@ -46,6 +46,9 @@ class Replica {
   // Carries out a well-formed write. One that is refused changes nothing.
   Result execute(const Action& action, Bytes payload);
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
+  // Makes a logged define or reserve one that failed for lack of memory. Its result must not have been confirmed.
+  void undo_allocation(const Message& entry);
+  void clear_slot_of(SegmentId segment) { drop(gate_.extents[slot_of(segment)].segment); }
 
   // ---- Local ranks ----
 

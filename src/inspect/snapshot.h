@@ -105,8 +105,8 @@ struct NodeReport {
   std::vector<RankReport> ranks;
   std::vector<Waiter> waiters;
   std::vector<HeldStripes> held_stripes;
-  std::map<std::uint32_t, RepairReport> repairs;  // By rank, of the shards that it is copying out.
-  std::map<std::uint32_t, std::uint64_t> copies;  // By rank, the bytes of the shards that it serves or mirrors.
+  std::map<std::uint32_t, RepairReport> repairs;       // By rank, of the shards that it is copying out.
+  std::map<std::uint32_t, std::uint64_t> copies;       // By rank, the bytes of the shards that it serves or mirrors.
   std::uint64_t allowance_bytes = 0, spare_bytes = 0;  // As in Room.
   Counts counts;
   std::uint64_t mirror_backlog = 0;  // Bytes.
@@ -114,8 +114,9 @@ struct NodeReport {
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ranks, waiters, held_stripes, repairs, copies, allowance_bytes, spare_bytes,
-                                   counts, mirror_backlog, hot, damaged, damaged_log_records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ranks, waiters, held_stripes, repairs,
+                                   copies, allowance_bytes, spare_bytes, counts, mirror_backlog, hot, damaged,
+                                   damaged_log_records)
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;

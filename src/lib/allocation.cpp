@@ -84,7 +84,8 @@ Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std
     lock.lock();
     const Status status = ledger_.wait(lock, request, Patience::endless());
     if (status == FERRY_ERR_LOST || status == FERRY_ERR_EXPELLED) break;  // Whoever uses the part will hear of it.
-    if (!is_done(status)) return explain(FERRY_ERR_NO_MEMORY, "no room for " + in_mib(bytes) + " on this rank's node");
+    if (!is_done(status))
+      return explain(FERRY_ERR_NO_MEMORY, "no room for " + in_mib(bytes) + " on this rank's node or on its mirror's");
   }
   return FERRY_OK;
 }

@@ -15,11 +15,11 @@ struct Config {
   std::uint32_t nodes_per_machine = 1;
   JobRules rules{.lanes = 1, .mirror_width = 16, .lease = kLease, .expel = 24 * kLease};
   LaneLimits limits;
-  Duration latency = 200us;      // The most that a message usually takes.
-  Duration store_latency = 1ms;  // The same to and from the event log.
-  Duration replay = 4 * kLease;  // The latest that a stray copy of a datagram arrives.
-  Duration reaction = 20us;      // The most that a woken thread takes to run.
-  double drift = 0;              // Clocks run this much fast or slow.
+  Duration latency = 200us;           // The most that a message usually takes.
+  Duration store_latency = 1ms;       // The same to and from the event log.
+  Duration replay = 4 * kLease;       // The latest that a stray copy of a datagram arrives.
+  Duration reaction = 20us;           // The most that a woken thread takes to run.
+  double drift = 0;                   // Clocks run this much fast or slow.
   std::vector<std::uint64_t> memory;  // FERRY_MEMORY of each node. Empty gives them plenty.
   bool may_expel_the_living = true;
   bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
