@@ -11,6 +11,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [large-writes](large-writes.md) | Writes that time out midway without memory, and writes that overlap their source |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
+| [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |

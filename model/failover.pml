@@ -18,7 +18,7 @@
 #define NOBODY 3
 
 mtype = { serving, repairing, orphaned, lost };
-typedef Placement { byte epoch; mtype phase; byte primary; byte mirror; byte previous };
+typedef Placement { byte epoch; mtype phase; byte primary; byte mirror; byte previous; bool optional };
 
 Placement view[VIEWS + 1];
 byte top;                  /* The newest view. */
@@ -62,6 +62,13 @@ byte must_have_seen[3]; /* What this node's grants demand of node 0's lane. */
   NEXT.epoch = e; NEXT.phase = ph; NEXT.primary = p; NEXT.mirror = m; NEXT.previous = old; publish()
 #define begin_epoch(p, m, old) \
   append(NOW.epoch + 1, (m == NOBODY -> serving : repairing), p, (LIVE(m) -> m : NOBODY), (m == NOBODY -> NOBODY : old))
+#define serve_at_once(p, m) append(NOW.epoch + 1, serving, p, m, NOBODY)
+
+#ifdef WITHOUT_EQUAL_COPIES_TO_FALL_BACK_ON
+#define FALLS_BACK (NOW.phase == repairing && NOW.previous != NOBODY && NOW.previous != NOW.mirror)
+#else
+#define FALLS_BACK NOW.optional
+#endif
 
 inline publish() {
   top++;
@@ -79,9 +86,11 @@ inline fail() {
   :: LEADS(NOW, n) && HEIR(NOW) == NOBODY || NOW.phase == orphaned && NOW.previous == n ->
      append(NOW.epoch + 1, lost, NOBODY, NOBODY, NOBODY);
      assert(holders == 0) /* Lost only when every copy is. */
-  :: NOW.mirror == n ->
+  :: NOW.mirror == n && FALLS_BACK -> serve_at_once(NOW.primary, NOW.previous)
+  :: NOW.mirror == n && !FALLS_BACK ->
      append(NOW.epoch + 1, repairing, NOW.primary, NOBODY, (NOW.previous == n -> NOBODY : NOW.previous))
-  :: else -> append(NOW.epoch, NOW.phase, NOW.primary, NOW.mirror, (NOW.previous == n -> NOBODY : NOW.previous))
+  :: else -> NEXT.optional = (NOW.optional && NOW.previous != n);
+     append(NOW.epoch, NOW.phase, NOW.primary, NOW.mirror, (NOW.previous == n -> NOBODY : NOW.previous))
   fi;
   failed_at[n] = top
 }
@@ -134,7 +143,8 @@ inline follow_log() {
 
 #define promote(m) begin_epoch(n, m, (NOW.phase == orphaned -> NOBODY : NOW.primary))
 #define MAY_PROMOTE (takeover[n] != 0 && MAY_APPEND(takeover[n]) && HEIR(NOW) == n)
-#define MAY_REMIRROR (LEADS(C, n) && MAY_APPEND(C.epoch) && LEADS(NOW, n))
+#define GIVES_UP_MIRROR (LEADS(C, n) && MAY_APPEND(C.epoch) && LEADS(NOW, n))
+#define MAY_REMIRROR (GIVES_UP_MIRROR && !FALLS_BACK)
 
 /* ---- Lane, Primary and Mirror ---- */
 
@@ -142,6 +152,15 @@ inline follow_log() {
 #define HANDS_OVER SERVES
 #else
 #define HANDS_OVER stopped[n]
+#endif
+
+#define MAY_MOVE (HANDS_OVER && MAY_APPEND(L.epoch) && NOW.primary == n && NOW.phase == serving && NOW.mirror != NOBODY)
+#define THIRD_NODE (3 - NOW.primary - NOW.mirror)
+
+#ifdef WITHOUT_DRAINING
+#define DRAINED true
+#else
+#define DRAINED (!unsettled[n])
 #endif
 
 #ifdef WITHOUT_LEASE_CHECK
@@ -211,6 +230,7 @@ end:
   :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 1) % 3, HEIR(NOW)) }
   :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 2) % 3, HEIR(NOW)) }
   :: d_step { MAY_REMIRROR -> begin_epoch(n, NOBODY, NOBODY) }
+  :: d_step { GIVES_UP_MIRROR && FALLS_BACK -> serve_at_once(n, NOW.previous) }
 
   :: d_step { lane[n] < conductor[n] -> follow_conductor() }
   :: d_step { SERVES -> write() }
@@ -220,8 +240,11 @@ end:
   :: d_step { filled[n] && MAY_APPEND(L.epoch) && NOW.mirror == n && NOW.phase == repairing ->
               append(NOW.epoch, serving, NOW.primary, n, NOBODY) }
   :: d_step { SERVES && L.mirror != NOBODY -> stopped[n] = 1 }
-  :: d_step { HANDS_OVER && MAY_APPEND(L.epoch) && NOW.primary == n && NOW.phase == serving && NOW.mirror != NOBODY ->
-              begin_epoch(NOW.mirror, n, n) }
+  :: d_step { MAY_MOVE -> begin_epoch(NOW.mirror, n, n) }
+  /* Any node may be the shard's home, and any may have been invited. */
+  :: d_step { MAY_MOVE && DRAINED -> serve_at_once(NOW.mirror, n) }
+  :: d_step { MAY_MOVE && DRAINED && !LIVE(THIRD_NODE) -> serve_at_once(n, NOW.mirror) }
+  :: d_step { MAY_MOVE && DRAINED && LIVE(THIRD_NODE) -> NEXT.optional = 1; begin_epoch(n, THIRD_NODE, NOW.mirror) }
 
   /* A read never misses a confirmed write. */
   :: d_step { n == 0 && SERVES && LEASED && !unsettled[n] && confirmed && times[n] == 0 -> assert(false) }

@@ -1,0 +1,75 @@
+// Going home, and nodes that are full. A copy of a shard takes one page here.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+class Room : public Scenario {
+ protected:
+  // The shard of r0 is at home on n0, and mirrored on n1.
+  void start_with_pages(std::vector<std::uint64_t> pages) {
+    Config config{.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}};
+    for (const std::uint64_t count : pages) config.memory.push_back(count * kPageBytes);
+    start(config);
+  }
+  bool all_are_mirrored() {
+    return std::ranges::all_of(std::array{r0, r1, r2}, [&](Rank rank) {
+      return placement(rank).phase == Phase::serving && placement(rank).mirror != kNoNode;
+    });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Room, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(Room, AFullJobIsProtectedSoonAfterAPause) {
+  start_with_pages({2, 2, 2});
+  job->pause(n0, 3 * kLease);
+  pass(3 * kLease);
+  EXPECT_EQ(placement(r0).mirror, kNoNode);
+  pass(2 * kLease);
+  EXPECT_TRUE(all_are_mirrored());
+  EXPECT_EQ(placement(r0).primary, n0);
+}
+
+TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
+  start_with_pages({2, 3, 3});
+  job->pause(n0, 3 * kLease);
+  await_move();
+  await([&] { return all_are_mirrored(); });
+  job->machines[0].full_until = job->world.now() + 6 * kLease;
+  await([&] { return placement(r0).optional; });
+  await([&] { return !placement(r0).optional; });
+  EXPECT_EQ(placement(r0).phase, Phase::serving);
+  EXPECT_EQ(placement(r0).mirror, n2);
+  complete(r2, accumulate);
+  await_return();
+}
+
+TEST_P(Room, AShardDoesNotLeaveARankThatIsWritingInPlace) {
+  start_with_pages({2, 3, 3});
+  job->pause(n0, 3 * kLease);
+  await_move();
+  await([&] { return all_are_mirrored(); });
+  complete(r1, get);
+  job->process(r1).give({.what = access, .segment = segment, .target = r0, .duration = 6 * kLease});
+  await([&] { return placement(r0).invited == n0; });
+  complete(r2, accumulate);
+  EXPECT_FALSE(is_idle(r1));
+  EXPECT_EQ(placement(r0).primary, n1);
+  await_return();
+}
+
+TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
+  start_with_pages({4, 4, 4});
+  segment.id = SegmentId{kSegmentSlots + 2};
+  all(Order::alloc);
+  job->pause(n0, 3 * kLease);
+  job->machines[0].full_until = job->world.now() + 4 * kLease;
+  await([&] { return job->view().node(n0).too_large == 0; });
+  pass(3 * kLease);
+  EXPECT_TRUE(all_are_mirrored());
+}
+
+}  // namespace
+}  // namespace ferry::sim
