@@ -10,7 +10,7 @@ void RoomOffers::on_own_decline(Instant now) {
 
 void RoomOffers::poll(Instant now) {
   if (now < measure_at_) return;
-  const bool has_declined = too_large() != kNoLimit;
+  const bool has_declined = too_large() != kNeverDeclined;
   measure_at_ = now + view_.rules().lease / (has_declined ? 8 : 2);
   const Room room = heap_.room();
   memory_.header().spare.set(room.spare);

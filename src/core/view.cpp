@@ -105,7 +105,7 @@ bool View::join(const Event& event) {
   info.machine = event.machine;
   info.kernel = event.kernel;
   info.cores = event.cores;
-  info.too_large = kNoLimit;
+  info.too_large = kNeverDeclined;
   ++info.joins;
   if (first) {
     if (!std::exchange(has_rules_, true) || event.author == NodeId{0}) rules_ = event.rules;

@@ -12,7 +12,7 @@ namespace ferry {
 
 enum class NodeState : std::uint8_t { absent, live, failed };
 
-inline constexpr std::uint64_t kNoLimit = UINT64_MAX;
+inline constexpr std::uint64_t kNeverDeclined = UINT64_MAX;
 
 struct NodeInfo {
   NodeState state = NodeState::absent;
@@ -24,7 +24,7 @@ struct NodeInfo {
   Endpoint endpoint;
   std::uint64_t machine = 0;
   std::uint32_t kernel = 0, cores = 0;
-  std::uint64_t too_large = kNoLimit;  // It has said that it has no room for a copy of this many bytes.
+  std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
 };
 
 enum class Phase : std::uint8_t {
