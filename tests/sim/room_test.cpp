@@ -38,8 +38,7 @@ TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
   await_move();
   await([&] { return all_are_mirrored(); });
   job->machines[0].full_until = job->world.now() + 6 * kLease;
-  await([&] { return placement(r0).optional; });
-  await([&] { return !placement(r0).optional; });
+  await([&] { return job->view().node(n0).too_large == 0; });
   EXPECT_EQ(placement(r0).phase, Phase::serving);
   EXPECT_EQ(placement(r0).mirror, n2);
   complete(r2, accumulate);
