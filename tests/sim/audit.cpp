@@ -29,9 +29,10 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     const Placement placement = view().placement(shard);
     if (placement == before.placement(shard)) continue;
     if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
-    // Only silence, a death or a lack of room in the mirror itself may cost a shard its second copy.
+    // A move homeward costs a shard its second copy only if that copy's agent fails, or takes over.
     const Placement was = before.placement(shard);
-    const bool lost_its_heir = was.heir() != kNoNode && placement.heir() == kNoNode && view().is_live(was.heir());
+    const bool lost_its_heir = was.heir() != kNoNode && placement.heir() == kNoNode &&
+                               view().is_live(was.heir(), before.node(was.heir()).incarnation);
     const bool was_optional = was.optional || event.kind == EventKind::invite || event.kind == EventKind::drained;
     world.require(!lost_its_heir || !was_optional || event.kind == EventKind::promote,
                   "s{} gave up a whole copy on its way home", rank);
