@@ -6,6 +6,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | Design | |
 |---|---|
 | [addressing](addressing.md) | Addresses, and metadata that does not grow with the job |
+| [mapping](mapping.md) | Mapping only what is in use, for `mlockall`, `ulimit -v` and `ulimit -f` |
 | [locking](locking.md) | How ranks and the agent write to the same mirrored memory |
 | [buffers](buffers.md) | Who owns a payload, and until when |
 | [large-writes](large-writes.md) | Writes that time out midway without memory, and writes that overlap their source |

@@ -17,7 +17,7 @@ The step function is summed on the way up the collective's tree, so equal sizes 
 process maps once, and allocate by giving out ranges of it. An allocation then passes no descriptor and maps nothing,
 which matters to NWChem (893 collective allocations in a one-second run), and a peer's memory has a lasting address,
 which Global Arrays needs. The price is address space: twice the machine's memory in each process, so `ulimit -v` must
-allow it.
+allow it. (That price proved too high: see [mapping](mapping.md).)
 
 **Huge pages.** Each process pays its own page faults on shared memory. In a small test, the first 64 KiB copy out of
 a block cost 9.9 µs with 4 KiB pages and 6.2 µs with huge ones (later copies: 6.9 and 5.9), and freeing 512 MiB took

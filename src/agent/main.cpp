@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <cstdio>
+#include <new>
 
 #include "agent/agent.h"
 #include "memory/process_limits.h"
@@ -12,7 +14,15 @@
 namespace ferry {
 namespace {
 
+// The agent cannot go on without memory. It allocates nothing to say so, and leaves no core file as an exception would.
+void leave_for_want_of_memory() {
+  const bool limited = limit_on(kAddressSpace) != kNoLimit;
+  std::fputs(limited ? "ferry-agent: out of memory; raise ulimit -v\n" : "ferry-agent: out of memory\n", stderr);
+  std::_Exit(1);
+}
+
 void prepare_process() {
+  std::set_new_handler(leave_for_want_of_memory);
   std::signal(SIGPIPE, SIG_IGN);
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
@@ -47,6 +57,6 @@ int main() try {
   spdlog::set_pattern("ferry-agent: %v");
   return ferry::run();
 } catch (const std::exception& error) {
-  spdlog::error("{}", error.what());
+  spdlog::error("{}{}", error.what(), ferry::limits_in_force());
   return 1;
 }

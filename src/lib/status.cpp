@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "memory/process_limits.h"
+
 namespace ferry {
 namespace {
 
@@ -43,6 +45,7 @@ void report(const char* call, Status status) {
   const auto [explained, reason] = std::exchange(explanation, {});
   last_error = std::string(call) + ": " + (explained == status ? reason + ": " : "") + kWords[status].advice + " (" +
                kWords[status].name + ")";
+  if (status == FERRY_ERR_NO_MEMORY && reason.find("ulimit") == reason.npos) last_error += limits_in_force();
 }
 
 }  // namespace ferry

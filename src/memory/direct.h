@@ -22,7 +22,7 @@ class DirectPath {
     if (opening_ == 0 || gate_->shard != shard || extent.segment != segment) return;
     const std::uint64_t bytes = extent.bytes;
     const Place start = extent.place;
-    if (bytes < reach || !memory.borrow(start, bytes, segment)) return;
+    if (bytes < reach || !memory.borrow(start, bytes, segment, owner_of(shard))) return;
     mirror_ = gate_->mirror;
     logged_ = mirror_ != kNoNode || gate_->unprotected;
     base_ = memory.at(start);

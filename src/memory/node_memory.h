@@ -126,8 +126,8 @@ class NodeMemory {
   [[nodiscard]] bool keep(Place place, std::uint64_t bytes) const {
     return !window_ || window_->keep(raw(place), bytes);
   }
-  [[nodiscard]] bool borrow(Place place, std::uint64_t bytes, SegmentId segment) const {
-    return !window_ || window_->borrow(raw(place), bytes, segment);
+  [[nodiscard]] bool borrow(Place place, std::uint64_t bytes, SegmentId segment, Rank owner = {}) const {
+    return !window_ || window_->borrow(raw(place), bytes, segment, owner);
   }
   void give_back(SegmentId segment) const {
     if (window_) window_->give_back(segment);

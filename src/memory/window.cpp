@@ -1,10 +1,25 @@
 #include "memory/window.h"
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdio>
 
 #include "base/check.h"
 
 namespace ferry {
+namespace {
+
+// The rank carries on through its agent, which is right but so much slower that its user should know.
+void warn_once() {
+  static std::atomic<bool> warned = false;
+  if (warned.exchange(true)) return;
+  const int error = errno;
+  std::fprintf(stderr, "ferry: a rank reaches memory of its own node slowly, through the agent: %s\n",
+               why_mapping_failed().c_str());
+  errno = error;
+}
+
+}  // namespace
 
 Window::Window(int fd, std::uint64_t file_bytes, AddressRange::Access access)
     : file_bytes_(file_bytes), range_(fd, 0, file_bytes, access), kept_(file_bytes / kHugePageBytes / 64 + 1) {
@@ -26,13 +41,16 @@ bool Window::keep_slowly(std::uint64_t offset, std::uint64_t bytes) {
   return true;
 }
 
-bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment) {
+bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
   if (!is_in_file(offset, bytes)) return false;
-  const Loan loan{chunks_of(offset, bytes), slot_of(segment)};
+  const Loan loan{chunks_of(offset, bytes), slot_of(segment), owner};
   const std::lock_guard lock(mutex_);
-  std::set<Chunks>& borrowed = loans_[loan.slot];
-  if (!borrowed.contains(loan.chunks) && !acquire(loan.chunks)) return false;
-  borrowed.insert(loan.chunks);
+  std::set<Loan>& borrowed = loans_[loan.slot];
+  if (!borrowed.contains(loan) && !acquire(loan.chunks)) {
+    warn_once();
+    return false;
+  }
+  borrowed.insert(loan);
   recent_entry(loan).store(loan.word(), std::memory_order_release);
   return true;
 }
@@ -41,10 +59,9 @@ void Window::give_back(SegmentId segment) {
   const std::lock_guard lock(mutex_);
   const auto borrowed = loans_.extract(slot_of(segment));
   if (!borrowed) return;
-  for (const Chunks& chunks : borrowed.mapped()) {
-    const Loan loan{chunks, slot_of(segment)};
+  for (const Loan& loan : borrowed.mapped()) {
     if (recent_entry(loan) == loan.word()) recent_entry(loan) = 0;
-    for (std::uint64_t chunk = chunks.first; chunk < chunks.end; ++chunk)
+    for (std::uint64_t chunk = loan.chunks.first; chunk < loan.chunks.end; ++chunk)
       if (--users_.at(chunk) == 0) idle_.push_back(chunk);
   }
   unmap_idle(kIdleChunks);

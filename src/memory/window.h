@@ -25,16 +25,18 @@ class Window {
   std::byte* base() const { return range_.base(); }
 
   // Both fail if the bytes are not all in the file, or cannot be mapped, and then why_mapping_failed explains.
-  // `keep` maps them for good. `borrow` maps them until `give_back` is called for the segment.
+  // `keep` maps them for good. `borrow` maps them until `give_back` is called for the segment; they are
+  // the part of `owner`, which only serves to find the loan again quickly.
   [[nodiscard]] bool keep(std::uint64_t offset, std::uint64_t bytes) {
     if (!is_in_file(offset, bytes)) return false;
     if (bytes == 0) return true;
     const bool has_both_ends = is_kept(offset / kHugePageBytes) && is_kept((offset + bytes - 1) / kHugePageBytes);
     return (bytes <= kHugePageBytes && has_both_ends) || keep_slowly(offset, bytes);
   }
-  [[nodiscard]] bool borrow(std::uint64_t offset, std::uint64_t bytes, SegmentId segment) {
-    const Loan loan{chunks_of(offset, bytes), slot_of(segment)};
-    return recent_entry(loan).load(std::memory_order_acquire) == loan.word() || borrow_slowly(offset, bytes, segment);
+  [[nodiscard]] bool borrow(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
+    const Loan loan{chunks_of(offset, bytes), slot_of(segment), owner};
+    return recent_entry(loan).load(std::memory_order_acquire) == loan.word() ||
+           borrow_slowly(offset, bytes, segment, owner);
   }
   // No thread may be using the segment's memory any more.
   void give_back(SegmentId segment);
@@ -42,7 +44,7 @@ class Window {
  private:
   // A program that makes and frees small arrays uses the same few chunks again and again.
   static constexpr std::size_t kIdleChunks = 8;
-  static constexpr int kRecentBits = 11;
+  static constexpr std::size_t kRecentLoans = 8192;
 
   struct Chunks {
     std::uint64_t first, end;
@@ -51,7 +53,9 @@ class Window {
   struct Loan {
     Chunks chunks;
     std::uint32_t slot;
-    // Different for different loans, since a file has fewer than 2^25 chunks.
+    Rank owner;
+    auto operator<=>(const Loan&) const = default;
+    // Different for other chunks or another slot, since a file has fewer than 2^25 chunks.
     std::uint64_t word() const { return (chunks.first << 25 | chunks.end) * kSegmentSlots + slot; }
   };
 
@@ -64,12 +68,13 @@ class Window {
   bool is_kept(std::uint64_t chunk) const {
     return (kept_[chunk / 64].load(std::memory_order_acquire) >> chunk % 64 & 1) != 0;
   }
+  // The index does not depend on the chunks, so the processor can fetch the entry while it still waits for those.
   std::atomic<std::uint64_t>& recent_entry(const Loan& loan) {
-    return recent_[loan.word() * 0x9e3779b97f4a7c15 >> (64 - kRecentBits)];
+    return recent_[(loan.slot * 129 + raw(loan.owner)) % kRecentLoans];
   }
 
   [[gnu::cold]] bool keep_slowly(std::uint64_t offset, std::uint64_t bytes);
-  [[gnu::cold]] bool borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment);
+  [[gnu::cold]] bool borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner);
   bool acquire(Chunks chunks);
   bool map_missing(Chunks chunks);
   void unmap_idle(std::size_t most);
@@ -78,12 +83,12 @@ class Window {
   const std::uint64_t file_bytes_;
   AddressRange range_;
   // These two change only under the mutex. Invariant: the chunks that they name are mapped.
-  std::vector<std::atomic<std::uint64_t>> kept_;                       // A bit for each chunk.
-  std::array<std::atomic<std::uint64_t>, 1 << kRecentBits> recent_{};  // A cache of `loans_`, as words.
+  std::vector<std::atomic<std::uint64_t>> kept_;                   // A bit for each chunk.
+  std::array<std::atomic<std::uint64_t>, kRecentLoans> recent_{};  // A cache of `loans_`, as words.
   std::mutex mutex_;
-  std::map<std::uint32_t, std::set<Chunks>> loans_;  // By the segment's slot.
-  std::map<std::uint64_t, std::uint32_t> users_;     // Of each mapped chunk. A call of `keep` is a user for ever.
-  std::deque<std::uint64_t> idle_;                   // The mapped chunks without users, oldest first.
+  std::map<std::uint32_t, std::set<Loan>> loans_;  // By the segment's slot.
+  std::map<std::uint64_t, std::uint32_t> users_;   // Of each mapped chunk. A call of `keep` is a user for ever.
+  std::deque<std::uint64_t> idle_;                 // The mapped chunks without users, oldest first.
 };
 
 }  // namespace ferry

@@ -65,6 +65,7 @@ TEST(AddressSpace, ComesBackWhenASegmentIsFreed) { run("", "give-back"); }
 
 TEST(AddressSpace, ARankWithoutAnyGoesThroughItsAgent) {
   const std::string output = run("", "no-addresses");
+  EXPECT_THAT(output, HasSubstr("slowly, through the agent: this process has reached ulimit -v"));
   for (int rank = 0; rank < 4; ++rank)
     for (const char* call : {"ferry_pointer", "ferry_buffer_alloc"})
       EXPECT_THAT(output, ContainsRegex(fmt::format("rank {}: {}[^\n]*ulimit -v", rank, call)));
