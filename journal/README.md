@@ -8,6 +8,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [addressing](addressing.md) | Addresses, and metadata that does not grow with the job |
 | [mapping](mapping.md) | Mapping only what is in use, for `mlockall`, `ulimit -v` and `ulimit -f` |
 | [locking](locking.md) | How ranks and the agent write to the same mirrored memory |
+| [stalled-ranks](stalled-ranks.md) | Serving around a rank that is stopped inside a write |
 | [buffers](buffers.md) | Who owns a payload, and until when |
 | [large-writes](large-writes.md) | Writes that time out midway without memory, and writes that overlap their source |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |

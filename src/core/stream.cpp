@@ -63,17 +63,13 @@ bool Stream::share_fetch(const Work& get) {
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
   if (sum == nullptr) return false;
-  add_rider(*sum, write);
+  const bool can_be_put_off = is_pinned(shard_) || context_.view->layout().nodes() == 1;
+  if (can_be_put_off && sum->riders.empty()) sum->unmerged = Payload(sum->work.payload).keep();
+  if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
+    sum->warning = FERRY_ERR_INEXACT;
+  sum->riders.push_back(write);
   context_.inbox.merges += 1;
   return true;
-}
-
-void Stream::add_rider(Request& sum, const Work& write) {
-  const bool can_be_put_off = is_pinned(shard_) || context_.view->layout().nodes() == 1;
-  if (can_be_put_off && sum.riders.empty()) sum.unmerged = Payload(sum.work.payload).keep();
-  if (!add_elements(write.action, sum.work.payload.data(), write.payload.data(), write.action.bytes))
-    sum.warning = FERRY_ERR_INEXACT;
-  sum.riders.push_back(write);
 }
 
 bool Stream::is_ahead(const Action& action) const {
@@ -92,8 +88,8 @@ void Stream::pump() {
   ready_.splice(ready_.begin(), returned_);
   while (can_send() && !ready_.empty()) {
     Request& next = ready_.front();
-    if (!aside_.empty() && follows_blocked_write(next)) {
-      aside_.splice(aside_.end(), ready_, ready_.begin());
+    if (!aside_.empty() && must_wait_aside(next)) {
+      set_next_aside();
       continue;
     }
     if (!writes_.empty() && writes_.back().was_blocked) return;  // It may be again, and so would be all behind it.

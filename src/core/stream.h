@@ -58,20 +58,19 @@ class Stream {
     NodeId lent_to = kNoNode;
 
     bool carries(std::uint32_t seat) const;
-    bool shares_rank_with(const Request& other) const;
   };
   using Requests = std::list<Request>;
 
   bool share_fetch(const Work& get);
   bool merge(const Work& write);
-  void add_rider(Request& sum, const Work& write);
   bool is_ahead(const Action& action) const;
   void release_held();
   void pump();
-  bool follows_blocked_write(const Request& request) const;
+  bool must_wait_aside(const Request& request) const;
+  void set_next_aside();
+  static bool unmerge(Requests& list, Requests::iterator sum);
   void put_off(Requests& list, Requests::iterator request, std::int64_t reason);
   void retry_blocked();
-  void drop_from(Requests& list, Requests::iterator request, std::uint32_t seat);
   void transmit(Request& request);
   bool may_lend(Request& request);
   void give_up();
@@ -95,7 +94,7 @@ class Stream {
   Requests writes_;  // Numbered acked_ + 1 to numbered_.
   Requests gets_;
   // For any one rank, the order of its writes is: aside_, returned_, writes_, ready_, held_.
-  Requests aside_;     // Blocked, or waiting for a write that is.
+  Requests aside_;     // Blocked, or waiting for a request that is. No write here is merged.
   Requests returned_;  // Writes that were put off only for being behind another.
   // Every write up to this number is put off, once one before it has been. Nothing is sent until all are back.
   std::uint64_t put_off_until_ = 0;

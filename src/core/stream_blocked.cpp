@@ -5,19 +5,39 @@
 
 namespace ferry {
 
-bool Stream::Request::shares_rank_with(const Request& other) const {
-  return carries(other.work.seat) ||
-         std::ranges::any_of(other.riders, [this](const Work& rider) { return carries(rider.seat); });
-}
-
-// A write follows every earlier write of its rank, and a get only those to the bytes that it reads.
-bool Stream::follows_blocked_write(const Request& request) const {
+// A write waits for every earlier write of its rank, and a get only for those to the bytes that it reads. A request
+// that spans the whole of a blocked one would be blocked too, and is not sent in vain; unless a write of its rank is
+// under way, which might come back and must then be ahead of it.
+bool Stream::must_wait_aside(const Request& request) const {
   const bool is_get = request.work.action.verb == Verb::get;
   const ByteRange range = range_of(request.work.action, request.work.payload);
+  const bool is_first = request.riders.empty() && std::ranges::none_of(writes_, [&](const Request& sent) {
+                          return sent.carries(request.work.seat);
+                        });
   return std::ranges::any_of(aside_, [&](const Request& earlier) {
-    if (earlier.work.action.verb == Verb::get || !earlier.shares_rank_with(request)) return false;
-    return !is_get || range.overlaps(range_of(earlier.work.action, earlier.work.payload));
+    const ByteRange its_range = range_of(earlier.work.action, earlier.work.payload);
+    if (is_first && earlier.was_blocked && range.contains(its_range)) return true;
+    if (earlier.work.action.verb == Verb::get || !request.carries(earlier.work.seat)) return false;
+    return !is_get || range.overlaps(its_range);
   });
+}
+
+// A sum is taken apart first, since perhaps not all of its ranks have to wait.
+void Stream::set_next_aside() {
+  if (unmerge(ready_, ready_.begin())) return;
+  ready_.front().was_blocked = false;
+  aside_.splice(aside_.end(), ready_, ready_.begin());
+}
+
+// Makes each term of a merged sum a request of its own again. Returns whether there was more than one.
+bool Stream::unmerge(Requests& list, Requests::iterator sum) {
+  if (sum->work.action.verb == Verb::get || sum->riders.empty()) return false;
+  std::ranges::copy(sum->unmerged.bytes(), sum->work.payload.begin());
+  sum->unmerged = {};
+  sum->warning = FERRY_OK;
+  const auto after = std::next(sum);
+  for (const Work& rider : std::exchange(sum->riders, {})) list.insert(after, Request{rider});
+  return true;
 }
 
 // A get may be answered late, but never before the writes that it must see, so it goes to the end of the queue.
@@ -28,6 +48,7 @@ void Stream::put_off(Requests& list, Requests::iterator request, std::int64_t re
   if (!is_get) put_off_until_ = numbered_;
   if (reason != kBlocked) return;
   request->was_blocked = true;
+  unmerge(aside_, request);
   if (retry_blocked_at_ == kNever)
     retry_blocked_at_ = context_.set_alarm(blocked_backoff_.after(context_.outbox.now()));
 }
@@ -40,7 +61,6 @@ void Stream::retry_blocked() {
   }
   retry_blocked_at_ = kNever;
   ready_.splice(ready_.begin(), aside_);
-  release_held();  // What they waited for may have been dropped.
   pump();
 }
 
@@ -50,29 +70,15 @@ void Stream::drop_blocked_writes(std::uint32_t seat) {
     return request.work.action.verb != Verb::get && request.carries(seat);
   };
   if (is_returning() || std::ranges::none_of(aside_, is_its_write)) return;
-  for (Requests* list : {&aside_, &ready_, &held_})
-    for (auto at = list->begin(); at != list->end();) {
-      const auto request = at++;
-      if (is_its_write(*request)) drop_from(*list, request, seat);
+  ready_.splice(ready_.end(), held_);  // The terms of a sum are not each the latest op of their rank.
+  for (Requests* list : {&aside_, &ready_})
+    for (auto request = list->begin(); request != list->end();) {
+      if (is_its_write(*request)) unmerge(*list, request);
+      const auto next = std::next(request);
+      if (is_its_write(*request)) finish(*list, request, {0, FERRY_ERR_UNREACHABLE});
+      request = next;
     }
-}
-
-// A merged sum is added up again from the terms of the other ranks.
-void Stream::drop_from(Requests& list, Requests::iterator request, std::uint32_t seat) {
-  std::vector<Work> terms = std::exchange(request->riders, {});
-  std::ranges::copy(std::exchange(request->unmerged, {}).bytes(), request->work.payload.begin());
-  terms.insert(terms.begin(), request->work);
-  request->warning = FERRY_OK;
-  bool has_leader = false;
-  for (const Work& term : terms) {
-    if (term.seat == seat)
-      context_.finish(term, {0, FERRY_ERR_UNREACHABLE});
-    else if (std::exchange(has_leader, true))
-      add_rider(*request, term);
-    else
-      request->work = term;
-  }
-  if (!has_leader) list.erase(request);
+  pump();
 }
 
 }  // namespace ferry

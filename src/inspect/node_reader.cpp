@@ -161,11 +161,15 @@ class NodeReader {
     waiter.phase = Phase{entry.phase.load()};
   }
 
+  // Only stripes with a claim, since the agent passes the holder of any other.
   StripeSet held_by(std::uint32_t seat, ShardId shard) const {
     const Place place = memory_.gate_of(shard);
     const bool valid = place >= memory_.heap() && memory_.keep(place, sizeof(Gate));
     if (!valid || memory_.at<Gate>(place)->shard != shard) return 0;
-    return memory_.at<Gate>(place)->held_by(holder_in(seat));
+    const Gate& gate = *memory_.at<Gate>(place);
+    StripeSet claimed = 0;
+    for (int i = 0; i < 64; ++i) claimed |= StripeSet{gate.stripes[i].claim_end != 0} << i;
+    return gate.held_by(holder_in(seat)) & claimed;
   }
 
   void find_held_stripes(std::uint32_t seat) {

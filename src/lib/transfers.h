@@ -65,6 +65,7 @@ class Transfers {
   static bool divert(const Write& write, const Piece& piece, Partials& partials, bool& timed_out, const Emit& emit);
   Status write_piece(const Write& write, const Piece& piece);
   Status keep_order(Lock& lock, ShardId shard);
+  Status await_earlier_writes(Lock& lock, ShardId shard);
   void write_unlogged(DirectPath& path, const Write& write, const Piece& piece);
   void hand_over(Flight& flight, RequestId request);
   Status admit(ShardId shard);

@@ -78,18 +78,25 @@ Status Transfers::write(const Write& whole, const Patch& patch, Partials* partia
 
 // A rank's two shards have a stream each, so a write to one waits for those to the other.
 Status Transfers::keep_order(Lock& lock, ShardId shard) {
-  const ShardId sibling = shard_of(owner_of(shard), !is_pinned(shard));
-  const Status status = ledger_.has_writes(sibling, false) ? ledger_.await_writes(lock, sibling) : FERRY_OK;
+  return await_earlier_writes(lock, shard_of(owner_of(shard), !is_pinned(shard)));
+}
+
+Status Transfers::await_earlier_writes(Lock& lock, ShardId shard) {
+  const Status status = ledger_.has_writes(shard, false) ? ledger_.await_writes(lock, shard) : FERRY_OK;
   return status != FERRY_ERR_TIMEOUT ? status
                                      : explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment_.describe(shard));
 }
 
+// Programs load unmirrored memory of their own node through pointers, right after writing to it. So such a write is
+// waited for even when the agent has to make it, because a stalled rank holds its stripe.
 Status Transfers::write_piece(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = ledger_.lock();
   if (const Status status = keep_order(lock, write.shard)) return status;
-  if (DirectPath path = path_to(write.shard, action.segment, piece.reach());
-      path && !path.is_logged() && !ledger_.has_writes(write.shard, true)) {
+  bool at_once = false;
+  if (DirectPath path = path_to(write.shard, action.segment, piece.reach()); path && !path.is_logged()) {
+    at_once = true;
+    if (const Status status = await_earlier_writes(lock, write.shard)) return status;
     lock.unlock();
     const ByteRange range = piece.range(action.segment);
     bool locked;
@@ -114,6 +121,7 @@ Status Transfers::write_piece(const Write& write, const Piece& piece) {
     data += bytes;
   });
   hand_over(*flight, {});
+  if (at_once) (void)ledger_.await_writes(lock, write.shard);  // It is accepted, so a delay is for a flush to report.
   return FERRY_OK;
 }
 

@@ -93,6 +93,9 @@ struct ByteRange {
   bool overlaps(const ByteRange& other) const {
     return segment == other.segment && begin < other.end && other.begin < end;
   }
+  bool contains(const ByteRange& other) const {
+    return segment == other.segment && begin <= other.begin && other.end <= end;
+  }
 };
 // From the first byte that it touches to the last. Empty if it touches none.
 ByteRange range_of(const Action& action, Bytes payload);

@@ -119,6 +119,14 @@ TEST(StoppedHolder, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
       uint64_t word;
       expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&word, memory, sizeof word, nullptr); });
     });
+  job.on(0, [=] {
+    void* word;
+    EXPECT_OK(ferry_pointer(same_stripe, &word));
+    for (uint64_t value = 1; value < 100; ++value) {
+      put(same_stripe, value);
+      ASSERT_EQ(*static_cast<volatile uint64_t*>(word), value) << "a put within the node returned before it was made";
+    }
+  });
   wake(job);
   job.on(2, [] { flush(0); });
   job.on_all([=] {

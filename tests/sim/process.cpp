@@ -49,12 +49,9 @@ std::string Process::what_it_waits_for() const {
 
 bool Process::waits_only_for_ranks(const std::vector<Claim>& claims) const {
   if (in_collective_) return true;
-  // An accumulate that may merge can come to wait with the blocked writes of another rank.
   const auto is_blocked = [&](const Slot& slot) {
     return slot.busy && std::ranges::any_of(claims, [&](const Claim& claim) {
-             const Action& action = slot.op->action;
-             return claim.shard == slot.op->shard &&
-                    (action.has(Action::mergeable) || claim.range.overlaps(range_of(action, payload_of(slot))));
+             return claim.shard == slot.op->shard && claim.range.overlaps(range_of(slot.op->action, payload_of(slot)));
            });
   };
   const auto may_wait = [&](const Slot& slot) {
