@@ -35,7 +35,9 @@ class Verdict:
     examples: str
 
 
-def draw_shape(seed: int, mode: str) -> Shape:
+def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
+    """A fault that is named in the script gets the kind of job that it needs."""
+    tight = "crash_after_tight_pause" in script
     dice = random.Random(f"shape {seed}")
     machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
     lease = dice.choice([0.5, 1.0])
@@ -48,25 +50,34 @@ def draw_shape(seed: int, mode: str) -> Shape:
         expel=12,
         mirror_width=dice.choice([1, 16]),
         restart_agents=dice.random() < 0.7,
-        unmirrored=dice.random() < 0.5,
+        unmirrored=dice.random() < 0.5 and not tight,
         pace_us=dice.choice([5_000, 10_000]),
         direct_gets=seed % 2 == 1,
         phase_nodes=8 if seed % 7 == 0 else 2,  # With 8, no job here keeps partial sums.
         cache=dice.random() < 0.7,
         lanes=dice.choice([0, 1, 2]),
+        long_accesses="pause_under_open_access" in script,
+        wrapped="kill_process_group" in script,
+        fullness=dice.choice([0.8, 0.9, 0.95]) if tight else 0,
     )
 
 
 def inject(nemesis: Nemesis, plan: Plan) -> None:
     weights = faults.ANYWHERE | (faults.ON_MACHINES if plan.mode == "machines" else {})
+    if nemesis.shape.fullness:
+        weights = faults.WITH_LITTLE_MEMORY
     script = [faults.BY_NAME[name] for name in plan.script]
     nemesis.await_recovery()
     while script or nemesis.count < plan.faults:
         fault = script.pop(0) if script else nemesis.random.choices(list(weights), list(weights.values()))[0]
         time.sleep(nemesis.random.uniform(0, 0.3))
+        if fault is faults.tight.crash_after_tight_pause and not nemesis.shape.restart_agents:
+            break  # The job could not recover from it.
         fault(nemesis)
         nemesis.await_recovery()
-    if plan.faults and not nemesis.shape.restart_agents:
+    if nemesis.shape.fullness and not nemesis.shape.restart_agents:
+        faults.tight.end_without_room(nemesis)
+    elif plan.faults and not nemesis.shape.restart_agents:
         faults.last_two.leave_one_node(nemesis)
     nemesis.finish()
 
@@ -83,7 +94,7 @@ def verdict_on(history: History, processes: int = 1) -> Verdict:
 
 def run(plan: Plan) -> Verdict:
     plan.directory.mkdir(parents=True)
-    with Cluster(draw_shape(plan.seed, plan.mode), plan.seed, plan.build, plan.directory) as cluster:
+    with Cluster(draw_shape(plan.seed, plan.mode, plan.script), plan.seed, plan.build, plan.directory) as cluster:
         nemesis = Nemesis(cluster)
         try:
             if not cluster.start():

@@ -3,7 +3,7 @@
 from functools import partial
 from multiprocessing import get_context
 
-from . import atomics, cells, collectives, failures, groups, phases, sealing, waiting
+from . import atomics, cells, collectives, failures, groups, losses, phases, repairs, sealing, takeover, waiting
 from .history import History, Violation
 
 RULES = (
@@ -11,6 +11,7 @@ RULES = (
     sealing.check,
     phases.check,
     groups.check,
+    groups.check_reports,
     atomics.check_counters,
     atomics.check_swaps,
     atomics.check_mutexes,
@@ -19,10 +20,16 @@ RULES = (
     failures.check_warnings_last,
     failures.check_failovers,
     failures.check_failed_ranks,
-    failures.check_lost,
+    losses.check_reasons,
+    losses.check_reported,
+    losses.check_final,
+    losses.check_whole_segment,
+    repairs.check_repairs_end,
+    repairs.check_warned,
     waiting.check_deadlines,
     waiting.check_locks,
-    waiting.check_takeover,
+    takeover.check,
+    takeover.check_expulsions,
     waiting.check_progress,
 )
 

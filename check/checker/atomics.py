@@ -122,7 +122,8 @@ def _check_abandoned(history, section, later, sections, locks):
         yield Violation("mutex", "it was taken from a live holder", (section, later[0]))
     asked = max((lock.start for lock in locks if lock.rank == section.rank), default=section.start)
     told = any(other.locked == "taken over" and other.start > asked for other in sections if other is not section)
-    died_asking = any(lock.end == NEVER or lock.status == "EXPELLED" for lock in locks)
+    between = (lock for lock in locks if lock.start < later[0].start + history.settings.skew and lock.end > asked)
+    died_asking = any(lock.end == NEVER or lock.status == "EXPELLED" for lock in between)
     told_and_died = any(
         lock.status == "RANKS_FAILED" and lock.end > asked for lock in locks if lock.rank != section.rank
     )

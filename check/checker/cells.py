@@ -76,12 +76,13 @@ def check(history: History, target: int):
     flushed, ordered, reports = flushes(history, [target]), _later_writes_seen(issued, sights), first_reports(history)
     for cell, found in sights.items():
         yield from _check_contents(history, cell, found, issued.get(cell, {}))
-        found = [sight for sight in found if not sight.invalid and not _is_last_copy(history, cell, sight, reports)]
+        valid = [sight for sight in found if not sight.invalid]
+        found = [sight for sight in valid if not _is_last_copy(history, cell, sight, reports)]
         done = [write for write in writes.get(cell, ()) if accepted(write)]
         yield from _check_proven(history, "flushed", cell, found, done, flushed[cell.writer, cell.target])
         yield from _check_proven(history, "order", cell, found, done, ordered[_stream(cell)])
-        yield from _check_own_writes(cell, found, done)
-        yield from _check_never_taken_back(history, cell, found)
+        yield from _check_own_writes(cell, valid, done)
+        yield from _check_never_taken_back(history, cell, valid)
         if cell.writer in reports:
             yield from _check_frozen(history, cell, found, reports)
 
@@ -107,11 +108,12 @@ def _stream(cell: Cell):
 
 
 def _is_last_copy(history, cell, sight, reports) -> bool:
-    """An expelled node's ranks may go on reading its unmirrored memory, whose writers were told that it is lost."""
+    """An expelled node's ranks may go on reading its unmirrored memory. Other nodes' writers were told it is lost."""
     reader = sight.get.rank
     at_home = cell.segment == "unmirrored" and history.node_of[reader] == history.node_of[cell.target]
     return (
         at_home
+        and history.node_of[cell.writer] != history.node_of[reader]
         and reader in reports
         and history.doomed(reader, sight.get.end)
         and history.ends.get(reader) != "finished"

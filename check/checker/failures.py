@@ -1,11 +1,11 @@
-"""Errors need a reason: ranks fail, memory is lost and mirrors run out only where the faults explain it."""
+"""Errors need a reason: ranks fail, and memory and mirrors run out, only where the faults explain it."""
 
-from .cells import accepted, flushes
 from .collectives import first_reports
-from .history import DONE, NEVER, Call, Fault, History, Violation
+from .history import DONE, UNHEARD, History, Violation
+from .repairs import has_room
 
 ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", "EXPELLED"}
-COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read"}
+BARRIERS = {"barrier"}
 
 
 def check_statuses(history: History):
@@ -14,6 +14,10 @@ def check_statuses(history: History):
         for call in history.of("flush", "fence"):
             if call.status == "OK" and call.start > note["t"] and call.target not in lost:
                 yield Violation("unprotected", "no second node was left, and it did not warn", (call,))
+    for note in history.notes["no_room"]:
+        for call in (*history.of("fence"), *(c for c in history.of("collective") if c.name in BARRIERS)):
+            if call.status == "OK" and call.start > note["t"]:
+                yield Violation("unprotected", "there was no room for mirrors, and it did not warn", (call,))
     for call in history.calls:
         if call.expect:
             if call.status not in (call.expect, None, "EXPELLED"):
@@ -22,14 +26,18 @@ def check_statuses(history: History):
             if call.status != "ARGUMENT" and len(history.ranks) - len(call.failed) > 1:
                 yield Violation("status", "the ranks' calls differed, and were not refused", (call,))
         elif call.status == "UNPROTECTED":
-            if history.knows_faults and _nodes_surely_there(history, call) > 1:
+            if history.knows_faults and has_room(history, maybe_gone(history, call)):
                 yield Violation("unprotected", "there were nodes left to mirror on", (call,))
+        elif call.status == "NO_MEMORY" and call.name == "alloc" and history.tight:
+            # The job fits as long as every node holds its own share.
+            if not any(f.start < call.end and (f.effect in UNHEARD or history.destroys(f)) for f in history.faults):
+                yield Violation("status", "there was room for it", (call,))
         elif call.status not in ALWAYS_POSSIBLE:
             if not (call.status == "RANKS_FAILED" and call.op in ("collective", "group", "lock")):
                 yield Violation("status", "nothing that the client did can explain this status", (call,))
 
 
-def _nodes_surely_there(history, call) -> int:
+def maybe_gone(history, call) -> set[int]:
     """A warning may be about any write since the faults last ended in a repair, so it looks back that far."""
     since = max(
         (note["t"] for note in history.notes["repaired"] if note["t"] < call.start - history.settings.timeout),
@@ -41,9 +49,9 @@ def _nodes_surely_there(history, call) -> int:
             break
         if fault.effect == "restart" and fault.healed < since:
             gone -= set(fault.nodes)
-        elif history.destroys(fault) or (fault.effect in ("silence", "hamper") and fault.healed > since):
+        elif history.destroys(fault) or (fault.effect in UNHEARD and fault.healed > since):
             gone |= set(fault.nodes)
-    return len(set(history.node_of) - gone)
+    return gone
 
 
 def check_warnings_last(history: History):
@@ -90,64 +98,3 @@ def check_failed_ranks(history: History):
     for call in history.calls:
         if call.status == "EXPELLED" and not history.doomed(call.rank, call.end):
             yield Violation("needless-failure", "a rank was expelled, but no fault was that bad", (call,))
-
-
-def check_lost(history: History):
-    lost = [call for call in history.calls if call.status == "LOST"]
-    yield from _check_lost_is_final(history, lost)
-    if not lost or not history.knows_faults:
-        return
-    crashes = [fault for fault in history.faults if history.destroys(fault)]
-    unmirrored = {rank: _first_crash(history, crashes, rank) for rank in history.ranks}
-    if not any(call.segment == "unmirrored" for call in history.calls):
-        unmirrored = dict.fromkeys(history.ranks, NEVER)
-    mirrored = _when_both_copies_may_be_gone(history, crashes)
-
-    for call in lost:
-        targets = history.ranks if call.target is None or call.op in COVER_EVERY_TARGET else [call.target]
-        kinds = [unmirrored] if call.segment == "unmirrored" else [mirrored] if call.segment else [unmirrored, mirrored]
-        if min(kind[target] for kind in kinds for target in targets) > call.end + history.settings.skew:
-            yield Violation("needless-loss", "the faults had left a copy of this memory", (call, *crashes))
-
-
-def _first_crash(history, crashes, rank) -> float:
-    return min((fault.start for fault in crashes if history.node_of[rank] in fault.nodes), default=NEVER)
-
-
-def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:
-    """It takes two crashes, with no new mirror between them."""
-    gone = dict.fromkeys(history.ranks, NEVER)
-    for first, second in zip(crashes, crashes[1:]):
-        for target in maybe_unrepaired(history, first, second.start):
-            gone[target] = min(gone[target], second.start)
-    return gone
-
-
-def maybe_unrepaired(history: History, crash: Fault, until: float) -> list[int]:
-    """The targets with no write since the crash that was confirmed as mirrored, unless the repairs had ended."""
-    if any(crash.struck < note["t"] < until for note in history.notes["repaired"]):
-        return []
-    proofs = flushes(history)
-
-    def mirrored(target):
-        writes = (w for w in history.at(target, "write") if accepted(w) and w.segment != "unmirrored")
-        flushed = (proofs[w.rank, target].first_for(w) for w in writes if history.before(crash.struck, w))
-        return any(flush and flush.status == "OK" and flush.end + history.settings.skew < until for flush in flushed)
-
-    return [target for target in history.ranks if not mirrored(target)]
-
-
-def _memory_of(call: Call):
-    return call.rank, call.target, call.segment == "unmirrored"
-
-
-def _check_lost_is_final(history, lost):
-    first = {}
-    for call in sorted(lost, key=lambda call: call.end):
-        if call.segment and call.op in ("read", "count"):
-            first.setdefault(_memory_of(call), call)
-    for call in history.of("read", "count") if first else ():
-        loss = first.get(_memory_of(call))
-        # A sealed segment may still be in the node's cache, and is right there.
-        if loss and loss.end < call.start and call.status in DONE and call.segment != "sealed":
-            yield Violation("lost-is-final", "memory that was reported as lost was read again", (loss, call))

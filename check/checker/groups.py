@@ -27,5 +27,20 @@ def check(history: History):
                 yield Violation("group", "a segment's id was used again", (first, call))
 
 
+def check_reports(history: History):
+    """A group reports the failure of a member that did not enter, unless it has reported one before, and no other."""
+    entered = {(call.rank, _meeting(call)) for call in history.of("group")}
+    warned = set()
+    for call in history.of("group"):
+        team = call.rank, tuple(call.members)
+        if call.status == "RANKS_FAILED" and not any(history.doomed(rank, call.end) for rank in call.members):
+            yield Violation("group", "it reported a failure, but no member had a reason to fail", (call,))
+        elif call.status in ("OK", "UNPROTECTED") and team not in warned and len(call.members) < len(history.ranks):
+            if absent := [rank for rank in history.whole & set(call.members) if (rank, _meeting(call)) not in entered]:
+                yield Violation("group", f"it went on without ranks {absent}, and did not say so", (call,))
+        if call.status in ("RANKS_FAILED", "LOST", "NO_MEMORY"):  # The last two outrank the warning.
+            warned.add(team)
+
+
 def _meeting(call):
     return call.index, call.name, tuple(call.members or ())

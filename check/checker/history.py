@@ -15,6 +15,9 @@ DONE = {"OK", "UNPROTECTED", "INEXACT", "RANKS_FAILED"}
 REFUSED = {"ARGUMENT", "BOUNDS", "STATE", "NO_MEMORY", "UNREACHABLE"}
 TIMED_OUT = {"UNREACHABLE", "TIMEOUT"}
 
+UNHEARD = {"silence", "hamper", "half"}  # The effects that cost a node its shards, and in the end its ranks.
+FACTS_OF_FAULTS = ("nodes", "ranks", "links", "datagrams_pass", "in_write", "only_copy")
+
 
 class Call:
     """A call, with its arguments and results as attributes. Those that the record lacks are None."""
@@ -39,13 +42,21 @@ class Fault:
     """It began between `start` and `struck`, and was over by `healed`."""
 
     kind: str
-    effect: str  # reset, stop_ranks, kill_ranks, hamper, silence, destroy, store, restart or no_datagrams.
+    effect: str  # README.md lists them.
     start: float
     nodes: list[int] = field(default_factory=list)
     ranks: list[int] = field(default_factory=list)
+    links: list = field(default_factory=list)  # Those that lost packets.
     datagrams_pass: bool = False
+    in_write: bool = False  # The stopped rank was in the middle of one.
+    only_copy: bool = False  # The node had gone on alone.
     struck: float = NEVER
     healed: float = NEVER
+
+    @property
+    def noticed_over(self) -> float:
+        """TCP may take as long again to notice that a cut has healed."""
+        return self.healed + (self.healed - self.start if self.links else 0)
 
     def __str__(self):
         times = f"[{self.start / SECOND:.6f}, {self.healed / SECOND:.6f}]"
@@ -68,6 +79,21 @@ class Settings:
     expel: float = 30 * SECOND
     skew: float = 0  # The most that two ranks' clocks may differ.
 
+    @property
+    def half_failure(self) -> float:
+        """After so long without progress, a node that answers pings has lost its shards."""
+        return 13 * self.lease
+
+    @property
+    def stopped_holder(self) -> float:
+        """After so long, the mirrored bytes that a stopped rank was writing are available again."""
+        return 0.01 * SECOND
+
+    @property
+    def repair(self) -> float:
+        """The model's "within seconds": a lease to notice, one copy to repair, and another to go home."""
+        return self.lease + 2 * SLACK
+
 
 class History:
     def __init__(self, records: dict[int, Iterable[dict]], faults: Iterable[dict] | None, settings: Settings):
@@ -83,6 +109,8 @@ class History:
         self.ends = {note["rank"]: note["how"] for note in self.notes["end"]}
         self.last_heard = {call.rank: call.start for call in self.calls}
         self.recorded = set(records)
+        self.uses_unmirrored = any(call.segment == "unmirrored" for call in self.calls)
+        self._stalls = group(self.notes["stall"], lambda note: note["rank"])
 
         # Without a list of the faults, the rules assume that whatever failed had a reason to.
         self.knows_faults = faults is not None
@@ -91,6 +119,7 @@ class History:
         # A record without an end may have lost its tail along with its machine, unless the nemesis says otherwise.
         kept = any(note.get("records_kept") for note in self.notes["settings"])
         self.whole = self.recorded if kept else set(self.ends)
+        self.tight = any(note.get("little_memory") for note in self.notes["settings"])
 
     def _add_record(self, rank, lines):
         pending = {}
@@ -109,8 +138,8 @@ class History:
         by_id = {}
         for line in lines:
             if "fault" in line:
-                fault = Fault(line["kind"], line["effect"], line["t"], line.get("nodes", []), line.get("ranks", []))
-                fault.datagrams_pass = line.get("datagrams_pass", False)
+                facts = {name: line[name] for name in FACTS_OF_FAULTS if name in line}
+                fault = Fault(line["kind"], line["effect"], line["t"], **facts)
                 by_id[line["fault"]] = fault
                 self.faults.append(fault)
             elif "struck" in line:
@@ -149,12 +178,30 @@ class History:
 
     def destroys(self, fault: Fault) -> bool:
         """Whether the job may give the fault's nodes up. The margin is for the heartbeat that came before it."""
-        too_long = fault.healed - fault.start > 0.8 * self.settings.expel
-        return fault.effect == "destroy" or (fault.effect in ("silence", "hamper") and too_long)
+        grace = 0.8 * self.settings.expel * (2 if fault.only_copy else 1)
+        if fault.effect == "half":
+            grace += 7 * self.settings.lease  # No sooner does it count as silent.
+        return fault.effect == "destroy" or (fault.effect in UNHEARD and fault.healed - fault.start > grace)
+
+    def down_at(self, time: float) -> set[int]:
+        """The nodes that may have been given up by then, and are not known to have rejoined."""
+        down = set()
+        for fault in self.faults:
+            if fault.effect == "restart" and fault.healed < time:
+                down -= set(fault.nodes)
+            elif fault.start < time and self.destroys(fault):
+                down |= set(fault.nodes)
+        return down
+
+    def nodes_of(self, fault: Fault) -> set[int]:
+        return {*fault.nodes, *(self.node_of[rank] for rank in fault.ranks)}
+
+    def time_awake(self, rank: int, start: float, end: float) -> float:
+        return end - start - sum(max(0, min(end, s["t"]) - max(start, s["from"])) for s in self._stalls[rank])
 
     def alone(self, fault: Fault) -> bool:
-        """Whether no other fault overlaps it. A job runs without datagrams, so their loss does not count."""
-        others = (f for f in self.faults if f is not fault and f.effect != "no_datagrams")
+        """Whether no other fault overlaps it. Lost datagrams and dead ranks hold up nothing, and do not count."""
+        others = (f for f in self.faults if f is not fault and f.effect not in ("no_datagrams", "kill_ranks"))
         return not any(f.start < fault.healed and fault.start < f.healed for f in others)
 
     def doomed(self, rank: int, by: float) -> bool:

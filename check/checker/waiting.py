@@ -1,37 +1,44 @@
 """The promises about time. A process is never blamed for time in which it did not run."""
 
-from .failures import maybe_unrepaired
+from .failures import maybe_gone
 from .history import DONE, NEVER, SECOND, SLACK, TIMED_OUT, History, Violation, group
 from .holds import KeptMutexes
+from .repairs import has_room
 
 MAY_WAIT_FOR_RANKS = {"collective", "group", "lock"}
 WAITS_TWICE = {"read", "unlock"}  # To be accepted and then to complete; for the fence and then for the mutex.
 
 
-def _time_awake(stalls, start, end) -> float:
-    return end - start - sum(max(0, min(end, stall["t"]) - max(start, stall["from"])) for stall in stalls)
-
-
 def check_deadlines(history: History):
     timeout = history.settings.timeout
-    stalls = group(history.notes["stall"], lambda note: note["rank"])
-    kept = KeptMutexes(history)
+    kept, running = KeptMutexes(history), _last_seen_running(history)
     for call in history.calls:
         if call.steps:  # Its steps are recorded too.
             continue
         limit = (2 if call.op in WAITS_TWICE or call.first else 1) * timeout + SLACK
-        if limit < call.end - call.start < NEVER and call.op not in MAY_WAIT_FOR_RANKS:
-            if _time_awake(stalls[call.rank], call.start, call.end) > limit:
+        end = call.end if call.end < NEVER else running.get(call.rank, 0)
+        if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
+            if _time_stuck(history, call.rank, call.start, end) > limit:
                 yield Violation("deadline", f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
 
 
+def _last_seen_running(history) -> dict[int, float]:
+    """A second before its last call, so that a stall that had just ended has been noted."""
+    return {call.rank: call.start for call in history.calls if call.start < history.last_heard[call.rank] - SECOND}
+
+
+def _time_stuck(history, rank, start, end) -> float:
+    """A timeout counts from the last progress, which a full link may stretch for as long as it is full."""
+    slow = (fault.noticed_over for fault in history.faults if fault.effect == "slow" and fault.start < end)
+    return history.time_awake(rank, min(end, max([start, *slow])), end)
+
+
 def check_locks(history: History):
     """A lock gives up once one rank has kept the mutex for a timeout. In a fault its last attempt may take another."""
     timeout, skew = history.settings.timeout, history.settings.skew
-    stalls = group(history.notes["stall"], lambda note: note["rank"])
     locks = group((lock for lock in history.of("lock") if lock.end < NEVER), lambda lock: lock.target)
     for section in history.of("section"):
         if section.status not in DONE or section.left - section.start < timeout + SLACK:
@@ -40,7 +47,7 @@ def check_locks(history: History):
             start, end = max(lock.start, section.start + skew), min(lock.end, section.left - skew)
             if end - start > timeout + SLACK:
                 calm = history.knows_faults and not any(f.start < end and start < f.healed for f in history.faults)
-                if _time_awake(stalls[lock.rank], start, end) > (1 if calm else 2) * timeout + SLACK:
+                if _time_stuck(history, lock.rank, start, end) > (1 if calm else 2) * timeout + SLACK:
                     yield Violation("lock-timeout", "it went on waiting for a mutex that was kept", (section, lock))
 
 
@@ -51,54 +58,33 @@ def _explains_timeout(history, call) -> bool:
     since = call.start - settings.timeout - SLACK
     if any(since < stall["t"] and stall["from"] < call.end for stall in history.notes["stall"]) and not patient:
         return True
-    for fault in history.faults:
-        if fault.effect == "no_datagrams":
-            continue
-        length = fault.healed - fault.start
-        mild = fault.effect in ("reset", "store") or (length < settings.lease and not history.destroys(fault))
-        # TCP may take as long again to notice that a cut has healed.
-        over = fault.healed + (settings.expel if history.destroys(fault) else length)
-        if not (mild and patient) and fault.start < call.end and since < over:
-            return True
-    return False
-
-
-def check_takeover(history: History):
-    """While one node is silent, or the view store is down, the others go on reading mirrored memory."""
-    gets = [get for get in history.of("read") if get.segment in ("mirrored", "exact")]
-    gets = group((get for get in gets if get.status in DONE or get.status == "LOST"), lambda get: get.target)
-    for fault in history.faults:
-        wait = {"silence": history.settings.lease, "store": 0, "no_datagrams": 0}.get(fault.effect)
-        if wait is None or not history.alone(fault) or not fault.struck + wait + SLACK < fault.healed < NEVER:
-            continue
-        others = {rank for rank in history.ranks if history.node_of[rank] not in fault.nodes}
-        if len({history.node_of[rank] for rank in others if not history.doomed(rank, fault.healed)}) < 2:
-            continue
-        for target in history.ranks:
-            if any(g.rank in others and fault.healed - SLACK < g.end < fault.healed for g in gets[target]):
-                continue
-            if not _may_silence_only_copy(history, fault, target, gets[target]):
-                yield Violation("carry-on", f"nobody else could read rank {target}'s mirrored memory", (fault,))
-
-
-def _may_silence_only_copy(history, fault, target, gets) -> bool:
-    """A crash that has not been repaired yet is a second fault, though it is over in an instant."""
-    lease = history.settings.lease
-    earlier = [f for f in history.faults if f.start < fault.start and f.effect != "no_datagrams"]
-    crashes = [f for f in earlier if f.effect == "destroy"]
-    recent = [f for f in earlier if f.healed + lease + SLACK > fault.start]  # A repair gets as long as a takeover.
-    if fault.effect != "silence" or not crashes or not recent:
+    felt = [fault for fault in history.faults if fault.start < call.end and since < _felt_until(history, fault)]
+    grave = [fault for fault in felt if not (patient and _is_mild(history, fault))]
+    if patient and len(felt) == 1 and grave and _mirror_takes_over(history, felt[0], call):
         return False
+    return bool(grave)
 
-    home = history.node_of[target]
-    lives = [f for f in earlier if home in f.nodes and (history.destroys(f) or f.effect == "restart")]
-    is_down = bool(lives) and lives[-1].effect != "restart"
-    if not is_down and not any(home in f.nodes for f in (*recent, fault)):
-        return False  # Its home has a copy.
-    # Once the crashed node's leases are over, nothing is served until there is a new mirror.
-    if any(history.before(crashes[-1].struck + lease, get) and get.end < fault.healed - SLACK for get in gets):
+
+def _felt_until(history, fault) -> float:
+    """What a node that is gone has left is released when it is expelled."""
+    if fault.effect == "no_datagrams":
+        return -NEVER
+    return fault.healed + history.settings.expel if history.destroys(fault) else fault.noticed_over
+
+
+def _is_mild(history, fault) -> bool:
+    brief = fault.healed - fault.start < history.settings.lease and not history.destroys(fault)
+    return brief or fault.effect in ("reset", "store", "damage", "restart")
+
+
+def _mirror_takes_over(history, fault, call) -> bool:
+    """What befalls one node holds up another's get of mirrored memory for a lease at most, not for a long timeout."""
+    is_mirrored_get = call.op == "read" and call.segment in ("mirrored", "exact")
+    if fault.effect not in ("silence", "destroy", "stop_ranks") or not is_mirrored_get:
         return False
-    return target in maybe_unrepaired(history, crashes[-1], fault.start)
+    behind_unmirrored = history.uses_unmirrored and history.node_of[call.target] in history.nodes_of(fault)
+    spared = history.node_of[call.rank] not in history.nodes_of(fault) and not history.doomed(call.rank, call.end)
+    return spared and not behind_unmirrored and has_room(history, maybe_gone(history, call))
 
 
 def check_progress(history: History):

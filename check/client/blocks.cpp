@@ -8,6 +8,7 @@ namespace check {
 namespace {
 
 constexpr double kQuantum = 0x1p-30;
+constexpr std::size_t kRowWords = 3000;  // Two such rows are large enough to be lent to the kernel.
 
 std::uint64_t cell_key(const Block& block, int target, int writer) {
   return mix(mix(mix(block.segment->handle.id) + block.offset) + (std::uint64_t(target) << 24) + writer);
@@ -38,7 +39,8 @@ std::vector<int> Block::writers(int target) const {
 
 ferry_address Range::address() const {
   const std::size_t slot = block->is_sum() ? 0 : block->two_writers ? writer != target : writer;
-  return {block->segment->handle, target, block->offset + slot * block->row_words * sizeof(Word)};
+  const std::size_t offset = target % 2 == 0 ? block->offset : block->odd_offset;
+  return {block->segment->handle, target, offset + slot * block->row_words * sizeof(Word)};
 }
 
 std::size_t Range::row_stride() const { return slots(*block) * block->row_words * sizeof(Word); }
@@ -83,7 +85,11 @@ Memory::Memory() {
                                  {"double", segment, Update::add_double, 128 * ranks},
                                  {"large-double", segment, Update::add_double, 160'000, 1, false, 1}});
   }
-  blocks.push_back({"chatter", &mirrored, Update::add_int64, ranks});
+  blocks.push_back({"chatter", &mirrored, Update::add_int64, ranks, 1, false, 0});
+  blocks.push_back({"held", &mirrored, Update::put, 4096, 1, true, 0});
+  blocks.push_back({"held-int64", &mirrored, Update::add_int64, 4096, 1, false, 0});
+  blocks.push_back({"rows", &mirrored, Update::put, kRowWords, 2, false, 0});
+  blocks.push_back({"open", &mirrored, Update::direct, kRowWords * ranks, 1, true, 0});
   blocks.push_back({"small", &exact, Update::add_exact, 4 * ranks});
   blocks.push_back({"64KiB", &exact, Update::add_exact, 8192, 1, false, 10});
   for (int tile = 0; tile < kTiles; ++tile)
@@ -91,9 +97,13 @@ Memory::Memory() {
   blocks.push_back({"large", &sealed, Update::put, 150'001, 1, true});
   blocks.push_back({"blocks", &sealed, Update::put, 20'000, 1, true});
   for (Block& block : blocks) {
-    block.offset = block.segment->bytes;
+    block.offset = block.odd_offset = block.segment->bytes;
     block.segment->bytes += slots(block) * block.words() * sizeof(Word);
   }
+  // These two are equally large, and change places on odd ranks. So the addresses of a strided write to one rank are
+  // those of an open access on the next, which shows if they ever reach the wrong one.
+  const auto rows = std::ranges::find(blocks, "rows", &Block::name);
+  std::swap(rows->odd_offset, std::next(rows)->odd_offset);
 }
 
 }  // namespace check

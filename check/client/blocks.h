@@ -36,8 +36,9 @@ struct Block {
   std::size_t row_words;
   std::size_t rows = 1;      // The rows of different writers alternate.
   bool two_writers = false;  // Only the target and its opposite, to save memory.
-  int weight = 20;           // How often it is picked.
+  int weight = 20;           // How often it is picked. With 0 it has a thread of its own.
   std::size_t offset = 0;
+  std::size_t odd_offset = 0;  // On odd ranks.
 
   bool is_sum() const { return update != Update::put && update != Update::direct; }
   std::size_t words() const { return rows * row_words; }

@@ -1,5 +1,6 @@
 #include "chatter.h"
 
+#include <atomic>
 #include <thread>
 
 namespace check {
@@ -10,6 +11,7 @@ constexpr Version kLongestBurst = 1000;
 constexpr std::size_t kSmallWords = 256;
 
 std::int64_t offset_ns = 0;
+std::atomic<bool> quiet;
 
 std::int64_t into_period() { return (now_ns() + offset_ns) % kPeriodNs; }
 void sleep_ns(std::int64_t ns) { std::this_thread::sleep_for(std::chrono::nanoseconds(ns)); }
@@ -24,7 +26,14 @@ bool shows(const Range& range, std::span<const Word> words, Version version) {
 
 void schedule_chatter(std::uint64_t seed) { offset_ns = static_cast<std::int64_t>(mix(seed) % kPeriodNs); }
 
+void set_quiet(bool wanted) { quiet = wanted; }
+
+void sit_out_quiet() {
+  while (quiet) sleep_ns(kBurstNs);
+}
+
 void give_way_to_chatter(const Block& block) {
+  if (block.weight > 0) sit_out_quiet();
   if (block.words() > kSmallWords) sleep_ns(kChatterNs - into_period());
 }
 

@@ -15,4 +15,8 @@ void give_way_to_chatter(const Block& block);
 // One burst, which is recorded as one write of many versions. `versions` has this rank's latest for each target.
 void chatter(Worker& worker, const Block& block, std::vector<Version>& versions);
 
+// While the job is quiet, only blocks with a thread of their own are used, and the long access stays open.
+void set_quiet(bool wanted);
+void sit_out_quiet();
+
 }  // namespace check

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "chatter.h"
+#include "holder.h"
 
 namespace check {
 namespace {
@@ -13,8 +14,7 @@ using Blocks = std::vector<const Block*>;
 Blocks weighted(const Memory& memory, const std::function<bool(const Block&)>& wanted) {
   Blocks blocks;
   for (const Block& block : memory.blocks)
-    if (block.segment != &memory.sealed && block.name != "chatter" && wanted(block))
-      blocks.insert(blocks.end(), block.weight, &block);
+    if (block.segment != &memory.sealed && wanted(block)) blocks.insert(blocks.end(), block.weight, &block);
   return blocks;
 }
 
@@ -60,6 +60,45 @@ void access_one(Worker& worker, const Blocks& blocks) {
   worker.access(*pick(worker, blocks), target, worker.one_in(3) ? FERRY_READ : FERRY_WRITE);
 }
 
+void write_rows(Worker& worker, const Block& rows) {
+  const int target = worker.any_rank();
+  worker.write(rows, target);
+  recorded("flush", {{"target", target}}, [&] { return ferry_flush(target); });
+  if (worker.one_in(4)) worker.read({&rows, worker.any_rank(), worker.any_rank()});
+}
+
+void keep_open(Worker& worker, const Block& open) {
+  worker.access(open, ferry_rank(), FERRY_WRITE, [&] {
+    worker.nap(500'000);
+    sit_out_quiet();
+  });
+}
+
+void read_held(Worker& worker, const Memory& memory, int target) {
+  for (const char* name : {"held", "held-int64"}) worker.read({&memory.named(name), target, target});
+}
+
+// Notes each failover, and twice a second for how long some shard has been waiting for a mirror.
+class CounterWatch {
+ public:
+  void operator()(Worker&) {
+    ferry_counters counters{.size = sizeof counters};
+    if (ferry_node_counters(&counters) != FERRY_OK) return;
+    if (counters.failovers != failovers_) note("failovers", {{"count", failovers_ = counters.failovers}});
+    const std::int64_t now = now_ns();
+    if (counters.shards_at_risk == 0) {
+      safe_at_ = noted_at_ = now;
+    } else if (now - noted_at_ > 500'000'000) {
+      note("at_risk", {{"from", safe_at_}, {"count", counters.shards_at_risk}});
+      noted_at_ = now;
+    }
+  }
+
+ private:
+  std::uint64_t failovers_ = 0;
+  std::int64_t safe_at_ = now_ns(), noted_at_ = safe_at_;
+};
+
 }  // namespace
 
 std::vector<std::jthread> start_load(const Memory& memory, const Options& options) {
@@ -103,11 +142,16 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   repeat(0, [&block = memory.named("chatter"), versions = std::vector<Version>(ferry_size())](Worker& w) mutable {
     chatter(w, block, versions);
   });
-  repeat(5, [failovers = std::uint64_t{0}](Worker&) mutable {
-    ferry_counters counters{.size = sizeof counters};
-    if (ferry_node_counters(&counters) != FERRY_OK || counters.failovers == failovers) return;
-    note("failovers", {{"count", failovers = counters.failovers}});
+  repeat(5, CounterWatch());
+  repeat(10, [&memory, request = options.records / ("rank-" + std::to_string(ferry_rank()) + ".hold")](Worker& w) {
+    stop_inside_write_if_asked(w, memory, request);
   });
+  repeat(8, [&memory, turn = ferry_rank()](Worker& w) mutable { read_held(w, memory, ++turn % ferry_size()); });
+  if (options.long_accesses) {
+    repeat(2, [&rows = memory.named("rows")](Worker& w) { write_rows(w, rows); });
+    repeat(1, [&open = memory.named("open")](Worker& w) { keep_open(w, open); });
+    repeat(4, [file = options.records / "quiet"](Worker&) { set_quiet(exists(file)); });
+  }
   return threads;
 }
 

@@ -13,7 +13,9 @@ struct Options {
   double seconds = 60;
   std::size_t pace_us = 10'000;
   std::size_t keep_ms = 15'000;
+  std::size_t expose_bytes = 0;
   bool unmirrored = true;
+  bool long_accesses = false;
   bool monotonic = false;
 };
 

@@ -1,4 +1,6 @@
 // The check's client: runs a mixed load through ferry's public interface, and records it. It judges no promise itself.
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <fstream>
@@ -41,7 +43,7 @@ void run(const Options& options) {
   open_record(options.records / (name + ".jsonl"), options.monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME);
   std::vector<int> nodes;
   for (int rank = 0; rank < ferry_size(); ++rank) nodes.push_back(ferry_node_of(rank));
-  note("start", {{"rank", ferry_rank()}, {"nodes", nodes}, {"seed", options.seed}});
+  note("start", {{"rank", ferry_rank()}, {"nodes", nodes}, {"seed", options.seed}, {"pid", getpid()}});
   const std::jthread watcher(watch_for_stalls);
 
   schedule_chatter(options.seed);
@@ -70,6 +72,8 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", options.seconds, "When to stop");
   app.add_option("--pace-us", options.pace_us, "Mean pause of the busiest threads between steps");
   app.add_option("--keep-ms", options.keep_ms, "How long one mutex is kept; make it 5 s more than FERRY_TIMEOUT");
+  app.add_option("--expose-bytes", options.expose_bytes, "Add idle memory, until each rank exposes this much");
+  app.add_flag("--long-accesses", options.long_accesses, "Keep an access open for seconds, amid large strided writes");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
   CLI11_PARSE(app, argc, argv);

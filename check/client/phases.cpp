@@ -37,8 +37,10 @@ Json Phases::describe(const Sum& sum) const {
 }
 
 void Phases::allocate() {
+  segment_ = {};
   const ferry_alloc_options options{.size = sizeof options, .sums = FERRY_SUMS_EXACT};
   collective_("alloc", [&](Json&) { return ferry_alloc(kSegmentWords * sizeof(Word), &options, &segment_); });
+  if (segment_.id == 0) return;
   std::vector<int> live;
   for (int rank = 0; rank < ferry_size(); ++rank)
     if (!ferry_rank_failed(rank)) live.push_back(rank);
@@ -99,8 +101,24 @@ void Phases::try_what_is_barred(const Sum& sum) {
     recorded("put", {{"expect", "STATE"}}, [&] { return ferry_put(address(sum), &word, sizeof word, nullptr); });
 }
 
+// Tries a get, a put and an accumulate on every part, at a word that belongs to no sum.
+void Phases::probe() {
+  for (int target = 0; target < ferry_size(); ++target) {
+    std::size_t bytes = 0;
+    if (ferry_segment_size(segment_, target, &bytes) != FERRY_OK || bytes == 0) continue;
+    const Json where = {{"segment", "phased"}, {"phase", phase_}, {"target", target}};
+    const ferry_address at{segment_, target, bytes - sizeof(Word)};
+    Word word = 0;
+    recorded("phase_probe", where, [&] { return ferry_get(&word, at, sizeof word, nullptr); });
+    recorded("phase_probe", where, [&] { return ferry_put(at, &word, sizeof word, nullptr); });
+    recorded("phase_probe", where,
+             [&] { return ferry_accumulate(at, &word, sizeof word, FERRY_INT64, nullptr, nullptr); });
+  }
+}
+
 void Phases::run_one(std::size_t pace_us) {
   if (sums_.empty()) allocate();
+  if (sums_.empty()) return;  // There was no room.
   ++phase_;
   const auto begin = [&](Json&) { return ferry_accumulate_begin(segment_); };
   const auto end = [&](Json& results) {
@@ -119,6 +137,7 @@ void Phases::run_one(std::size_t pace_us) {
   }
   const ferry_status ended = collective_("accumulate_end", end);
   for (Sum& sum : sums_) read(sum);
+  if (ended == FERRY_ERR_LOST) probe();
   if (ended != FERRY_ERR_LOST && phase_ % kPhasesPerSegment != 0) return;
   collective_("free", [&](Json&) { return ferry_free(segment_); });
   sums_.clear();

@@ -30,6 +30,7 @@ class Phases {
   void allocate();
   void add(Sum& sum);
   void read(Sum& sum);
+  void probe();
   void try_what_is_barred(const Sum& sum);
   ferry_address address(const Sum& sum) const { return {segment_, sum.target, sum.first_word * sizeof(Word)}; }
   Json describe(const Sum& sum) const;

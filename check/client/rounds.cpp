@@ -54,10 +54,15 @@ void Rounds::read_all(const std::function<bool(int)>& wanted) {
 }
 
 void Rounds::allocate() {
+  std::size_t exposed = 0;
   for (Segment* segment : {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed}) {
     if (segment == &memory_.unmirrored && !options_.unmirrored) continue;
     collective("alloc", [&](Json&) { return ferry_alloc(segment->bytes, &segment->options, &segment->handle); });
+    exposed += segment->bytes;
   }
+  ferry_segment ballast{};
+  if (exposed < options_.expose_bytes)
+    collective("alloc", [&](Json&) { return ferry_alloc(options_.expose_bytes - exposed, nullptr, &ballast); });
 }
 
 bool Rounds::run_one(bool want_to_stop) {
@@ -148,6 +153,7 @@ void Rounds::use_scratch_segment() {
     results = {{"id", segment.id}, {"asked", bytes}, {"sizes", sizes}};
     return status;
   });
+  if (segment.id == 0) return;
   const int me = ferry_rank();
   check_arithmetic({segment, me, 0});
   if (sizes[opposite(me)] > 0) check_arithmetic({segment, opposite(me), kScratchBytes});
@@ -172,6 +178,7 @@ void Rounds::use_group_segment() {
     for (int rank = 0; segment.id != 0 && rank < ferry_size(); ++rank) ferry_segment_size(segment, rank, &sizes[rank]);
     call.returned(status, {{"id", segment.id}, {"asked", kScratchBytes}, {"sizes", sizes}});
   }
+  if (segment.id == 0) return;
   const int next = members[(std::ranges::find(members, ferry_rank()) - members.begin() + 1) % members.size()];
   if (sizes[next] > 0) check_arithmetic({segment, next, 0});
   insist("group", describe("free"), [&] { return ferry_free(segment); });

@@ -130,7 +130,7 @@ ferry_status Worker::read(const Range& range) {
   return status;
 }
 
-void Worker::access(const Block& block, int target, ferry_access mode) {
+void Worker::access(const Block& block, int target, ferry_access mode, const std::function<void()>& linger) {
   const Range range{&block, target, ferry_rank()};
   Version& version = versions_[{&block, target}];
   if (version == kLastVersion) mode = FERRY_READ;
@@ -158,6 +158,7 @@ void Worker::access(const Block& block, int target, ferry_access mode) {
   range.fill(words.first(words.size() / 2), version);
   nap(2000);
   range.fill(words, version);
+  linger();
   store.returned(end_access(pointer));
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <random>
 
@@ -19,8 +20,9 @@ class Worker {
   // Moves this rank's cell to its next version. Only one Worker ever writes a given cell.
   ferry_status write(const Block& block, int target, bool sealed = false);
   ferry_status read(const Range& range);
-  // Loads this rank's cell directly, and perhaps stores its next version.
-  void access(const Block& block, int target, ferry_access mode);
+  // Loads this rank's cell directly, and perhaps stores its next version, lingering before it ends the access.
+  void access(
+      const Block& block, int target, ferry_access mode, const std::function<void()>& linger = [] {});
 
   std::size_t below(std::size_t limit) { return random_() % limit; }
   bool one_in(std::size_t n) { return below(n) == 0; }

@@ -4,12 +4,17 @@ import json
 import os
 import secrets
 import signal
+import subprocess
+import time
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from .network import INTERFACE, Etcd, Network
 from .processes import Process, spawn, wait_until
+
+EXPOSED = 24 << 20  # By each rank, in a job with little memory.
+WRAPPER = ["sh", "-c", 'timeout 3600 "$@"; true', "wrapper"]  # timeout starts a process group of its own.
 
 
 @dataclass
@@ -28,6 +33,9 @@ class Shape:
     phase_nodes: int
     cache: bool
     lanes: int  # 0 leaves the choice to ferry.
+    long_accesses: bool = False
+    wrapped: bool = False  # Ranks are started through WRAPPER.
+    fullness: float = 0  # The share of FERRY_MEMORY that segments and mirrors take; 0 sets no limit.
 
     @property
     def launchers(self) -> int:
@@ -45,6 +53,7 @@ class Cluster(ExitStack):
         self.network = self.etcd = None
         self.launchers, self.ranks = {}, {}
         self._agents = {}
+        self._name = f"check-{seed}-{os.getpid()}"
 
     def start(self) -> bool:
         if self.shape.machines:
@@ -63,6 +72,10 @@ class Cluster(ExitStack):
         if not wait_until(lambda: all(self._entry(node) for node in range(self.shape.nodes)), 60):
             return False
         pids = [pid for node in range(self.shape.nodes) for pid in self._entry(node)["ranks"]]
+        if self.shape.wrapped:  # Those are the wrappers.
+            if not wait_until(lambda: all(map(self._own_pid, range(len(pids)))), 60):
+                return False
+            pids = map(self._own_pid, range(len(pids)))
         self.ranks = {rank: Process(pid) for rank, pid in enumerate(pids)}
         return True
 
@@ -74,10 +87,11 @@ class Cluster(ExitStack):
         command += ["--restart-agents"] * shape.restart_agents + ["--rejoin"] * rejoin
         if self.network:
             command = self.network.machines[machine].enter + command
-            command += ["--job", f"check-{self.seed}", "--machine", machine, "--machines", shape.machines]
+            command += ["--job", self._name, "--machine", machine, "--machines", shape.machines]
             command += ["--secret-file", self.directory / "secret", "--interface", INTERFACE]
             command += ["--etcd", ",".join(self.etcd.urls)]
-        command += ["--", self.build / "bin/ferry-check-client", self.directory, "--monotonic", "--seed", self.seed]
+        command += ["--", *WRAPPER * shape.wrapped, self.build / "bin/ferry-check-client", self.directory]
+        command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
         command += ["--keep-ms", round(1000 * shape.timeout) + 5000]
         settings = {
@@ -86,12 +100,19 @@ class Cluster(ExitStack):
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
+        if shape.fullness:
+            command += ["--expose-bytes", EXPOSED]
+            settings["FERRY_MEMORY"] = f"{round(2 * shape.ranks_per_node * EXPOSED / shape.fullness / 1024)}KiB"
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
         )
 
     def _pid_file(self, machine: int) -> Path:
         return self.directory / f"pids-{machine}.json"
+
+    def _own_pid(self, rank: int) -> int | None:
+        with suppress(FileNotFoundError, ValueError), (self.directory / f"rank-{rank}.jsonl").open() as record:
+            return json.loads(record.readline())["pid"]
 
     def _entry(self, node: int) -> dict | None:
         with suppress(FileNotFoundError):
@@ -109,6 +130,23 @@ class Cluster(ExitStack):
 
     def port(self, node: int) -> int:
         return self._entry(node)["port"]
+
+    def kill_group(self, node: int) -> None:
+        """The wrappers die first, so that the group is empty when the agent's death is noticed."""
+        entry = self._entry(node)
+        os.killpg(entry["group"], signal.SIGSTOP)
+        for rank, wrapper in zip(self.ranks_on([node]), entry["ranks"]):
+            if self.ranks[rank].alive():
+                Process(wrapper).signal(signal.SIGKILL)
+        time.sleep(0.005)
+        with suppress(ProcessLookupError):
+            os.killpg(entry["group"], signal.SIGKILL)
+
+    def status(self) -> dict | None:
+        """What `ferry status` says of the job."""
+        name = self._name if self.network else f"local-{self.launchers[0].pid}"
+        answer = subprocess.run([self.build / "bin/ferry", "status", "--json", name], capture_output=True)
+        return json.loads(answer.stdout) if answer.returncode == 0 else None
 
     def machine_of(self, node: int) -> int:
         return node // self.shape.nodes_per_launcher

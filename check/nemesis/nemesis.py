@@ -5,10 +5,12 @@ import random
 import time
 from contextlib import contextmanager
 
+from ..checker.history import SECOND, Settings
 from .cluster import Cluster
 from .processes import wait_until
 
 PATIENCE = 45  # Seconds for a job to recover, beyond FERRY_EXPEL.
+AGENTS_END_WITHIN = 5  # Seconds after their job.
 
 
 class Stuck(Exception):
@@ -21,8 +23,10 @@ class Nemesis:
         self.random = random.Random(cluster.seed)
         self.count = 0
         self.failed: set[int] = set()  # Ranks.
-        times = {name: getattr(self.shape, name) * 1e9 for name in ("lease", "timeout", "expel")}
-        self.log(note="settings", records_kept=True, seed=cluster.seed, shape=vars(self.shape), **times)
+        self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
+        times = {name: getattr(self.times, name) for name in ("lease", "timeout", "expel")}
+        facts = {"records_kept": True, "little_memory": self.shape.fullness > 0}
+        self.log(note="settings", seed=cluster.seed, shape=vars(self.shape), **facts, **times)
 
     def log(self, **fields) -> None:
         with (self.cluster.directory / "faults.jsonl").open("a") as file:
@@ -78,15 +82,26 @@ class Nemesis:
     def await_recovery(self) -> None:
         self.await_rounds("the job to go on and finish its repairs", lambda progress: progress["shards_at_risk"] == 0)
         self.log(note="repaired")
+        self.note_shards()
+
+    def note_shards(self) -> list[dict] | None:
+        """Records the shards that `ferry status` lists: those that are not at home with a mirror."""
+        asked = time.monotonic_ns()
+        if status := self.cluster.status():
+            self.log(note="shards", listed=status["shards"], **{"from": asked})
+            return status["shards"]
+        return None
 
     def finish(self) -> None:
         (self.cluster.directory / "stop").touch()
-        launchers = self.cluster.launchers
+        launchers, processes = self.cluster.launchers, self.cluster.processes_on(self.nodes_up)
         if not wait_until(
             lambda: None not in [each.poll() for each in launchers.values()], self.shape.expel + PATIENCE
         ):
             self.give_up(f"launchers {[i for i, each in launchers.items() if each.poll() is None]} to exit")
         for machine, launcher in launchers.items():
             self.log(note="exit", code=launcher.returncode, ranks=self.cluster.ranks_on(self.cluster.nodes_on(machine)))
+        if not wait_until(lambda: not any(process.alive() for process in processes), AGENTS_END_WITHIN):
+            self.give_up("the job's processes to end with it")
         if self.cluster.etcd and not wait_until(lambda: not self.cluster.etcd.keys(), PATIENCE):
             self.give_up("the job to remove its keys from etcd")

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 from collections import Counter
+from contextlib import contextmanager
 from pathlib import Path
 
 from .processes import spawn, wait_until
@@ -18,7 +19,7 @@ def why_not() -> str | None:
     """What keeps this machine from emulating several."""
     if os.geteuid() != 0:
         return "network namespaces need root"
-    if missing := [tool for tool in ("ip", "nft", "etcd", "etcdctl", "nsenter") if not shutil.which(tool)]:
+    if missing := [tool for tool in ("ip", "tc", "nft", "etcd", "etcdctl", "nsenter") if not shutil.which(tool)]:
         return f"{', '.join(missing)} must be installed"
     if subprocess.run(["unshare", "--net", "nft", "add", "table", "probe"], capture_output=True).returncode != 0:
         return "this system does not allow network namespaces with nftables"
@@ -74,8 +75,32 @@ class Network:
             chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
             self._at(end).run("nft", "-f", "-", script=f"table ip {name} {{ {lose}; {chain}; }}\n")
 
+    def damage(self, name: str, links: set[tuple], offsets: list[int], one_in: int) -> None:
+        """Overwrites the byte at each of these offsets in some of the packets. TCP's checksum does not notice."""
+        for end in {to for _, to in links}:
+            sources = ", ".join(self.address(a) for a, to in links if to == end)
+            rules = "".join(
+                f"ip saddr {{ {sources} }} meta l4proto {protocol} @ih,{8 * offset},8 != 0x55 "
+                f"numgen random mod {one_in} == 0 @ih,{8 * offset},8 set 0x55 goto count; "
+                for offset in offsets
+                for protocol in ("tcp", "udp")
+            )
+            count = "chain count { meta l4proto tcp counter; meta l4proto udp counter; }"
+            chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
+            self._at(end).run("nft", "-f", "-", script=f"table ip {name} {{ {count}; {chain}; }}\n")
+
+    @contextmanager
+    def throttled(self, machine: int, mbit: int):
+        """The machine's link carries only so much, each way, and drops what overflows its queue."""
+        ends = [(self.machines[machine], INTERFACE), (self.hub, f"port{machine}")]
+        for namespace, device in ends:
+            namespace.run(*f"tc qdisc add dev {device} root tbf rate {mbit}mbit burst 128kb latency 50ms".split())
+        yield
+        for namespace, device in ends:
+            namespace.run("tc", "qdisc", "del", "dev", device, "root")
+
     def heal(self, name: str, links: set[tuple]) -> Counter:
-        """Returns how many packets of each protocol were dropped."""
+        """Returns how many packets of each protocol were dropped, or damaged."""
         dropped = Counter()
         for end in {to for _, to in links}:
             listing = self._at(end).run("sh", "-c", f"nft list table ip {name} && nft delete table ip {name}").stdout

@@ -2,18 +2,20 @@
 
 import ctypes
 import os
+import resource
 import select
 import signal
 import socket
 import struct
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
+_PTRACE_DETACH, _PTRACE_SEIZE, _PTRACE_INTERRUPT, _WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
 
 def spawn(command: list, log: Path, **options) -> subprocess.Popen:
@@ -30,6 +32,20 @@ def wait_until(condition, seconds: float) -> bool:
             return False
         time.sleep(0.05)
     return True
+
+
+@contextmanager
+def thread_stopped(thread: int):
+    """Stops one thread as a debugger would, and lets the rest of its process run."""
+    if any(_libc.ptrace(request, thread, None, None) != 0 for request in (_PTRACE_SEIZE, _PTRACE_INTERRUPT)):
+        raise OSError(ctypes.get_errno(), "ptrace")
+    os.waitpid(thread, _WAIT_FOR_THREADS)
+    try:
+        yield
+    finally:
+        if _libc.ptrace(_PTRACE_DETACH, thread, None, None) != 0:
+            with suppress(ChildProcessError):  # It has died, and its process cannot end until it is collected.
+                os.waitpid(thread, _WAIT_FOR_THREADS)
 
 
 class Connection(NamedTuple):
@@ -64,6 +80,25 @@ class Process:
         exited = select.poll()
         exited.register(self._fd, select.POLLIN)
         return not exited.poll(0)
+
+    def stopped(self) -> bool:
+        with suppress(OSError):
+            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][0] == "T"
+        return False
+
+    def threads_named(self, word: str) -> list[int]:
+        names = Path(f"/proc/{self.pid}/task").glob("*/comm")
+        return sorted(int(name.parent.name) for name in names if word in name.read_text())
+
+    @contextmanager
+    def without_descriptors(self):
+        """It keeps those that it has, and can open no other."""
+        limits = resource.prlimit(self.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(self.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        yield
+        with suppress(ProcessLookupError):
+            if self.alive():
+                resource.prlimit(self.pid, resource.RLIMIT_NOFILE, limits)
 
     def connections(self) -> list[Connection]:
         return [connection for connection, _ in self._borrow_connections()]

@@ -47,6 +47,19 @@ class Story(unittest.TestCase):
         self.fault("destroy", time, time, nodes=[node])
         self.dead.add(node)
 
+    def note(self, kind, time, **fields):
+        self.faults.append({"note": kind, "t": time * SECOND, **fields})
+
+    def status_shows(self, time, *shards):
+        """Each is a rank, its state, its primary and its mirror."""
+        listed = [dict(zip(("rank", "state", "primary", "mirror"), shard)) for shard in shards]
+        self.note("shards", time, listed=listed, **{"from": time * SECOND})
+
+    def keep_reading(self, start, end, targets=RANKS, rank=0, block="small"):
+        for time in range(start, end):
+            for target in targets:
+                self.call(rank, "read", time, time + 0.1, segment="mirrored", block=block, target=target)
+
     def breaks(self, *rules):
         """Asserts that the story so far breaks exactly these rules."""
         records = copy.deepcopy(self.records)

@@ -82,3 +82,13 @@ class Mutexes(Story):
         self.breaks("mutex")
         self.crash(0, 2)
         self.breaks()
+
+    def test_a_rank_that_died_asking_explains_only_a_takeover_of_its_time(self):
+        self.hold(0, 1, None, found=None)
+        self.crash(0, 2)
+        self.hold(1, 3, 4, found=0)
+        self.call(2, "lock", 20, None, target=0)
+        self.crash(2, 21)
+        self.breaks("mutex")
+        self.call(2, "lock", 2, None, target=0)
+        self.breaks()

@@ -92,18 +92,18 @@ class Waiting(Story):
 
     def test_mirrors_take_over_from_a_silent_node(self):
         self.fault("silence", 1, 11, nodes=[3])
-        for target in (0, 1, 2):
-            self.call(0, "read", 9, 10, segment="mirrored", target=target)
+        self.keep_reading(3, 11, targets=(0, 1, 2))
         self.breaks("carry-on")
         self.read(0, 10, 0)
+        self.breaks("carry-on")  # That is too late.
+        self.read(0, 4, 0)
         self.breaks()
 
     def silence_after_a_crash(self, start=5, unread=3, breaks=()):
         """Node 2 may hold the only copy of rank 3's memory, or of its own."""
         self.crash(3, 1)
         self.fault("silence", start, 15, nodes=[2])
-        for target in {0, 1, 2, 3} - {unread}:
-            self.call(0, "read", 13, 14, segment="mirrored", target=target)
+        self.keep_reading(start, 15, targets={0, 1, 2, 3} - {unread})
         self.breaks(*breaks)
 
     def test_they_may_not_if_the_crashed_node_was_the_mirror(self):
@@ -131,6 +131,21 @@ class Waiting(Story):
         self.silence_after_a_crash()
         self.write(0, 2, version=1)
         self.call(0, "flush", 3, 4, target=3)
+        self.breaks("carry-on")
+
+    def test_a_reset_does_not_renew_the_time_for_an_old_repair(self):
+        self.fault("reset", 7, 8, nodes=[1])
+        self.silence_after_a_crash(start=9, breaks=["carry-on"])
+
+    def test_a_fault_during_the_repair_does(self):
+        self.fault("hamper", 2, 6, nodes=[1])
+        self.silence_after_a_crash(start=9)
+
+    def test_the_silent_node_must_be_the_one_with_the_only_copy(self):
+        self.silence_after_a_crash()
+        self.status_shows(13, (3, "orphaned", 3, 2))
+        self.breaks()
+        self.status_shows(14, (3, "repairing", 1, 2))
         self.breaks("carry-on")
 
     def test_survivors_finish(self):

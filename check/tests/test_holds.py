@@ -84,8 +84,7 @@ class KeptMutex(Story):
         self.give_up(1)
         self.breaks("needless-timeout")
         self.fault("store", 3, 10)
-        for rank in range(4):
-            self.call(2, "read", 9, 9.1, segment="mirrored", block="small", target=rank, seen=[])
+        self.keep_reading(3, 10, rank=2)
         self.breaks()
 
     def test_a_record_that_is_cut_short_hides_a_hold_only_until_its_rank_dies(self):

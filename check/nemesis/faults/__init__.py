@@ -1,6 +1,6 @@
 """The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
 
-from . import aimed, deaths, last_two, overlapping, partial, passing
+from . import aimed, damage, deaths, half, holders, last_two, overlapping, partial, passing, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -43,4 +43,29 @@ ON_MACHINES = {
     partial.expel_by_blocking_tcp: 0.7,
     partial.cut_one_of_two: 5,
 }
-BY_NAME = {fault.__name__: fault for fault in ANYWHERE | ON_MACHINES}
+# These are injected only when they are named.
+BY_NAME_ONLY = [
+    aimed.kill_two_in_phase,
+    damage.damage_bytes,
+    deaths.kill_process_group,
+    half.lose_large_packets,
+    half.expel_by_losing_large_packets,
+    half.exhaust_descriptors,
+    half.expel_by_exhausting_descriptors,
+    half.stick_lane,
+    half.expel_by_sticking_lane,
+    half.fill_link,
+    holders.wake_holder_late,
+    holders.never_wake_holder,
+    holders.crash_around_holder,
+    passing.pause_under_open_access,
+]
+# A job with little memory has only faults that pass, one at a time, and then a crash.
+WITH_LITTLE_MEMORY = {
+    passing.pause_node: 4,
+    passing.pause_agent: 3,
+    passing.reset_connections: 1,
+    aimed.pause_in_phase: 2,
+    tight.crash_after_tight_pause: 2,
+}
+BY_NAME = {fault.__name__: fault for fault in (*ANYWHERE, *ON_MACHINES, *WITH_LITTLE_MEMORY, *BY_NAME_ONLY)}

@@ -45,12 +45,18 @@ def _aim_at_phase(n: Nemesis) -> None:
     time.sleep(n.random.uniform(0, spread))
 
 
-def kill_in_phase(n: Nemesis):
-    if nodes := spare_nodes(n):
-        old = n.cluster.processes_on(nodes)
+def kill_in_phase(n: Nemesis, count: int = 1):
+    if nodes := spare_nodes(n, count):
+        old = {node: n.cluster.processes_on([node]) for node in nodes}
         _aim_at_phase(n)
-        crash(n, "kill_in_phase", nodes, old)
-        await_end_of(n, nodes, old, n.shape.restart_agents)
+        for node in nodes:
+            crash(n, "kill_in_phase", [node], old[node])
+        await_end_of(n, nodes, sum(old.values(), []), n.shape.restart_agents)
+
+
+def kill_two_in_phase(n: Nemesis):
+    """If they hold the two copies of some partial sums, the whole segment is lost."""
+    kill_in_phase(n, 2)
 
 
 def pause_in_phase(n: Nemesis):

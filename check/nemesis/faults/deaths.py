@@ -39,8 +39,8 @@ def await_end_of(n: Nemesis, nodes: list[int], old: list[Process], restarted: bo
             )
 
 
-def kill_rank(n: Nemesis):
-    rank = n.random.choice(n.survivors)
+def kill_rank(n: Nemesis, rank: int | None = None):
+    rank = n.random.choice(n.survivors) if rank is None else rank
     if n.can_spare([rank // n.shape.ranks_per_node]):
         with n.fault("kill_rank", "kill_ranks", ranks=[rank]) as struck:
             n.cluster.ranks[rank].signal(SIGKILL)
@@ -61,6 +61,17 @@ def kill_node(n: Nemesis, count: int = 1):
         crash(n, "kill_node", [node], n.cluster.processes_on([node]))
         time.sleep(n.random.choice([0, n.random.uniform(0, 1.5 * n.shape.lease)]))
     if nodes:
+        await_end_of(n, nodes, old, n.shape.restart_agents)
+
+
+def kill_process_group(n: Nemesis):
+    """Wrapped ranks are outside their node's group. They live on, and go on reading what their node held."""
+    if nodes := spare_nodes(n):
+        old = n.cluster.processes_on(nodes)
+        with n.fault("kill_process_group", "destroy", nodes=nodes) as struck:
+            n.cluster.kill_group(nodes[0])
+            struck()
+        _write_off(n, nodes)
         await_end_of(n, nodes, old, n.shape.restart_agents)
 
 

@@ -2,7 +2,7 @@
 
 import json
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from ..nemesis import PATIENCE, Nemesis
 from ..processes import wait_until
@@ -28,6 +28,9 @@ def leave_one_node(n: Nemesis):
     for trouble in n.random.sample(troubles, 2):
         trouble(n)
         n.await_recovery()
+    if n.cluster.seed % 3 == 0:
+        _silence_the_only_copy(n, a, b)
+        n.await_recovery()
     n.random.choice([*endings, _crash_once_safe])(n, a, b)
     n.await_rounds("the last node to go on alone")
     n.log(note="alone")
@@ -50,6 +53,19 @@ def _expel_one(n: Nemesis, _: int, b: int) -> None:
         n.failed.update(n.cluster.ranks_on([b]))
         n.await_rounds(f"the job to expel node {b}")
     await_end_of(n, [b], old, restarted=False)
+
+
+def _silence_the_only_copy(n: Nemesis, a: int, b: int) -> None:
+    """Node a goes on alone, and stops before b returns. So b must wait for it, for up to twice FERRY_EXPEL."""
+    with ExitStack() as a_is_paused:
+        with paused(n, "pause_node", "silence", n.cluster.processes_on([b]), nodes=[b]):
+            time.sleep(0.4 * n.shape.expel)
+            shards = n.note_shards() or []
+            if {shard["rank"] for shard in shards if shard["state"] == "unprotected"} != set(n.cluster.ranks):
+                return
+            processes = n.cluster.processes_on([a])
+            a_is_paused.enter_context(paused(n, "pause_only_copy", "hamper", processes, nodes=[a], only_copy=True))
+        time.sleep(1.3 * n.shape.expel)
 
 
 def _part_for_good(n: Nemesis, a: int, b: int) -> None:

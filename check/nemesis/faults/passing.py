@@ -56,6 +56,8 @@ def paused(n: Nemesis, kind: str, effect: str, processes: list[Process], **victi
         send(processes, SIGSTOP)
         struck()
         yield
+        if effect == "silence":
+            n.note_shards()
         # Ranks wake before their agent, and so before it can tell them what they have missed.
         for process in reversed(processes):
             process.signal(SIGCONT)
@@ -76,6 +78,18 @@ def pause_agent(n: Nemesis):
     node = any_node(n)
     with paused(n, "pause_agent", "silence", list(filter(None, [n.cluster.agent(node)])), nodes=[node]):
         time.sleep(any_length(n))
+
+
+def pause_under_open_access(n: Nemesis):
+    """The agent wakes deposed, with strided writes still in its sockets, while its ranks have accesses open."""
+    node, quiet = any_node(n), n.cluster.directory / "quiet"
+    time.sleep(1)  # For accesses that began while shards were away to end.
+    quiet.touch()  # So that no other large write is ahead of the strided ones, or takes their buffers.
+    time.sleep(0.3)
+    with paused(n, "pause_under_open_access", "silence", list(filter(None, [n.cluster.agent(node)])), nodes=[node]):
+        time.sleep(n.random.uniform(1.5, 2) * n.shape.lease)
+    time.sleep(0.3)
+    quiet.unlink()
 
 
 def pause_rank(n: Nemesis):
@@ -109,6 +123,8 @@ def cut_off(n: Nemesis, kind: str, effect: str, machines: list[int], links: set[
         n.cluster.network.cut(name, links, only)
         struck()
         yield
+        if effect == "silence":
+            n.note_shards()
         n.log(note="dropped", by=kind, **n.cluster.network.heal(name, links))
 
 

@@ -1,0 +1,110 @@
+"""FERRY_ERR_LOST needs a reason, is reported, and is final."""
+
+from itertools import combinations
+
+from .cells import accepted, flushes
+from .history import DONE, NEVER, Call, Fault, History, Violation, group
+from .repairs import maybe_unrepaired, repair_due
+
+COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read", "phase_probe"}
+
+
+def check_reasons(history: History):
+    lost = [call for call in history.calls if call.status == "LOST"]
+    if not lost or not history.knows_faults:
+        return
+    crashes = [fault for fault in history.faults if _crashed(history, fault)]
+    unmirrored = {rank: _first_crash(history, crashes, rank) for rank in history.ranks}
+    if not history.uses_unmirrored:
+        unmirrored = dict.fromkeys(history.ranks, NEVER)
+    mirrored = _when_both_copies_may_be_gone(history, crashes)
+
+    for call in lost:
+        targets = history.ranks if call.target is None or call.op in COVER_EVERY_TARGET else [call.target]
+        kinds = [unmirrored] if call.segment == "unmirrored" else [mirrored] if call.segment else [unmirrored, mirrored]
+        if min(kind[target] for kind in kinds for target in targets) > call.end + history.settings.skew:
+            yield Violation("needless-loss", "the faults had left a copy of this memory", (call, *crashes))
+
+
+def _crashed(history, fault) -> set[int]:
+    """A long silence counts only for the nodes that were really given up, which none with a finishing rank was."""
+    lasted = {history.node_of[rank] for rank, how in history.ends.items() if how == "finished"}
+    return set(fault.nodes) - lasted if history.destroys(fault) else set()
+
+
+def _first_crash(history, crashes, rank) -> float:
+    return min((f.start for f in crashes if history.node_of[rank] in _crashed(history, f)), default=NEVER)
+
+
+def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:
+    """It takes the crashes of two different nodes, with no new mirror between them, and none owed."""
+    gone = dict.fromkeys(history.ranks, NEVER)
+    for first, second in combinations(crashes, 2):
+        if len(_crashed(history, first) | _crashed(history, second)) < 2:
+            continue
+        if second.start > repair_due(history, first, history.settings.repair) and not _warned(history, first, second):
+            continue
+        for target in maybe_unrepaired(history, first, second.start):
+            if not _safe_at_home(history, target, first, second):
+                gone[target] = min(gone[target], second.start)
+    return gone
+
+
+def _warned(history, first: Fault, second: Fault) -> bool:
+    """Whether the program was told that it had no mirror. The rule `unprotected` asks whether that had to be."""
+    calls = history.of("flush", "fence", "collective")
+    return any(call.status == "UNPROTECTED" and first.start < call.end < second.start for call in calls)
+
+
+def _safe_at_home(history, target: int, first: Fault, second: Fault) -> bool:
+    """Whether it was last seen at home before the crashes, and no fault has touched that node since."""
+    seen = [note for note in history.notes["shards"] if note["t"] < first.start]
+    if not seen or any(shard["rank"] == target for shard in seen[-1]["listed"]):
+        return False
+    until = repair_due(history, second, history.settings.repair)
+    since = (f for f in history.faults if f.noticed_over + history.settings.lease > seen[-1]["from"] and f.start < until)
+    return not any(history.node_of[target] in history.nodes_of(fault) for fault in since)
+
+
+def check_reported(history: History):
+    """A write that is accepted after its unmirrored target has crashed is not dropped in silence."""
+    proofs = None
+    told = (call for call in history.calls if call.status == "LOST" and call.op not in ("read", "write", "count"))
+    told = group(told, lambda call: call.rank)
+    for target in history.ranks:
+        home = history.node_of[target]
+        crashed = min((f.struck for f in history.faults if f.effect == "destroy" and home in f.nodes), default=NEVER)
+        for write in history.at(target, "write"):
+            if write.segment != "unmirrored" or not accepted(write) or not history.before(crashed, write):
+                continue
+            proofs = proofs or flushes(history)
+            flush = proofs[write.rank, target].first_for(write)
+            if flush and history.node_of[write.rank] != home:
+                if not any(write.start < call.end and call.start < flush.end for call in told[write.rank]):
+                    yield Violation("silent-loss", "the write was lost, and no call said so", (write, flush))
+
+
+def _memory_of(call: Call):
+    return call.rank, call.target, call.segment == "unmirrored"
+
+
+def check_final(history: History):
+    calls, first = history.of("read", "count"), {}
+    for call in sorted((call for call in calls if call.status == "LOST" and call.segment), key=lambda call: call.end):
+        first.setdefault(_memory_of(call), call)
+    for call in calls if first else ():
+        loss = first.get(_memory_of(call))
+        # A sealed segment may still be in the node's cache, and is right there.
+        if loss and loss.end < call.start and call.status in DONE and call.segment != "sealed":
+            yield Violation("lost-is-final", "memory that was reported as lost was read again", (loss, call))
+
+
+def check_whole_segment(history: History):
+    """If a phase lost one part of its segment though that rank's memory is still there, it lost every part."""
+    probes = history.of("phase_probe")
+    readable = {get.target: get.start for get in history.of("read") if get.segment == "mirrored" and get.status in DONE}
+    for calls in group(probes, lambda probe: probe.phase).values():
+        if loss := next((c for c in calls if c.status == "LOST" and c.end < readable.get(c.target, 0)), None):
+            for call in calls:
+                if call.status in DONE:
+                    yield Violation("lost-is-final", "a segment that had lost partial sums was used", (loss, call))

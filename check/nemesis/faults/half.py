@@ -1,0 +1,82 @@
+"""Nodes that answer pings and move no data, and their opposite: a healthy node on a link that is full."""
+
+import time
+from contextlib import contextmanager
+
+from ...checker.history import SECOND, SLACK
+from ..nemesis import Nemesis
+from ..processes import thread_stopped
+from .deaths import outlast_expel
+from .passing import any_length, any_node, between, cut_off, shuffled_machines
+
+
+@contextmanager
+def _large_packets_lost(n: Nemesis, kind: str, machine: int, others: list[int]):
+    only = (f"meta length > {n.random.choice([600, 1400])}",)
+    with cut_off(n, kind, "half", [machine], between([machine], others), only):
+        yield
+
+
+@contextmanager
+def _out_of_descriptors(n: Nemesis, kind: str, node: int):
+    """Its connections are then reset, and it can neither dial nor accept new ones."""
+    agent = n.cluster.agent(node)
+    with n.fault(kind, "half", nodes=[node]) as struck, agent.without_descriptors():
+        agent.reset_connections(lambda _: True)
+        struck()
+        yield
+
+
+@contextmanager
+def _lane_stuck(n: Nemesis, kind: str, node: int):
+    lanes = n.cluster.agent(node).threads_named("lane")
+    with n.fault(kind, "half", nodes=[node]) as struck, thread_stopped(lanes[int(n.random.random() * len(lanes))]):
+        struck()
+        yield
+
+
+def _pass(n: Nemesis, nodes: list[int], trouble) -> None:
+    """It ends soon, or only once the node must have lost its shards."""
+    if n.can_spare(nodes):
+        with trouble:
+            time.sleep(n.random.choice([any_length(n), *2 * [(n.times.half_failure + 1.1 * SLACK) / SECOND]]))
+
+
+def lose_large_packets(n: Nemesis):
+    machine, *others = shuffled_machines(n)
+    _pass(n, n.cluster.nodes_on(machine), _large_packets_lost(n, "lose_large_packets", machine, others))
+
+
+def expel_by_losing_large_packets(n: Nemesis):
+    machine, *others = shuffled_machines(n)
+    trouble = _large_packets_lost(n, "expel_by_losing_large_packets", machine, others)
+    outlast_expel(n, n.cluster.nodes_on(machine), trouble)
+
+
+def exhaust_descriptors(n: Nemesis):
+    node = any_node(n)
+    _pass(n, [node], _out_of_descriptors(n, "exhaust_descriptors", node))
+
+
+def expel_by_exhausting_descriptors(n: Nemesis):
+    node = any_node(n)
+    outlast_expel(n, [node], _out_of_descriptors(n, "expel_by_exhausting_descriptors", node))
+
+
+def stick_lane(n: Nemesis):
+    node = any_node(n)
+    _pass(n, [node], _lane_stuck(n, "stick_lane", node))
+
+
+def expel_by_sticking_lane(n: Nemesis):
+    node = any_node(n)
+    outlast_expel(n, [node], _lane_stuck(n, "expel_by_sticking_lane", node))
+
+
+def fill_link(n: Nemesis):
+    """The load offers far more than the link carries, for longer than FERRY_EXPEL. No rank may fail."""
+    machine, mbit = shuffled_machines(n)[0], n.random.choice([30, 100])
+    with n.fault("fill_link", "slow", nodes=n.cluster.nodes_on(machine), mbit=mbit) as struck:
+        with n.cluster.network.throttled(machine, mbit):
+            struck()
+            time.sleep(1.3 * n.shape.expel)

@@ -1,0 +1,82 @@
+"""What excuses FERRY_ERR_LOST, and what must follow it. A repair may take 8 s."""
+
+from .story import Story
+
+
+class Losses(Story):
+    def lose(self, time):
+        self.read(1, time, 0, status="LOST")
+
+    def test_one_crash_never_does_even_after_a_warning(self):
+        self.faults[0]["little_memory"] = True
+        self.fault("hamper", 1, 4, nodes=[2])
+        self.call(0, "fence", 3, 3.5, "UNPROTECTED")
+        self.crash(3, 5)
+        self.lose(6)
+        self.breaks("needless-loss")
+
+    def test_nor_two_crashes_of_the_same_node(self):
+        self.crash(3, 1)
+        self.fault("restart", 2, 3, nodes=[3])
+        self.crash(3, 4)
+        self.lose(6)
+        self.breaks("needless-loss")
+
+    def test_nor_a_long_silence_that_expelled_nobody(self):
+        self.fault("hamper", 1, 27, nodes=[2])
+        self.crash(3, 28)
+        self.lose(29)
+        self.breaks("needless-loss")
+        self.dead.add(2)
+        self.breaks()
+
+    def test_a_crash_after_the_repair_was_due_is_a_single_one(self):
+        self.crash(3, 1)
+        self.crash(2, 10)
+        self.lose(11)
+        self.breaks("needless-loss")
+
+    def test_a_stopped_rank_gives_the_repair_no_more_time(self):
+        self.fault("stop_ranks", 0.5, 20, ranks=[2])
+        self.test_a_crash_after_the_repair_was_due_is_a_single_one()
+
+    def test_unless_there_was_no_room_and_the_job_had_warned(self):
+        self.faults[0]["little_memory"] = True
+        self.test_a_crash_after_the_repair_was_due_is_a_single_one()
+        self.call(0, "fence", 5, 6, "UNPROTECTED")
+        self.breaks()
+
+    def test_two_crashes_do_not_touch_memory_that_is_at_home_on_a_third_node(self):
+        self.crash(0, 2)
+        self.crash(2, 3)
+        self.lose(4)
+        self.breaks()
+        self.status_shows(1)
+        self.breaks("needless-loss")
+
+    def test_a_write_to_lost_memory_is_reported(self):
+        self.crash(3, 1)
+        self.write(0, 2, version=1, segment="unmirrored")
+        self.call(0, "flush", 4, 5, target=3)
+        self.breaks("silent-loss")
+        self.call(0, "fence", 3, 4.5, "LOST")
+        self.breaks()
+
+    def test_a_phase_loses_all_of_its_segment_or_only_lost_ranks_parts(self):
+        self.crash(1, 1)
+        self.crash(2, 1.5)
+        self.call(0, "phase_probe", 3, 3.1, "LOST", segment="phased", phase=1, target=3)
+        self.call(0, "phase_probe", 4, 4.1, segment="phased", phase=1, target=0)
+        self.breaks()
+        self.read(0, 5, 0)
+        self.breaks("lost-is-final")
+
+    def test_an_expelled_node_s_own_memory_still_does_not_go_back(self):
+        self.fault("hamper", 1, 41, nodes=[3])
+        self.dead.add(3)
+        self.collective(35, failed=[3], status="RANKS_FAILED")
+        self.write(0, 0.1, version=1, segment="unmirrored")
+        self.read(3, 36, 0, segment="unmirrored")
+        self.breaks()
+        self.read(3, 30, 1, segment="unmirrored")
+        self.breaks("taken-back")
