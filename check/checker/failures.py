@@ -28,7 +28,7 @@ def check_statuses(history: History):
         elif call.status == "UNPROTECTED":
             if history.knows_faults and has_room(history, maybe_gone(history, call)):
                 yield Violation("unprotected", "there were nodes left to mirror on", (call,))
-        elif call.status == "NO_MEMORY" and call.name == "alloc" and history.tight:
+        elif call.status == "NO_MEMORY" and call.name in ("alloc", "accumulate_begin") and history.tight:
             # The job fits as long as every node holds its own share.
             if not any(f.start < call.end and (f.effect in UNHEARD or history.destroys(f)) for f in history.faults):
                 yield Violation("status", "there was room for it", (call,))

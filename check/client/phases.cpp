@@ -125,7 +125,7 @@ void Phases::run_one(std::size_t pace_us) {
     results["phase"] = phase_;
     return ferry_accumulate_end(segment_);
   };
-  collective_("accumulate_begin", begin);
+  if (collective_("accumulate_begin", begin) == FERRY_ERR_NO_MEMORY) return;
   for (Sum& sum : sums_) sum.added = 0;
   for (int step = 0; step < 32; ++step) {
     Sum& sum = sums_[std::min(worker_.below(sums_.size()), worker_.below(sums_.size() + 1))];

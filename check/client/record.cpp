@@ -63,6 +63,7 @@ ferry_status Call::returned(ferry_status status, Json results) const {
   append(results);
   if (status != FERRY_ERR_EXPELLED) return status;
   note("end", {{"how", "expelled"}});
+  sleep(1);  // What the other threads get meanwhile must be right too.
   _exit(kExitExpelled);
 }
 

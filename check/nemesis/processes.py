@@ -48,6 +48,13 @@ def thread_stopped(thread: int):
                 os.waitpid(thread, _WAIT_FOR_THREADS)
 
 
+def _mean_packet_bytes(fd: int) -> float:
+    with socket.socket(fileno=os.dup(fd)) as s:
+        info = s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 144)
+    acked, received, packets_out, packets_in = struct.unpack_from("QQII", info, 120)
+    return (acked + received) / max(1, packets_out + packets_in)
+
+
 class Connection(NamedTuple):
     """Each end is an address and a port."""
 
@@ -107,6 +114,11 @@ class Process:
         """Aborts the TCP connections for which wanted(connection) is true. Needs no root."""
         nowhere = struct.pack("H14x", socket.AF_UNSPEC)
         return sum(_libc.connect(fd, nowhere, len(nowhere)) == 0 for c, fd in self._borrow_connections() if wanted(c))
+
+    def reset_data_connections(self) -> int:
+        """Aborts those whose packets were large on average, and so spares those that carry pings."""
+        large = {connection for connection, fd in self._borrow_connections() if _mean_packet_bytes(fd) > 500}
+        return self.reset_connections(large.__contains__)
 
     def _borrow_connections(self):
         """Yields each TCP connection, with a descriptor that lasts until the next."""

@@ -19,10 +19,10 @@ def _large_packets_lost(n: Nemesis, kind: str, machine: int, others: list[int]):
 
 @contextmanager
 def _out_of_descriptors(n: Nemesis, kind: str, node: int):
-    """Its connections are then reset, and it can neither dial nor accept new ones."""
+    """Its connections for data are then reset, and it can neither dial nor accept new ones."""
     agent = n.cluster.agent(node)
     with n.fault(kind, "half", nodes=[node]) as struck, agent.without_descriptors():
-        agent.reset_connections(lambda _: True)
+        n.log(note="resets", count=agent.reset_data_connections())
         struck()
         yield
 
