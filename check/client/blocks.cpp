@@ -87,6 +87,7 @@ Memory::Memory() {
   }
   blocks.push_back({"chatter", &mirrored, Update::add_int64, ranks, 1, false, 0});
   blocks.push_back({"held", &mirrored, Update::put, 4096, 1, true, 0});
+  blocks.push_back({"watched", &mirrored, Update::put, 1, 1, true, 0});
   blocks.push_back({"held-int64", &mirrored, Update::add_int64, 4096, 1, false, 0});
   blocks.push_back({"rows", &mirrored, Update::put, kRowWords, 2, false, 0});
   blocks.push_back({"open", &mirrored, Update::direct, kRowWords * ranks, 1, true, 0});

@@ -67,6 +67,14 @@ void write_rows(Worker& worker, const Block& rows) {
   if (worker.one_in(4)) worker.read({&rows, worker.any_rank(), worker.any_rank()});
 }
 
+void write_watched(Worker& worker, const Block& watched) {
+  for (int target = 0; target < ferry_size(); ++target) {
+    if (opposite(target) != ferry_rank()) continue;
+    worker.write(watched, target);
+    recorded("flush", {{"target", target}}, [&] { return ferry_flush(target); });
+  }
+}
+
 void keep_open(Worker& worker, const Block& open) {
   worker.access(open, ferry_rank(), FERRY_WRITE, [&] {
     worker.nap(500'000);
@@ -113,6 +121,10 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     return weighted(memory,
                     [&](const Block& b) { return (b.segment == &memory.unmirrored) == unmirrored && wanted(b); });
   };
+  // A file by which whoever injects the faults asks something of this rank.
+  const auto request = [&](const char* what) {
+    return options.records / ("rank-" + std::to_string(ferry_rank()) + "." + what);
+  };
   const auto is_put = [](const Block& b) { return b.update == Update::put; };
   const auto is_sum = [](const Block& b) { return b.is_sum(); };
   const auto is_direct = [](const Block& b) { return b.update == Update::direct; };
@@ -142,10 +154,14 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   repeat(0, [&block = memory.named("chatter"), versions = std::vector<Version>(ferry_size())](Worker& w) mutable {
     chatter(w, block, versions);
   });
-  repeat(5, CounterWatch());
-  repeat(10, [&memory, request = options.records / ("rank-" + std::to_string(ferry_rank()) + ".hold")](Worker& w) {
-    stop_inside_write_if_asked(w, memory, request);
+  // One word that only a rank of another node writes. In a hushed rank its reader is the last to hear bad news.
+  repeat(4, [&watched = memory.named("watched")](Worker& w) { write_watched(w, watched); });
+  repeat(2, [&watched = memory.named("watched"), hush = request("hush")](Worker& w) {
+    hush_other_threads(exists(hush));
+    w.read({&watched, ferry_rank(), opposite(ferry_rank())});
   });
+  repeat(5, CounterWatch());
+  repeat(10, [&memory, hold = request("hold")](Worker& w) { stop_inside_write_if_asked(w, memory, hold); });
   repeat(8, [&memory, turn = ferry_rank()](Worker& w) mutable { read_held(w, memory, ++turn % ferry_size()); });
   if (options.long_accesses) {
     repeat(2, [&rows = memory.named("rows")](Worker& w) { write_rows(w, rows); });

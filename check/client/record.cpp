@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstdio>
 #include <string_view>
+#include <thread>
 
 namespace check {
 namespace {
@@ -15,6 +16,8 @@ constexpr int kExitCannotRecord = 2, kExitExpelled = 3;
 int record_fd = -1;
 clockid_t record_clock = CLOCK_REALTIME;
 std::atomic<std::uint64_t> next_id;
+std::atomic<bool> hushed;
+thread_local bool hushes_others = false;
 
 void append(Json& line) {
   line["t"] = now_ns();
@@ -50,7 +53,13 @@ void note(const char* kind, Json fields) {
   append(fields);
 }
 
+void hush_other_threads(bool wanted) {
+  hushes_others = true;
+  hushed = wanted;
+}
+
 Call::Call(const char* op, Json arguments) : id_(next_id++) {
+  while (hushed && !hushes_others) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   arguments["call"] = id_;
   arguments["op"] = op;
   append(arguments);

@@ -20,6 +20,9 @@ std::int64_t now_ns();
 // Something that is not a call.
 void note(const char* kind, Json fields = Json::object());
 
+// While a thread hushes the rank, it alone begins calls.
+void hush_other_threads(bool wanted);
+
 class Call {
  public:
   Call(const char* op, Json arguments);

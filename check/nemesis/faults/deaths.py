@@ -65,14 +65,25 @@ def kill_node(n: Nemesis, count: int = 1):
 
 
 def kill_process_group(n: Nemesis):
-    """Wrapped ranks are outside their node's group. They live on, and go on reading what their node held."""
-    if nodes := spare_nodes(n):
-        old = n.cluster.processes_on(nodes)
-        with n.fault("kill_process_group", "destroy", nodes=nodes) as struck:
-            n.cluster.kill_group(nodes[0])
-            struck()
-        _write_off(n, nodes)
-        await_end_of(n, nodes, old, n.shape.restart_agents)
+    """Wrapped ranks are outside their node's group. They live on, and go on reading what their node held.
+
+    One of them does nothing else, since any call that needs the agent would tell it what has happened.
+    """
+    nodes = spare_nodes(n)
+    if not (ranks := sorted(set(n.cluster.ranks_on(nodes)) - n.failed)):
+        return
+    old, hush = n.cluster.processes_on(nodes), n.cluster.directory / f"rank-{ranks[0]}.hush"
+    with n.fault("hush_rank", "stop_ranks", ranks=ranks[:1]) as struck:
+        hush.touch()
+        struck()
+        time.sleep(n.shape.timeout + 0.3)  # For its last lock to give up.
+    with n.fault("kill_process_group", "destroy", nodes=nodes) as struck:
+        n.cluster.kill_group(nodes[0])
+        struck()
+    _write_off(n, nodes)
+    time.sleep(n.shape.lease)
+    hush.unlink()
+    await_end_of(n, nodes, old, n.shape.restart_agents)
 
 
 def kill_two_nodes(n: Nemesis):
