@@ -23,10 +23,12 @@ SHORT_RUNS = {
     "local": [
         ["reset_connections", "pause_agent", "pause_rank", "pause_node", "kill_rank", "kill_node", "kill_agent"],
         ["pause_in_phase", "kill_in_phase", "pause_in_phase", "kill_in_phase"],
+        ["wake_holder_late", "pause_under_open_access", "kill_process_group"],
     ],
     "machines": [
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
         ["pause_machine", "split_in_halves", "kill_rank", "lose_etcd", "expel_by_cut"],
+        ["damage_bytes", "damage_bytes"],
     ],
 }
 

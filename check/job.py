@@ -36,7 +36,7 @@ class Verdict:
 
 
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
-    """A fault that is named in the script gets the kind of job that it needs."""
+    """Some faults need a special kind of job. A script gets the kind that it needs, and otherwise the seed says."""
     tight = "crash_after_tight_pause" in script
     dice = random.Random(f"shape {seed}")
     machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
@@ -56,16 +56,14 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         phase_nodes=8 if seed % 7 == 0 else 2,  # With 8, no job here keeps partial sums.
         cache=dice.random() < 0.7,
         lanes=dice.choice([0, 1, 2]),
-        long_accesses="pause_under_open_access" in script,
-        wrapped="kill_process_group" in script,
+        long_accesses="pause_under_open_access" in script or (not script and seed % 5 < 2),
+        wrapped="kill_process_group" in script or (not script and seed % 4 == 3),
         fullness=dice.choice([0.8, 0.9, 0.95]) if tight else 0,
     )
 
 
 def inject(nemesis: Nemesis, plan: Plan) -> None:
-    weights = faults.ANYWHERE | (faults.ON_MACHINES if plan.mode == "machines" else {})
-    if nemesis.shape.fullness:
-        weights = faults.WITH_LITTLE_MEMORY
+    weights = faults.weights_for(nemesis.shape)
     script = [faults.BY_NAME[name] for name in plan.script]
     nemesis.await_recovery()
     while script or nemesis.count < plan.faults:

@@ -1,5 +1,6 @@
 """The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
 
+from ..cluster import Shape
 from . import aimed, damage, deaths, half, holders, last_two, overlapping, partial, passing, tight
 
 # How often each is drawn.
@@ -24,6 +25,10 @@ ANYWHERE = {
     aimed.pause_in_phase: 3,
     aimed.trouble_at_unseal: 3,
     partial.reset_one_of_two: 5,
+    aimed.kill_two_in_phase: 0.7,
+    holders.wake_holder_late: 2,
+    holders.never_wake_holder: 1,
+    holders.crash_around_holder: 1,
 }
 ON_MACHINES = {
     passing.pause_machine: 1,
@@ -42,23 +47,19 @@ ON_MACHINES = {
     partial.block_udp: 2,
     partial.expel_by_blocking_tcp: 0.7,
     partial.cut_one_of_two: 5,
+    damage.damage_bytes: 4,
+    half.fill_link: 1,
 }
+WITH_WRAPPED_RANKS = {deaths.kill_process_group: 10}
+WITH_LONG_ACCESSES = {passing.pause_under_open_access: 10}
 # These are injected only when they are named.
 BY_NAME_ONLY = [
-    aimed.kill_two_in_phase,
-    damage.damage_bytes,
-    deaths.kill_process_group,
     half.lose_large_packets,
     half.expel_by_losing_large_packets,
     half.exhaust_descriptors,
     half.expel_by_exhausting_descriptors,
     half.stick_lane,
     half.expel_by_sticking_lane,
-    half.fill_link,
-    holders.wake_holder_late,
-    holders.never_wake_holder,
-    holders.crash_around_holder,
-    passing.pause_under_open_access,
 ]
 # A job with little memory has only faults that pass, one at a time, and then a crash.
 WITH_LITTLE_MEMORY = {
@@ -68,4 +69,15 @@ WITH_LITTLE_MEMORY = {
     aimed.pause_in_phase: 2,
     tight.crash_after_tight_pause: 2,
 }
-BY_NAME = {fault.__name__: fault for fault in (*ANYWHERE, *ON_MACHINES, *WITH_LITTLE_MEMORY, *BY_NAME_ONLY)}
+BY_NAME = {
+    fault.__name__: fault
+    for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_LITTLE_MEMORY, BY_NAME_ONLY)
+    for fault in faults
+}
+
+
+def weights_for(shape: Shape) -> dict:
+    if shape.fullness:
+        return WITH_LITTLE_MEMORY
+    weights = ANYWHERE | (ON_MACHINES if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
+    return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {})
