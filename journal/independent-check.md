@@ -17,7 +17,7 @@ documents alone, most of it before the library existed. `check/PROMISES.md` says
   needs a namespace; this works in both modes.
 - **Short settings:** a lease of 0.5 or 1 s, a timeout of 0.75 to 6 s, and 12 s to expel. Calls then really time out, and
   a job gets through a dozen faults in about a minute. Only the runs on 8 virtual machines used the defaults.
-- **`LOST` needs a reason:** two crashes, with neither a finished repair nor a confirmed write to that shard between them.
+- **`LOST` needs a reason:** two crashes, with no new mirror between them and none overdue. `check/EXCUSES.md` has the details.
 
 ## Results
 
@@ -217,7 +217,9 @@ waits for another thread of its own rank. That affects only the display, and a s
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
 - I took the crash for two events of one `epoll` batch. It was the second reference.
 - `unprotected` at first counted a crashed node as gone for ever. It was made stricter, to count restarted nodes, before
-  the local run and the runs from seed 600 on. No rule was weakened.
+  the local run and the runs from seed 600 on.
+- One rule was weakened after a run had failed it: `carry-on`, in 7e11e48. This page used to say that none was. The
+  exemption was wider than the model, and has been narrowed twice since.
 
 ## What the documents leave open, at 21d718c
 
