@@ -37,7 +37,7 @@ class Verdict:
 
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
     """Some faults need a special kind of job. A script gets the kind that it needs, and otherwise the seed says."""
-    tight = "crash_after_tight_pause" in script
+    tight = "crash_after_tight_pause" in script or (not script and seed % 6 == 5)
     dice = random.Random(f"shape {seed}")
     machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
     lease = dice.choice([0.5, 1.0])

@@ -5,17 +5,16 @@ from .history import DONE, UNHEARD, History, Violation
 from .repairs import has_room
 
 ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", "EXPELLED"}
-BARRIERS = {"barrier"}
 
 
 def check_statuses(history: History):
     for note in history.notes["alone"]:
         lost = {call.target for call in history.of("read") if call.status == "LOST" and call.segment == "mirrored"}
-        for call in history.of("flush", "fence"):
+        for call in history.of("flush", "fence", "collective"):
             if call.status == "OK" and call.start > note["t"] and call.target not in lost:
                 yield Violation("unprotected", "no second node was left, and it did not warn", (call,))
     for note in history.notes["no_room"]:
-        for call in (*history.of("fence"), *(c for c in history.of("collective") if c.name in BARRIERS)):
+        for call in history.of("fence", "collective"):
             if call.status == "OK" and call.start > note["t"]:
                 yield Violation("unprotected", "there was no room for mirrors, and it did not warn", (call,))
     for call in history.calls:

@@ -62,7 +62,8 @@ def _safe_at_home(history, target: int, first: Fault, second: Fault) -> bool:
     if not seen or any(shard["rank"] == target for shard in seen[-1]["listed"]):
         return False
     until = repair_due(history, second, history.settings.repair)
-    since = (f for f in history.faults if f.noticed_over + history.settings.lease > seen[-1]["from"] and f.start < until)
+    looked = seen[-1]["from"] - history.settings.lease  # A failover may have been under way.
+    since = (fault for fault in history.faults if looked < fault.noticed_over and fault.start < until)
     return not any(history.node_of[target] in history.nodes_of(fault) for fault in since)
 
 

@@ -16,7 +16,8 @@ def _delay(history: History, fault: Fault) -> float:
 
 
 def check(history: History):
-    faults = [f for f in history.faults if f.struck + _delay(history, f) + SLACK < f.healed < NEVER and history.alone(f)]
+    lone = filter(history.alone, history.faults)
+    faults = [fault for fault in lone if fault.struck + _delay(history, fault) + SLACK < fault.healed < NEVER]
     gets = [get for get in history.of("read") if get.segment in ("mirrored", "exact")]
     gets = group((get for get in gets if get.status in DONE or get.status == "LOST"), lambda get: get.target)
     # A write may have to wait for an earlier one to unmirrored memory.
