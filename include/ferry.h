@@ -141,8 +141,9 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
 /* The same among `count` distinct ranks, the caller included, who all pass the same set. Only they take part in it and
  * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time.
  * A member whose set is malformed, or who passes a bad handle to a later call of the group, cannot know who the others
- * are. It is refused alone, and they wait until it makes the right call or fails. Members whose sets differ are in
- * different groups, and wait likewise. */
+ * are. It is refused alone, and they wait until it makes the right call, fails, or enters a collective of the whole
+ * job, such as ferry_finalize. The last gives them FERRY_ERR_ARGUMENT. Members whose sets differ are in different
+ * groups, and wait likewise: for ever, if each waits for the other. */
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment);
 /* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the

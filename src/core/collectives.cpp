@@ -5,6 +5,19 @@ namespace {
 
 constexpr std::size_t kFanOut = 8;
 
+std::vector<RankRun> read_runs(Bytes bytes) {
+  std::vector<RankRun> runs;
+  for (std::size_t at = 0; at + sizeof(RankRun) <= bytes.size(); at += sizeof(RankRun))
+    runs.push_back(load<RankRun>(&bytes[at]));
+  return runs;
+}
+
+std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
+  std::uint32_t ranks = 0;
+  for (const RankRun& run : runs) ranks += run.count;
+  return ranks;
+}
+
 }  // namespace
 
 void Collectives::enter(Op& op) {
@@ -15,21 +28,25 @@ void Collectives::enter(Op& op) {
     if (op.finish({0, FERRY_ERR_ARGUMENT})) outbox_.wake(op);
     return;
   }
-  Team& team = teams_[call.team];
-  if (team.members.empty())
-    for (std::size_t at = sizeof call; at < values_at; at += sizeof(RankRun))
-      team.members.push_back(load<RankRun>(&payload[at]));
+  std::vector<RankRun> members = read_runs(payload.subspan(sizeof call, values_at - sizeof call));
+  const Series id{count_ranks(members) == view_.layout().ranks() ? 0 : era_, call.team};
+  Team& team = teams_[id];
+  if (id.era == 0) whole_job_ = &team;
+  if (team.members.empty()) team.members = std::move(members);
   team.entered[memory_.seat_of(op)] = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
-  open_.insert(call.team);
+  open_.insert(id);
 }
 
 void Collectives::on_message(NodeId from, const Message& message, Bytes payload) {
-  Team& team = teams_[message.index];
+  const Series id{message.acked, message.index};
+  if (id.era != 0 && id.era != era_ && id.era != era_ + 1) return;  // No survivor's node is further ahead.
+  Team& team = teams_[id];
   const std::uint64_t round = message.sequence;
   const std::uint64_t finished_there = message.kind == Kind::outcome ? round : round - 1;
-  if (team.withheld && finished_there >= team.finished) release_all(message.index, team);
+  if (team.withheld && finished_there >= team.finished) release_all(id, team);
   if (message.kind != Kind::outcome && round == team.finished && round > 0)
-    return send(from, Kind::outcome, message.index, round, team.outcome.encode());
+    return send(from, Kind::outcome, id, round, team.outcome.encode());
+  if (message.kind == Kind::query && round == team.finished + 1) return on_query(id, team, payload);
   auto contribution = Contribution::decode(payload);
   if (!contribution || round <= team.finished) return;
   if (message.kind == Kind::arrive) team.arrivals[from] = {round, message.failures, std::move(*contribution)};
@@ -37,18 +54,47 @@ void Collectives::on_message(NodeId from, const Message& message, Bytes payload)
   const Tree& tree = team.tree;
   const bool from_tree = message.failures == view_.failures() && tree.failures == view_.failures() &&
                          (from == tree.parent || std::ranges::count(tree.children, from) > 0);
-  if (message.kind == Kind::outcome && from_tree && round == team.finished + 1 && !team.entered.empty())
-    finish(message.index, team, std::move(*contribution), from);
+  if (message.kind == Kind::outcome && from_tree && round == team.finished + 1 && open_.contains(id))
+    finish(id, team, std::move(*contribution), from);
 }
 
-void Collectives::poll(Instant now, bool settled) {
-  for (auto at = open_.begin(); at != open_.end();) {
-    const std::uint64_t id = *at++;
-    advance(id, teams_[id], now, settled);
+// Somebody has waited long for a group. If its members here have gone on, none of them will open the round.
+void Collectives::on_query(Series id, Team& team, Bytes members) {
+  if (id.era != era_ || members.size() < sizeof(RankRun) || whole_job_ == nullptr || whole_job_->entered.empty())
+    return;
+  if (team.members.empty()) team.members = read_runs(members);
+  open_.insert(id);
+}
+
+bool Collectives::is_ending_era(std::uint32_t seat) const {
+  return whole_job_ != nullptr && !whole_job_->withheld && whole_job_->entered.contains(seat);
+}
+
+void Collectives::forget_past_eras() {
+  for (auto at = teams_.lower_bound({1, 0}); at != teams_.end() && at->first.era < era_; at = teams_.erase(at)) {
+    const auto& [id, team] = *at;
+    const std::uint32_t survivors = survivors_before(id, team);
+    if (survivors < count_ranks(team.members)) survivors_[id.team] = survivors;
+    open_.erase(id);
   }
 }
 
-void Collectives::advance(std::uint64_t id, Team& team, Instant now, bool settled) {
+// As of the team's last round.
+std::uint32_t Collectives::survivors_before(Series id, const Team& team) const {
+  if (team.finished > 0) return team.outcome.tally.survivors;
+  const auto known = survivors_.find(id.team);
+  return known != survivors_.end() ? known->second : count_ranks(team.members);
+}
+
+void Collectives::poll(Instant now, bool settled) {
+  forget_past_eras();
+  for (auto at = open_.begin(); at != open_.end();) {
+    const Series id = *at++;
+    if (id.era == 0 || id.era == era_) advance(id, teams_[id], now, settled);
+  }
+}
+
+void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (team.tree.failures != view_.failures()) {
     plant_tree(team);
     team.arrived = false;
@@ -67,12 +113,9 @@ void Collectives::advance(std::uint64_t id, Team& team, Instant now, bool settle
       for (NodeId child : tree.children) send(child, Kind::query, id, team.finished);
     return;
   }
-  auto sum = settled && (overdue || !team.arrived) ? collect(team) : std::nullopt;
+  auto sum = settled && (overdue || !team.arrived) ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
-    std::uint32_t before = team.outcome.tally.survivors;
-    if (team.finished == 0)
-      for (const RankRun& run : team.members) before += run.count;
-    if (sum->tally.survivors < before)
+    if (sum->tally.survivors < survivors_before(id, team))
       sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
     sum->tally.failures = view_.failures();
     return finish(id, team, std::move(*sum), kNoNode);
@@ -82,8 +125,9 @@ void Collectives::advance(std::uint64_t id, Team& team, Instant now, bool settle
     send(tree.parent, Kind::arrive, id, round, sum->encode());
   }
   if (!overdue) return;
-  if (!sum && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round);
-  for (NodeId child : tree.children) send(child, Kind::query, id, round);
+  const Bytes members = id.era == 0 ? Bytes() : std::as_bytes(std::span(team.members));
+  if ((!sum || id.era != 0) && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round, members);
+  for (NodeId child : tree.children) send(child, Kind::query, id, round, members);
 }
 
 void Collectives::plant_tree(Team& team) const {
@@ -107,8 +151,10 @@ void Collectives::plant_tree(Team& team) const {
 }
 
 // The order is fixed by the tree, so floating-point sums repeat from run to run.
-std::optional<Contribution> Collectives::collect(const Team& team) const {
-  const auto has_entered = [&](std::uint32_t seat) { return team.entered.contains(seat); };
+std::optional<Contribution> Collectives::collect(Series id, const Team& team) const {
+  const auto has_entered = [&](std::uint32_t seat) {
+    return team.entered.contains(seat) || (id.era != 0 && is_ending_era(seat));
+  };
   const auto has_arrived = [&](NodeId child) {
     const auto found = team.arrivals.find(child);
     return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
@@ -118,6 +164,10 @@ std::optional<Contribution> Collectives::collect(const Team& team) const {
     return std::nullopt;
   Contribution sum;
   for (std::uint32_t seat : team.tree.seats) {
+    if (!team.entered.contains(seat)) {
+      sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1}});
+      continue;
+    }
     const Entry& entry = team.entered.at(seat);
     Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
     one.tally.survivors = 1;
@@ -128,9 +178,10 @@ std::optional<Contribution> Collectives::collect(const Team& team) const {
   return sum;
 }
 
-void Collectives::finish(std::uint64_t id, Team& team, Contribution outcome, NodeId source) {
+void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId source) {
   team.outcome = std::move(outcome);
   ++team.finished;
+  if (id.era == 0) ++era_;
   const std::vector<std::byte> encoded = team.outcome.encode();
   for (NodeId child : team.tree.children)
     if (child != source) send(child, Kind::outcome, id, team.finished, encoded);
@@ -140,15 +191,15 @@ void Collectives::finish(std::uint64_t id, Team& team, Contribution outcome, Nod
   if (!team.withheld) release_all(id, team);
 }
 
-void Collectives::release_all(std::uint64_t id, Team& team) {
-  for (const auto& [seat, entry] : team.entered) release(entry, team);
+void Collectives::release_all(Series id, Team& team) {
+  for (const auto& [seat, entry] : team.entered) release(id, entry, team);
   team.entered.clear();
   team.arrived = team.withheld = false;
   team.ask_at = kNever;
   open_.erase(id);
 }
 
-void Collectives::release(const Entry& entry, const Team& team) {
+void Collectives::release(Series id, const Entry& entry, const Team& team) {
   CollectiveCall call = entry.call;
   const Bytes values = team.outcome.values;
   const bool agreed = team.outcome.tally.signature == call.tally.signature;
@@ -162,7 +213,7 @@ void Collectives::release(const Entry& entry, const Team& team) {
     if (const auto table = tables_.extract(call.segment))
       heap_.release_books(table.mapped().place, table.mapped().bytes);
   call.tally = team.outcome.tally;
-  call.round = team.finished;
+  call.round = (id.era << 32) + team.finished;
   std::ranges::copy(bytes_of(call), entry.header.begin());
   if (entry.op->finish({})) outbox_.wake(*entry.op);
 }
@@ -181,13 +232,14 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
   call.steps = table.bytes / (table.dense ? sizeof(DenseSize) : sizeof(SizeStep));
 }
 
-void Collectives::send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload) {
-  outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .index = id}, payload);
+void Collectives::send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload) {
+  outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .acked = id.era, .index = id.team},
+               payload);
 }
 
 // A cut between neighbours in a tree would hold the round up for ever, unless they watch each other.
 void Collectives::add_partners(std::set<NodeId>& partners) const {
-  for (std::uint64_t id : open_) {
+  for (Series id : open_) {
     const Tree& tree = teams_.at(id).tree;
     partners.insert(tree.parent);
     partners.insert(tree.children.begin(), tree.children.end());

@@ -7,6 +7,10 @@
 //
 // The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
 // a rank has acted on, even if that rank has failed since.
+//
+// A rank is in one collective at a time, so when a round of the whole job finishes, no survivor is in a group's round.
+// Those rounds therefore divide time into eras. A group's series begins anew in each, and the last is forgotten. And a
+// member that is in the round that ends an era can never join its group in that era, so it counts as refusing.
 #pragma once
 
 #include <map>
@@ -31,6 +35,11 @@ class Collectives {
   void add_partners(std::set<NodeId>& partners) const;
 
  private:
+  struct Series {
+    std::uint64_t era;  // 0 for the whole job's.
+    std::uint64_t team;
+    auto operator<=>(const Series&) const = default;
+  };
   struct Entry {
     Op* op;
     CollectiveCall call;
@@ -53,7 +62,7 @@ class Collectives {
     std::vector<std::uint32_t> seats;  // Of this node's surviving members.
   };
   struct Team {
-    std::vector<RankRun> members;  // Empty until a local rank enters.
+    std::vector<RankRun> members;  // Empty until a local rank enters, or is found to be elsewhere.
     Tree tree;
     std::uint64_t finished = 0;  // Rounds. Nobody is ever more than one ahead of a survivor.
     Contribution outcome;        // Of the last of them.
@@ -64,21 +73,29 @@ class Collectives {
     Instant ask_at = kNever;
   };
 
+  void on_query(Series id, Team& team, Bytes members);
+  void forget_past_eras();
+  std::uint32_t survivors_before(Series id, const Team& team) const;
+  bool is_ending_era(std::uint32_t seat) const;
   void plant_tree(Team& team) const;
-  void advance(std::uint64_t id, Team& team, Instant now, bool settled);
-  std::optional<Contribution> collect(const Team& team) const;
-  void finish(std::uint64_t id, Team& team, Contribution outcome, NodeId source);
-  void release_all(std::uint64_t id, Team& team);
-  void release(const Entry& entry, const Team& team);
+  void advance(Series id, Team& team, Instant now, bool settled);
+  std::optional<Contribution> collect(Series id, const Team& team) const;
+  void finish(Series id, Team& team, Contribution outcome, NodeId source);
+  void release_all(Series id, Team& team);
+  void release(Series id, const Entry& entry, const Team& team);
   void keep_table(CollectiveCall& call, Bytes steps);
-  void send(NodeId to, Kind kind, std::uint64_t id, std::uint64_t round, Bytes payload = {});
+  void send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload = {});
 
   NodeMemory memory_;
   Heap& heap_;
   const View& view_;
   Outbox& outbox_;
-  std::map<std::uint64_t, Team> teams_;
-  std::set<std::uint64_t> open_;  // Teams that a local rank has entered.
+  std::map<Series, Team> teams_;
+  std::set<Series> open_;  // Those with a round that this node takes part in.
+  std::uint64_t era_ = 1;
+  const Team* whole_job_ = nullptr;
+  // By team, the survivors of groups that have reported a failure, so that no later era reports it again.
+  std::map<std::uint64_t, std::uint32_t> survivors_;
   std::map<SegmentId, Table> tables_;
 };
 

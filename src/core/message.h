@@ -17,7 +17,7 @@ enum class Kind : std::uint32_t {
   probe,       // Ignored. It makes a connection that the other end has forgotten fail.
   ping,        // `index` is the sender's time. `attempt` is set in a repeat, and in the pong to one.
   arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
-  query,       // Has that round finished?
+  query,       // Has that round finished? The payload may list a group's members. In all three, `acked` is the era.
   outcome,     // It has. The payload is a Tally and values.
   // Replies travel back on it, or with requests that go their way.
   data,       // Answers the get `index`, and repeats the flags of its action.

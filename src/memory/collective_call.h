@@ -47,7 +47,9 @@ struct CollectiveCall {
   std::uint32_t dense : 1;   // Out: the table is of DenseSizes, one for each rank from 0.
   SegmentId segment;         // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
   Place table;               // Out: where a long table is.
-  std::uint64_t round;       // Out: the team's collectives so far, this one included.
+  // Out: the team's collectives so far, this one included. For a group, those of this era (core/collectives.h), plus
+  // the era times 2^32.
+  std::uint64_t round;
 };
 
 }  // namespace ferry

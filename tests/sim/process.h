@@ -108,6 +108,7 @@ class Process : public Actor {
   std::deque<Order> program_;
   std::array<Slot, kOpsPerSeat> slots_;
   std::map<SegmentId, Allocation> allocations_;
+  std::map<RankSet, std::uint64_t> rounds_of_era_;  // By group.
   RankSet reported_ = 0;
   bool waiting_ = false, in_collective_ = false;
   Task main_;

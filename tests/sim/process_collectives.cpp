@@ -11,6 +11,9 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal) {
   for (std::uint32_t member = 0; member < kMostRanks; ++member)
     if (team & set_of(Rank{member})) runs.push_back({member, 1});
   const std::size_t round = ++rounds_entered[team];
+  if (team == everybody_) rounds_of_era_.clear();
+  const std::uint64_t era = rounds_entered[everybody_] + 1;
+  const std::uint64_t number = team == everybody_ ? round : (era << 32) + ++rounds_of_era_[team];
   const CollectiveCall call{
       .tally = {.signature = round, .combine = Combine::bitwise_or, .type = FERRY_INT64, .refusal = refusal},
       .team = team,
@@ -40,7 +43,7 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal) {
       reported_ |= set_of(Rank{other}) & team;
 
   const RankSet before = outcomes[team].empty() ? team : outcomes[team].back().present;
-  world_.require(answer.round == round && answer.tally.signature == round, "rank {} is in the wrong round", raw(rank));
+  world_.require(answer.round == number && answer.tally.signature == round, "rank {} is in the wrong round", raw(rank));
   world_.require((present & reported_) == 0 || team != everybody_, "a failed rank took part in a collective");
   world_.require((team & ~present & ~reported_) == 0, "rank {} was not told who is missing", raw(rank));
   world_.require(int(answer.tally.survivors) == std::popcount(present), "survivors were miscounted");

@@ -1,0 +1,85 @@
+// What groups leave behind: members that wait for one who has gone on, and state in the agents.
+#include <fstream>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+class AMalformedGroup : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(FromRank, AMalformedGroup, testing::Range(0, 5));
+
+// The culprit is on the root of the tree or on a leaf, and alone on its node or not.
+TEST_P(AMalformedGroup, FailsForTheOthersOnceItsMemberGoesOn) {
+  Job job({.nodes = 3, .ranks_per_node = 2});
+  job.on_all([culprit = GetParam()] {
+    int group[] = {0, 1, 2, 3, 4};
+    ferry_segment segment;
+    const bool is_member = ferry_rank() < 5;
+    if (ferry_rank() == culprit) group[0] = -1;
+    if (is_member) {
+      EXPECT_STATUS(ferry_alloc_group(group, 5, 8, nullptr, &segment), FERRY_ERR_ARGUMENT);
+    }
+    EXPECT_OK(ferry_barrier());
+    group[0] = 0;
+    if (is_member) {
+      EXPECT_OK(ferry_alloc_group(group, 5, 8, nullptr, &segment));
+    }
+  });
+}
+
+TEST(AGroup, ReportsAFailureOnce) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  job.crash_rank(3);
+  job.expect_failures_reported();
+  job.on_all([] {
+    const int group[] = {1, 2, 3};
+    ferry_segment segment;
+    if (ferry_rank() > 0) {
+      EXPECT_STATUS(ferry_alloc_group(group, 3, 8, nullptr, &segment), FERRY_ERR_RANKS_FAILED);
+    }
+    EXPECT_OK(ferry_barrier());
+    if (ferry_rank() > 0) {
+      EXPECT_OK(ferry_free(segment));
+    }
+  });
+}
+
+long private_kib(pid_t pid) {
+  std::ifstream status("/proc/" + std::to_string(pid) + "/status");
+  long kib = 0;
+  for (std::string word; status >> word;)
+    if (word == "RssAnon:") status >> kib;
+  return kib;
+}
+
+// The bits of each number name the members.
+void use_groups(int first, int last) {
+  for (int bits = first; bits < last; ++bits) {
+    std::vector<int> group;
+    for (int rank = 0; rank < ferry_size(); ++rank)
+      if (bits >> rank & 1) group.push_back(rank);
+    if (ferry_segment segment; bits >> ferry_rank() & 1) {
+      EXPECT_OK(ferry_alloc_group(group.data(), group.size(), 0, nullptr, &segment));
+      EXPECT_OK(ferry_free(segment));
+    }
+    if (bits % 64 == 0) {
+      EXPECT_OK(ferry_barrier());
+    }
+  }
+}
+
+TEST(AGroup, IsForgottenByItsAgent) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers keep what is freed";
+#endif
+  Job job({.nodes = 1, .ranks_per_node = 11});
+  job.on_all([] { use_groups(1, 256); });
+  const long before = private_kib(job.agent(0));
+  job.on_all([] { use_groups(256, 2048); });
+  EXPECT_LT(private_kib(job.agent(0)) - before, 300);
+}
+
+}  // namespace
+}  // namespace ferry::test
