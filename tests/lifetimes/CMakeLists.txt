@@ -1,4 +1,4 @@
-# When a job's processes begin and end: proof of a node's death, agents that outlast nothing, and the wrong launcher.
+# When a job's processes begin and end: proof of a node's death, agents that end with their job, and the wrong launcher.
 foreach(program stale_reader unlaunched_rank)
   add_executable(${program} ${program}.c)
   target_link_libraries(${program} PRIVATE ferry)
@@ -11,3 +11,7 @@ target_compile_definitions(lifetimes_test PRIVATE
   RANK_PROGRAM="$<TARGET_FILE:unlaunched_rank>")
 target_link_libraries(lifetimes_test PRIVATE test_processes GTest::gtest_main)
 gtest_discover_tests(lifetimes_test TEST_PREFIX lifetimes. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)
+add_dependencies(lifetimes_test ferry_cli ferry_agent barriers stale_reader unlaunched_rank)
+
+add_test(NAME lifetimes.firewall COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank>)
+set_tests_properties(lifetimes.firewall PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

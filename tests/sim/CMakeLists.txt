@@ -15,6 +15,7 @@ endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
 
-add_executable(sim_scenarios large_job_test.cpp regressions_test.cpp room_test.cpp stalled_ranks_test.cpp traps_test.cpp)
+add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
+               stalled_ranks_test.cpp traps_test.cpp)
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 add_test(NAME sim.scenarios COMMAND sim_scenarios --gtest_brief=1)

@@ -96,6 +96,14 @@ void Cluster::kill_agent(NodeId node, Duration lingering) {
   end_agent(agent(node), Agent::End::kill, lingering);
 }
 
+void Cluster::kill_group(NodeId node, RankSet wrapped, Duration lingering) {
+  if (!agent(node).is_running()) return;
+  world.trace("FAULT: the process group of n{} is killed, without ranks {:x}", raw(node), wrapped);
+  for (Rank rank : view().layout().ranks_on(node))
+    if (!(wrapped & set_of(rank))) kill(rank);
+  end_agent(agent(node), Agent::End::kill, lingering);
+}
+
 void Cluster::crash(NodeId node, bool reported) {
   if (!agent(node).is_running()) return;
   world.trace("FAULT: n{} crashes{}", raw(node), reported ? "" : ", and nobody is told");

@@ -27,6 +27,8 @@ class Cluster : public Surroundings {
   void stall(Rank rank);  // Outlasts the healing: all that does not need the rank must finish without it.
   // Its ranks go on for `lingering`. The launcher reports both ends.
   void kill_agent(NodeId node, Duration lingering);
+  // The node's process group is killed. The `wrapped` ranks are outside it, and go on for `lingering`.
+  void kill_group(NodeId node, RankSet wrapped, Duration lingering);
   // Agent and ranks at once. Unless `reported`, the launcher died with them.
   void crash(NodeId node, bool reported);
   void restart(NodeId node);  // Does nothing while an agent runs there.

@@ -144,6 +144,9 @@ void Nemesis::inject(Fault fault, NodeId node) {
     case Fault::kill_agent:
       cluster_.kill_agent(node, duration);
       return maybe_restart(node);
+    case Fault::kill_group:
+      cluster_.kill_group(node, set_of(rank) | RankSet(random_.below(1 << 16)), duration);
+      return maybe_restart(node);
     default:
       cluster_.crash(node, !cluster_.config.may_expel_the_living || random_.one_in(2));
       return maybe_restart(node);

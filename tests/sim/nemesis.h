@@ -29,6 +29,7 @@ class Nemesis {
     no_room,
     kill_rank,
     kill_agent,
+    kill_group,  // Wrapped ranks outlive it.
     crash,
     count
   };
