@@ -17,6 +17,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |
+| [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [counters](counters.md) | Reading a job from outside, and what that costs |
 

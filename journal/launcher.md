@@ -12,8 +12,7 @@ A job must leave no process, even when its launcher gets SIGKILL and so runs no 
 We use 1 and 4. A descendant escapes only if it both leaves its group and clears its environment, or if the janitor is
 killed together with the launcher.
 
-The launcher adopts orphans, and appends `node_gone` only when a node's whole group is empty. Mirrors skip the lease on
-that event, and reaping the ranks would not make it true: a rank may be a shell whose child still reads the node's memory.
+The launcher adopts orphans. An empty group does not prove that a node's ranks are dead: see [lifetimes](lifetimes.md).
 
 From start to exit, with a barrier, a reduction and `ferry_finalize` in between, 256 nodes of 16 ranks took 5.3 s and
 1,000 nodes of 4 took 8.5 s. These are single runs on a 32-core machine that was busy with other work (load average 60).
