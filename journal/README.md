@@ -14,6 +14,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
+| [half-failures](half-failures.md) | Nodes that answer pings and move no data |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |

@@ -7,6 +7,7 @@
 
 #include "agent/notices.h"
 #include "memory/witness.h"
+#include "net/descriptor_refusals.h"
 #include "store/embedded.h"
 
 namespace ferry {
@@ -79,12 +80,18 @@ int Agent::run() {
   for (;;) {
     const Instant now = Clock::now();
     file_.memory().header().nameplate.heartbeat.store(now, std::memory_order_relaxed);
+    if (take_descriptor_refusal()) conductor_.on_descriptor_refused();
     conductor_.poll(now);
+    if (conductor_.take_roll_call())
+      for (const auto& lane : lanes_) lane->ring();
     links_.flush();
     acceptor_.tidy(now);
     dialler_.tidy(now);
     reception_.tidy(now);
-    if (const auto status = exit_status(now)) return *status;
+    if (const auto status = exit_status(now)) {
+      end_lanes(*status);
+      return *status;
+    }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : vigil_.next_poll();
     const Instant due = std::min({conductor_.next_poll(), reception_.next_poll(), look_at});
     sleep_until(due, [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
@@ -127,6 +134,17 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
 }
 
+// A lane that is stuck cannot be joined, and may wake at any time. So the process ends around it, as if it were killed.
+void Agent::end_lanes(int status) {
+  for (const auto& lane : lanes_) {
+    if (lane->stop(2s)) continue;
+    spdlog::warn("a lane is stuck, and the agent ends without it");
+    file_.memory().header().expelled = true;
+    std::_Exit(status);
+  }
+  lanes_.clear();
+}
+
 void Agent::on_connection(Fd socket, const Hello& hello) {
   if (hello.to.channel == NodeHeader::kConductor) return links_.adopt(std::move(socket), hello);
   if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
@@ -158,7 +176,7 @@ std::optional<int> Agent::exit_status(Instant now) {
   if (conductor_.is_expelled()) {
     if (leave_at_ == kNever) {
       spdlog::warn("the job has gone on without this node");
-      lanes_.clear();
+      end_lanes(kExpelledStatus);
       leave_at_ = now + 200ms;  // Time for our last word to reach the store.
     }
     return now >= leave_at_ ? std::optional(kExpelledStatus) : std::nullopt;

@@ -27,6 +27,7 @@ class Agent final : public Worker {
   void on_events(const std::vector<Event>& events);
   void on_confirmed(Instant asked);
   void start_lanes(const std::shared_ptr<const View>& view);
+  void end_lanes(int status);
   void on_connection(Fd socket, const Hello& hello);
   void on_rank_exit(std::uint32_t seat);
   void dial_for(Rank rank, DialRequest request);

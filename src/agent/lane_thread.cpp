@@ -17,12 +17,22 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
   links_.on_view(*view);
   guests_.on_view(*view);
   lane_.on_view(std::move(view));
-  thread_ = std::thread([this] { run(); });
+  std::promise<void> end;
+  ended_ = end.get_future();
+  thread_ = std::thread([this, end = std::move(end)]() mutable {
+    run();
+    end.set_value();
+  });
 }
 
 LaneThread::~LaneThread() {
   post([this] { stopping_ = true; });
   thread_.join();
+}
+
+bool LaneThread::stop(Duration patience) {
+  post([this] { stopping_ = true; });
+  return ended_.wait_for(patience) == std::future_status::ready;
 }
 
 void LaneThread::show(std::shared_ptr<const View> view) {

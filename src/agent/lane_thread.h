@@ -1,6 +1,7 @@
 // The shell around one Lane.
 #pragma once
 
+#include <future>
 #include <thread>
 
 #include "agent/worker.h"
@@ -14,6 +15,9 @@ class LaneThread final : public Worker {
   LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log, std::shared_ptr<const View> view,
              Duration spin);
   ~LaneThread() override;
+
+  // Asks the thread to end. Returns false if it has not in time, and then the destructor would wait for it.
+  [[nodiscard]] bool stop(Duration patience);
 
   // From any thread.
   void show(std::shared_ptr<const View> view);
@@ -36,6 +40,7 @@ class LaneThread final : public Worker {
   Guests guests_;
   Lane lane_;
   bool stopping_ = false;
+  std::future<void> ended_;
   std::thread thread_;
 };
 

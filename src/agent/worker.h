@@ -32,6 +32,7 @@ class Worker : public Outbox, protected Links::Listener {
     links_.send(to, message, payload);
   }
   bool congested(NodeId node) final { return links_.congested(node); }
+  std::uint64_t bytes_moved(NodeId node) final { return links_.bytes_moved(node); }
   void wake(Op& op) final { wake_all(op.state); }
   void propose(Event event) final {
     event.author = name_.node;

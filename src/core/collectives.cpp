@@ -4,6 +4,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kFanOut = 8;
+constexpr std::size_t kLargeFrom = 256;  // With less, a message fits the smallest packet that IP must carry.
 
 std::vector<RankRun> read_runs(Bytes bytes) {
   std::vector<RankRun> runs;
@@ -233,6 +234,7 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
 }
 
 void Collectives::send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload) {
+  if (payload.size() >= kLargeFrom) large_receivers_.insert(to);
   outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .acked = id.era, .index = id.team},
                payload);
 }

@@ -11,7 +11,7 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
       join_(join),
       self_(memory.shape().node),
       liveness_(memory, view_, outbox),
-      failover_(memory, view_, liveness_, outbox),
+      failover_(memory, view_, liveness_, paths_, checkup_, outbox),
       room_offers_(memory, heap, view_, outbox),
       collectives_(memory, heap, view_, outbox),
       reported_(memory.shape().seats) {
@@ -43,9 +43,15 @@ void Conductor::on_confirmed(Instant asked) {
 
 void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
   if (!is_member() || !view_.is_live(from)) return;
-  if (message.kind == Kind::ping) liveness_.on_ping(from, message, failover_.may_grant(from), follows_log());
-  if (message.kind == Kind::pong) liveness_.on_pong(from, message);
+  if (message.kind == Kind::ping || message.kind == Kind::pong) paths_.on_ping_or_pong(from, message, outbox_.now());
+  if (message.kind == Kind::ping) on_ping(from, message);
+  if (message.kind == Kind::pong && !paths_.is_blocked(from)) liveness_.on_pong(from, message);
   if (message.kind >= Kind::arrive && message.kind <= Kind::outcome) collectives_.on_message(from, message, payload);
+}
+
+void Conductor::on_ping(NodeId from, const Message& ping) {
+  if (!checkup_.is_unfit() && paths_.may_answer(from))
+    liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log());
 }
 
 void Conductor::on_rank_exit(std::uint32_t seat) {
@@ -65,10 +71,11 @@ void Conductor::poll(Instant now) {
 
   const std::uint64_t lanes_at = lanes_version();
   if (tick) {
+    watch_progress(now);
     std::set<NodeId> partners;
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
-    liveness_.set_partners(partners, now);
+    liveness_.set_partners(partners, now, paths_.on_trial());
   }
   liveness_.poll(now, lanes_at);
   if (tick) failover_.poll(now, now - confirmed_at_ < lease);
@@ -82,6 +89,18 @@ void Conductor::poll(Instant now) {
   // Lanes do not call back, so their progress is polled while it is awaited.
   if (!report_exits() || !lanes_are_current)
     next_poll_ = std::min(next_poll_, now + std::min<Duration>(2ms, lease / 16));
+}
+
+void Conductor::watch_progress(Instant now) {
+  const Duration elapsed = std::min<Duration>(now - std::exchange(watched_at_, now), view_.rules().lease / 4);
+  for (NodeId node : collectives_.take_large_receivers()) paths_.on_large_message(node, now);
+  paths_.poll(now, elapsed);
+  checkup_.poll(now, elapsed);
+  if (paths_.take_new_trials()) checkup_.call_roll(now);
+
+  Nameplate& plate = memory_.header().nameplate;
+  plate.stuck_lane = checkup_.slowest_lane();
+  plate.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
 }
 
 std::uint64_t Conductor::lanes_version() const {

@@ -53,13 +53,17 @@ bool Failover::may_grant(NodeId node) const {
 }
 
 void Failover::poll(Instant now, bool store_is_up) {
-  const bool trusted = trusts_own_hearing(now, store_is_up) && store_is_up;
+  const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
+  const bool trusted = hears && !may_be_at_fault(now);
+  alone_for_good_ |= checkup_.is_hopeless();
   if (alone_for_good_) return expel(self_);
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
-  if (trusted)
-    for (NodeId node : liveness_.watched())
-      if (is_overdue(node, now)) expel(node);
+  if (!hears || paths_.are_mending(now)) return;
+  for (NodeId node : liveness_.watched()) {
+    // Only copies are worth keeping even on a sick node, unless that sickness is why the other is silent.
+    if (is_overdue(node, now) && (trusted || (!paths_.is_blocked(node) && view_.holds_only_copy(self_)))) expel(node);
+  }
 }
 
 // Expelling a node that holds only copies would lose them, so it gets the time to expel us instead.
@@ -71,7 +75,7 @@ bool Failover::is_overdue(NodeId node, Instant now) const {
 // A node that hears fewer than half of its partners is more likely cut off than they are dead.
 bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
   const JobRules& rules = view_.rules();
-  const std::vector<NodeId> partners = liveness_.watched();
+  const std::vector<NodeId> partners = liveness_.partners();
   std::size_t silent = 0, long_silent = 0;
   for (NodeId node : partners) {
     silent += liveness_.is_silent(node, now);
@@ -87,6 +91,17 @@ bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
   }
   // If most partners really are dead, nobody else will say so.
   return doubt_from_ == kNever || (now - doubt_from_ >= rules.expel + rules.lease && silent < partners.size());
+}
+
+// Paths become blocked one after another. A node that is about to lose most of them must not blame the first.
+bool Failover::may_be_at_fault(Instant now) const {
+  const std::vector<NodeId> partners = liveness_.partners();
+  std::size_t silent = 0, stalling = 0;
+  for (NodeId node : partners) {
+    silent += liveness_.is_silent(node, now);
+    stalling += !liveness_.is_silent(node, now) && paths_.is_stalling(node);
+  }
+  return checkup_.is_ailing() || (stalling > 0 && 2 * (silent + stalling) > partners.size());
 }
 
 void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {

@@ -5,14 +5,21 @@
 #include <map>
 #include <set>
 
-#include "core/liveness.h"
+#include "core/checkup.h"
 
 namespace ferry {
 
 class Failover {
  public:
-  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, Outbox& outbox)
-      : memory_(memory), self_(memory.shape().node), view_(view), liveness_(liveness), outbox_(outbox) {}
+  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, const Paths& paths, const Checkup& checkup,
+           Outbox& outbox)
+      : memory_(memory),
+        self_(memory.shape().node),
+        view_(view),
+        liveness_(liveness),
+        paths_(paths),
+        checkup_(checkup),
+        outbox_(outbox) {}
 
   void on_view();
   void add_partners(std::set<NodeId>& partners) const;
@@ -36,6 +43,7 @@ class Failover {
   using Invitation = std::pair<std::uint32_t, Incarnation>;  // The epoch, and the agent that was invited in it.
 
   bool trusts_own_hearing(Instant now, bool store_is_up);
+  bool may_be_at_fault(Instant now) const;
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
   void invite(Rank rank, std::uint32_t epoch, NodeId node);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
@@ -49,6 +57,8 @@ class Failover {
   const NodeId self_;
   const View& view_;
   Liveness& liveness_;
+  const Paths& paths_;
+  const Checkup& checkup_;
   Outbox& outbox_;
   std::vector<Rank> shards_;             // Those that this node leads or is heir to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.

@@ -32,6 +32,7 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   end_loans();
   // Deposed primaries have handed their local writes to the streams by now.
   for (auto& [shard, stream] : streams_) stream.on_view();
+  trials_.on_view();
   context_.inbox.view_version = context_.view->version();
 }
 
@@ -101,7 +102,10 @@ const Replica* Lane::copy_of(ShardId shard) const {
 // ---- Messages ----
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
-  if (!context_.view->is_live(from) || !context_.owns(message.shard)) return;
+  if (!context_.view->is_live(from)) return;
+  if (message.kind == Kind::probe || message.kind == Kind::echo)
+    return trials_.on_message(from, message, payload.bytes());
+  if (!context_.owns(message.shard)) return;
   const auto ask_again = [&](Kind kind) { context_.send(from, reply_to(message, kind)); };
   Holding* mine = holding(message.shard);
   if (mine && mine->placement.epoch != message.epoch) mine = nullptr;
@@ -143,6 +147,7 @@ MutableBytes Lane::landing(NodeId from, const Message& message) {
 }
 
 void Lane::on_reset(NodeId node) {
+  trials_.on_reset(node);
   for (auto& [shard, stream] : streams_) stream.on_reset(node);
   for (auto& [shard, holding] : holdings_)
     if (holding.primary) holding.primary->log().on_reset(node);
@@ -151,6 +156,7 @@ void Lane::on_reset(NodeId node) {
 // ---- Polling ----
 
 bool Lane::poll(Instant now) {
+  trials_.answer_roll_call();
   on_timers(now);
   bool worked = drain_inbox();
   clear_exited_ranks();
@@ -163,7 +169,7 @@ bool Lane::poll(Instant now) {
   }
   worked |= drain_loopback();
   worked |= context_.heap.sweep();
-  if (next_round_ == kNever && (awaits_peers() || !retired_.empty()))
+  if (next_round_ == kNever && (awaits_peers() || trials_.any_open() || !retired_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;
   return worked || has_work();
 }
@@ -242,6 +248,19 @@ void Lane::on_timers(Instant now) {
     if (holding.primary) silent.insert(holding.primary->log().take_silent_node());
   for (NodeId node : silent)
     if (node != kNoNode && node != context_.self) context_.send(node, {.kind = Kind::probe});
+  trials_.on_round(std::bind_front(&Lane::survey, this));
+}
+
+std::map<NodeId, Backlog> Lane::survey(const std::function<std::uint64_t(NodeId)>& before) const {
+  std::map<NodeId, Backlog> backlogs;
+  const auto add = [&](const auto& sender) {
+    const NodeId node = sender.awaited_node();
+    if (node != kNoNode && node != context_.self) sender.add_backlog(before(node), backlogs[node]);
+  };
+  for (const auto& [shard, stream] : streams_) add(stream);
+  for (const auto& [shard, holding] : holdings_)
+    if (holding.primary) add(holding.primary->log());
+  return backlogs;
 }
 
 bool Lane::awaits_peers() const {

@@ -7,6 +7,7 @@
 
 #include "core/mirror.h"
 #include "core/primary.h"
+#include "core/trials.h"
 
 namespace ferry {
 
@@ -52,8 +53,10 @@ class Lane {
   void clear_exited_ranks();
   void on_timers(Instant now);
   bool awaits_peers() const;
+  std::map<NodeId, Backlog> survey(const std::function<std::uint64_t(NodeId)>& before) const;
 
   LaneContext context_;
+  Trials trials_{context_};
   std::unordered_map<ShardId, Stream> streams_;
   std::map<ShardId, Holding> holdings_;
   std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.

@@ -17,6 +17,7 @@ struct LaneLimits {
   std::size_t shard_quota = 32 * MiB;   // What a primary holds for one shard. Beyond it, origins are told to retry.
   std::size_t repair_window = 4 * MiB;
   std::size_t image_bytes = kMaxPayload;
+  std::size_t trial_bytes = 64 * KiB;  // The least in a probe that tries a path. It fills the largest packet.
   std::size_t lend_from = kLendFrom;
   std::size_t unlinked_page = kHugePageBytes;  // Pages that keep their bytes for a borrower when they are discarded.
   Duration holder_patience = 10ms;             // How long a request waits for a stripe before the gate is barred.
@@ -37,6 +38,16 @@ struct Envelope {
   NodeId from;
   Message message;
   Payload payload;
+};
+
+// Some of the requests that one node has yet to answer.
+struct Backlog {
+  std::size_t requests = 0, largest = 0;
+
+  void add(std::size_t bytes) {
+    ++requests;
+    largest = std::max(largest, bytes);
+  }
 };
 
 class LaneContext {
@@ -61,6 +72,7 @@ class LaneContext {
   std::shared_ptr<const View> view;
   std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
+  std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
 
   bool owns(ShardId shard) const {
     return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;

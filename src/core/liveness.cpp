@@ -1,5 +1,7 @@
 #include "core/liveness.h"
 
+#include <utility>
+
 namespace ferry {
 
 // What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
@@ -14,17 +16,23 @@ Liveness::Peer& Liveness::peer(NodeId node) {
   return peer;
 }
 
-void Liveness::set_partners(const std::set<NodeId>& partners, Instant now) {
-  for (auto& [node, known] : peers_)
-    peer(node).watched &= view_.is_live(node) && (partners.contains(node) || is_silent(node, now));
-  for (NodeId node : partners) {
-    if (!view_.is_live(node) || node == memory_.shape().node) continue;
-    Peer& partner = peer(node);
-    if (partner.watched) continue;
-    partner.watched = true;
-    partner.heard_at = partner.connected_at = now;
-    partner.repeat_at = now + overdue_after();
+void Liveness::set_partners(const std::set<NodeId>& partners, Instant now, const std::set<NodeId>& others) {
+  for (auto& [node, known] : peers_) {
+    Peer& current = peer(node);
+    const bool silent = is_silent(node, now);
+    current.watched &= view_.is_live(node) && (partners.contains(node) || others.contains(node) || silent);
+    current.partner &= current.watched && silent;
   }
+  for (const std::set<NodeId>* nodes : {&partners, &others})
+    for (NodeId node : *nodes) {
+      if (!view_.is_live(node) || node == memory_.shape().node) continue;
+      Peer& wanted = peer(node);
+      wanted.partner |= nodes == &partners;
+      if (std::exchange(wanted.watched, true)) continue;
+      wanted.heard_at = wanted.connected_at = now;
+      wanted.has_connected = false;
+      wanted.repeat_at = now + overdue_after();
+    }
 }
 
 void Liveness::poll(Instant now, std::uint64_t lanes_version) {
@@ -56,7 +64,9 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
 
 void Liveness::ping(NodeId node, Instant now, bool repeat) {
   const std::uint64_t time = now.time_since_epoch().count();
-  outbox_.send(node, {.kind = Kind::ping, .attempt = repeat, .index = time}, {});
+  outbox_.send(node,
+               {.kind = Kind::ping, .epoch = peer(node).stalled, .attempt = repeat, .acked = examining_, .index = time},
+               {});
 }
 
 void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log) {
@@ -69,6 +79,7 @@ void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool fo
   if (grant) pinger.granted_at = now;
   outbox_.send(from,
                {.kind = Kind::pong,
+                .epoch = pinger.stalled,
                 .attempt = ping.attempt,
                 .sequence = pinger.must_have_seen,
                 .acked = follows_log,
@@ -83,6 +94,7 @@ void Liveness::on_pong(NodeId from, const Message& pong) {
   if (asked > now || asked < Instant{}) return;
   if (is_datagram(pong) && asked <= ponger.answered) return;  // A replay is no sign of life.
   if (!is_datagram(pong)) ponger.connected_at = now;
+  ponger.has_connected |= !is_datagram(pong);
   ponger.answered = std::max(ponger.answered, asked);
   if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
   ponger.heard_at = now;
@@ -104,6 +116,19 @@ bool Liveness::is_steady(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched && found->second.follows_log &&
          now >= found->second.steady_from && silence(node, now) < view_.rules().lease / 2;
+}
+
+bool Liveness::is_connected(NodeId node, Instant now) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.has_connected &&
+         now - found->second.connected_at < view_.rules().lease / 2;
+}
+
+std::vector<NodeId> Liveness::partners() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_)
+    if (peer.partner) nodes.push_back(node);
+  return nodes;
 }
 
 std::vector<NodeId> Liveness::watched() const {

@@ -25,7 +25,11 @@ class Liveness {
       : memory_(memory), view_(view), outbox_(outbox) {}
 
   // Partners are pinged. One that falls silent stays a partner until it answers or fails.
-  void set_partners(const std::set<NodeId>& partners, Instant now);
+  // The `others` are watched in the same way, but say nothing about this node's own hearing.
+  void set_partners(const std::set<NodeId>& partners, Instant now, const std::set<NodeId>& others = {});
+  // What pings and pongs tell their receivers on behalf of Paths.
+  void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
+  void set_examining(bool examining) { examining_ = examining; }
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
   void on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log);
@@ -37,18 +41,22 @@ class Liveness {
 
   Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
   bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= view_.rules().lease; }
-  bool is_steady(NodeId node, Instant now) const;  // It has answered for a while, and follows the log.
+  bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
+  bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
   std::vector<NodeId> watched() const;
+  std::vector<NodeId> partners() const;  // Those of the watched that are, or were when they fell silent.
 
  private:
   struct Peer {
     Incarnation incarnation;
-    bool watched = false, follows_log = false;
+    bool watched = false, partner = false, follows_log = false;
+    std::uint32_t stalled = 0;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     Instant repeat_at;
-    Instant answered;          // The time in the newest ping that it has answered.
-    Instant connected_at;      // When it last answered over the connection.
-    std::uint64_t met_in = 0;  // A view in which this agent of the node had joined.
+    Instant answered;            // The time in the newest ping that it has answered.
+    Instant connected_at;        // When it last answered over the connection.
+    bool has_connected = false;  // Otherwise that is when we began to watch it.
+    std::uint64_t met_in = 0;    // A view in which this agent of the node had joined.
     std::uint64_t must_have_seen = 0;
     Instant offer_until;  // A lease from it, which waits for the lanes to reach offer_version.
     std::uint64_t offer_version = 0;
@@ -61,6 +69,7 @@ class Liveness {
   const View& view_;
   Outbox& outbox_;
   std::map<NodeId, Peer> peers_;
+  bool examining_ = false;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };

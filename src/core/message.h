@@ -14,8 +14,10 @@ enum class Kind : std::uint32_t {
   log_begin,   // A repair begins, of a copy that takes `sequence` bytes.
   log_filter,  // In a repair: `origin` is applied up to `sequence`. The payload holds its SavedResults.
   log_end,     // The repair is complete.
-  probe,       // Ignored. It makes a connection that the other end has forgotten fail.
+  probe,       // It makes a connection that the other end has forgotten fail. A payload is sent back in an echo.
   ping,        // `index` is the sender's time. `attempt` is set in a repeat, and in the pong to one.
+               // `acked` is set if the sender is examining itself, and wants the path to it tried. In pings and pongs,
+               // `epoch` is for how many sixteenths of a lease the sender's trial of that path has stood still.
   arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
   query,       // Has that round finished? The payload may list a group's members. In all three, `acked` is the era.
   outcome,     // It has. The payload is a Tally and values.
@@ -25,6 +27,7 @@ enum class Kind : std::uint32_t {
   retry,      // A request of this `attempt` was dropped. Send everything again, later.
   logged,     // The mirror has applied the log up to `index`. The payload lists entries that it had no room for.
   log_retry,  // As retry, for the log.
+  echo,       // The payload of a probe.
   pong,       // `index` is the ping's. If result.value is set, a lease for whoever has seen view `sequence`.
               // `acked` is set if the sender's lanes are following the event log.
 };

@@ -21,6 +21,8 @@ class Outbox {
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;
+  // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.
+  virtual std::uint64_t bytes_moved(NodeId) { return 0; }
 
   virtual void wake(Op& op) = 0;
 

@@ -15,6 +15,7 @@ class ShardLog {
     Message message;
     Payload payload;
     StripeSet stripes = 0;
+    std::uint64_t round = 0;  // LaneContext::round when it was appended.
   };
 
   ShardLog(LaneContext& context, ShardId shard, const Placement& placement)
@@ -25,6 +26,7 @@ class ShardLog {
   std::size_t weight() const { return weight_; }
 
   void append(Entry entry) {
+    entry.round = context_.round;
     entry.message.shard = shard_;
     entry.message.epoch = epoch_;
     entry.message.index = end() + 1;
@@ -67,6 +69,11 @@ class ShardLog {
   // As Stream::take_silent_node.
   NodeId take_silent_node() {
     return !std::exchange(heard_, entries_.empty()) && !entries_.empty() ? mirror_ : kNoNode;
+  }
+  NodeId awaited_node() const { return mirror_; }
+  void add_backlog(std::uint64_t before, Backlog& backlog) const {
+    for (auto entry = entries_.begin(); entry != entries_.end() && entry->round < before; ++entry)
+      backlog.add(entry->payload.bytes().size());
   }
 
  private:

@@ -116,6 +116,7 @@ void Stream::transmit(Request& request) {
   const Action& action = request.work.action;
   const bool is_get = action.verb == Verb::get;
   if (is_get) request.tag = ++last_tag_;
+  if (request.round == 0) request.round = context_.round;
   // Our own primary may log the staged bytes themselves: it needs them only until the write is durable.
   const Bytes payload = request.work.payload;
   context_.send(placement_.primary,
@@ -195,6 +196,13 @@ void Stream::on_alarm(Instant now) {
 NodeId Stream::take_silent_node() {
   const bool waiting = can_send() && !(writes_.empty() && gets_.empty());
   return !std::exchange(heard_, !waiting) && waiting ? placement_.primary : kNoNode;
+}
+
+void Stream::add_backlog(std::uint64_t before, Backlog& backlog) const {
+  for (const Requests* sent : {&writes_, &gets_})
+    for (const Request& request : *sent)
+      if (request.round != 0 && request.round < before)
+        backlog.add(std::max(request.work.payload.size(), request.work.landing.size()));
 }
 
 void Stream::on_reply(NodeId from, const Message& reply, Bytes payload) {

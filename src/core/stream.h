@@ -43,6 +43,9 @@ class Stream {
   }
   // The node that has left this stream waiting since the last call, if any.
   NodeId take_silent_node();
+  // The node that must answer what has been sent, if any; and those requests that were first sent before a round.
+  NodeId awaited_node() const { return placement_.phase == Phase::serving ? placement_.primary : kNoNode; }
+  void add_backlog(std::uint64_t before, Backlog& backlog) const;
 
  private:
   // One request on the wire, and the ops that ride on it: accumulates merged into it, or gets of the same range.
@@ -51,6 +54,7 @@ class Stream {
     std::vector<Work> riders;
     std::uint64_t sequence = 0;  // A write's own number, or the last that a get must see.
     std::uint64_t tag = 0;       // Names a get; new each time it is sent, so that a late reply matches nothing.
+    std::uint64_t round = 0;     // LaneContext::round when it was first sent.
     std::uint64_t acked = 0;     // As of when it got its `sequence`.
     bool was_blocked = false;
     Payload unmerged;  // The leader's own terms, once it has riders. Kept only where a write can be put off.

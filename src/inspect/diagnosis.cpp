@@ -52,6 +52,7 @@ class Detective {
   std::string trouble_of(std::uint32_t node) const {
     const Health health = health_of(job_, node);
     if (health == Health::failed) return "which has failed";
+    if (health == Health::half_failed) return "which is half-failed: " + ailment_of(job_.nodes.at(node));
     return fmt::format("whose agent is {}", kHealthNames[raw(health)]);
   }
 
@@ -140,8 +141,15 @@ Health health_of(const Snapshot& job, std::uint32_t node) {
   if (agent == NodeReport::Agent::expelled) return Health::failed;
   if (agent != NodeReport::Agent::running)
     return agent == NodeReport::Agent::stopped ? Health::stopped : Health::stalled;
+  if (report != job.nodes.end() && report->second.ailment != Ailment::none) return Health::half_failed;
   if (job.view.absent_nodes.contains(node)) return Health::joining;
   return report != job.nodes.end() ? Health::up : Health::unseen;
+}
+
+std::string ailment_of(const NodeReport& node) {
+  if (node.ailment == Ailment::stuck_lane) return fmt::format("its lane {} is stuck", node.stuck_lane);
+  if (node.ailment == Ailment::no_descriptors) return "it has no descriptors for connections (see ulimit -n)";
+  return fmt::format("pings pass, but large messages to or from {} do not", named("node", node.no_data_with));
 }
 
 ShardState state_of(const ShardReport& shard) {

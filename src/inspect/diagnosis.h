@@ -8,9 +8,10 @@
 namespace ferry::inspect {
 
 // Unseen: a member of the job, but on a machine that was not asked or did not answer.
-enum class Health { up, unseen, joining, stopped, stalled, failed };
-inline constexpr std::array kHealthNames{"up", "unseen", "joining", "stopped", "stalled", "failed"};
+enum class Health { up, unseen, joining, half_failed, stopped, stalled, failed };
+inline constexpr std::array kHealthNames{"up", "unseen", "joining", "half-failed", "stopped", "stalled", "failed"};
 Health health_of(const Snapshot& job, std::uint32_t node);
+std::string ailment_of(const NodeReport& node);  // Why it is half-failed: "its lane 1 is stuck".
 
 enum class ShardState { moved, unprotected, repairing, orphaned, lost };
 inline constexpr std::array kShardStateNames{"moved", "unprotected", "repairing", "orphaned", "lost"};

@@ -54,6 +54,10 @@ class NodeReader {
     report_.agent = header.expelled ? expelled : is_stopped ? stopped : is_late ? stalled : running;
     report_.allowance_bytes = header.allowance.get();
     report_.spare_bytes = header.spare.get();
+    report_.ailment = header.nameplate.ailment;
+    report_.stuck_lane = header.nameplate.stuck_lane;
+    for (std::uint32_t node = 0; node < shape_.nodes; ++node)
+      if (memory_.entry(NodeId{node}).blocked) report_.no_data_with.insert(node);
     Counts& counts = report_.counts;
     counts.agent_cpu_ns = cpu_ns_of(header.agent_pid);
     for (const Inbox& inbox : header.inboxes) {

@@ -102,6 +102,9 @@ struct NodeReport {
   std::int32_t pid = 0;
   Agent agent{};
   double age = 0, silent = 0;  // Since the agent started, and since its main thread last ran.
+  Ailment ailment{};
+  std::uint32_t stuck_lane = 0;
+  Ranks no_data_with;  // Nodes that answer its pings, while no data moves.
   std::vector<RankReport> ranks;
   std::vector<Waiter> waiters;
   std::vector<HeldStripes> held_stripes;
@@ -114,9 +117,9 @@ struct NodeReport {
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ranks, waiters, held_stripes, repairs,
-                                   copies, allowance_bytes, spare_bytes, counts, mirror_backlog, hot, damaged,
-                                   damaged_log_records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with, ranks,
+                                   waiters, held_stripes, repairs, copies, allowance_bytes, spare_bytes, counts,
+                                   mirror_backlog, hot, damaged, damaged_log_records)
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;

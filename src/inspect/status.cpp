@@ -16,11 +16,30 @@ using Json = nlohmann::ordered_json;
 constexpr std::array kRankStateNames{"starting", "running", "stopped", "finalised", "exited"};
 constexpr std::array kWaitNames{"read", "write", "stripes", "mutex", "collective"};
 
+// Those between two nodes that are otherwise well, each once.
+Lines blocked_path_lines(const Snapshot& job) {
+  std::map<std::uint32_t, Ranks> paths;
+  for (const auto& [id, node] : job.nodes)
+    for (std::uint32_t other : node.no_data_with)
+      if (std::max(health_of(job, id), health_of(job, other)) <= Health::unseen)
+        paths[std::min(id, other)].insert(std::max(id, other));
+  Lines lines;
+  for (const auto& [id, others] : paths)
+    lines.push_back(
+        fmt::format("pings pass between node {} and {}, but large messages do not", id, named("node", others)));
+  return lines;
+}
+
 Lines node_lines(const Snapshot& job) {
   std::map<Health, Ranks> groups;
   for (std::uint32_t node = 0; node < job.view.nodes; ++node) groups[health_of(job, node)].insert(node);
   Lines lines;
   for (const auto& [health, nodes] : groups) {
+    if (health == Health::half_failed) {
+      for (std::uint32_t id : nodes)
+        lines.push_back(fmt::format("node {} is half-failed: {}", id, ailment_of(job.nodes.at(id))));
+      continue;
+    }
     if (health != Health::stopped && health != Health::stalled) {
       lines.push_back(fmt::format("{} {}: {}{}", nodes.size(), kHealthNames[raw(health)], list_of(nodes),
                                   health == Health::unseen ? " (members of the job, but with no report here)" : ""));
@@ -32,6 +51,7 @@ Lines node_lines(const Snapshot& job) {
                                   node.host, kHealthNames[raw(health)], time_of(node.silent)));
     }
   }
+  std::ranges::copy(blocked_path_lines(job), std::back_inserter(lines));
   return lines;
 }
 
@@ -184,6 +204,8 @@ Json status_json(const Snapshot& job, double least_wait) {
     if (!job.nodes.contains(id)) continue;
     const NodeReport& node = job.nodes.at(id);
     nodes.back().update({{"host", node.host}, {"pid", node.pid}, {"silent_seconds", node.silent}});
+    if (node.ailment != Ailment::none) nodes.back()["ailment"] = ailment_of(node);
+    if (!node.no_data_with.empty()) nodes.back()["no_data_with"] = node.no_data_with;
     for (const RankReport& rank : node.ranks)
       if (!job.view.failed_ranks.contains(rank.rank))
         ranks.push_back(

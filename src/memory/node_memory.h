@@ -21,6 +21,7 @@ struct Inbox {
   alignas(64) OpStack ops;
   std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
+  std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
   Counter requests_served, bytes_sent, bytes_received, merges, retries;
   MirrorLag mirror_lag;
 };
@@ -64,6 +65,10 @@ struct NodeEntry {
   std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;  // A NodeState, for observers.
+  std::atomic<bool> blocked;        // For observers: it answers pings, but no data moves between it and this node.
+  // A bit for each lane (core/trials.h). The conductor and the lane both set the first, and only the lane clears it.
+  // The lane sets the second, and the conductor clears it.
+  std::atomic<std::uint32_t> on_trial, moved;
 };
 
 struct NodeShape {
@@ -83,12 +88,13 @@ struct NodeHeader {
   std::uint32_t ample_cores;  // The machine's cores, if the job has one for each of its ranks and lanes there. Else 0.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
-  std::atomic<bool> unprotected;        // Some RankEntry says so.
-  std::atomic<std::uint32_t> exits;     // Seats that have `exited` set.
-  std::atomic<std::uint32_t> failures;  // As View::failures, before any rank can learn of one.
-  std::atomic<Instant> member_until;    // Until then, no collective will complete without this node.
-  Counter allowance;                    // What FERRY_MEMORY still lets the node take.
-  Counter spare;                        // What the machine could still give it, when last measured.
+  std::atomic<bool> unprotected;         // Some RankEntry says so.
+  std::atomic<std::uint32_t> exits;      // Seats that have `exited` set.
+  std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
+  std::atomic<Instant> member_until;     // Until then, no collective will complete without this node.
+  std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
+  Counter allowance;                     // What FERRY_MEMORY still lets the node take.
+  Counter spare;                         // What the machine could still give it, when last measured.
   Counter failovers, shards_at_risk;
   Counter damaged_log_records;         // Between this node and the event log, either way.
   std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.

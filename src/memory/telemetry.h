@@ -29,6 +29,9 @@ class Label {
   std::atomic<char> letters_[kRoom];
 };
 
+// Why an agent that runs has stopped answering pings.
+enum class Ailment : std::uint32_t { none, stuck_lane, no_descriptors, moves_no_data };
+
 // Written by the agent's main thread. It opens the node's memory, so that every version of ferry finds `layout`.
 struct Nameplate {
   std::atomic<std::uint64_t> layout;  // NodeMemory::kLayout, once the rest is valid.
@@ -38,6 +41,8 @@ struct Nameplate {
   Duration lease;
   alignas(64) std::atomic<Instant> heartbeat;  // Many times in each lease.
   Counter view_version;
+  std::atomic<Ailment> ailment;
+  std::atomic<std::uint32_t> stuck_lane;
 };
 
 enum class CallKind : std::uint8_t { get, put, accumulate, atomic, wait, flush };

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "net/socket.h"
+#include "net/tcp_progress.h"
 
 namespace ferry {
 namespace {
@@ -153,6 +154,11 @@ void Links::transmit(Connection& connection, Bytes tail, bool lent) {
   const bool full = connection.queue.size() > 0;
   if (std::exchange(connection.full, full) != full)
     poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+std::uint64_t Links::bytes_moved(NodeId node) {
+  const auto& dialled = peers_[node].dialled;
+  return dialled ? tcp_bytes_moved(dialled->socket.get()) : 0;
 }
 
 bool Links::congested(NodeId node) {

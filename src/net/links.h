@@ -43,6 +43,7 @@ class Links {
   // As Outbox::send and Outbox::congested. Small messages wait for flush, so that many share a system call.
   void send(NodeId to, const Message& message, Bytes payload);
   bool congested(NodeId node);
+  std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
 

@@ -10,6 +10,8 @@
 #include <memory>
 #include <sstream>
 
+#include "net/descriptor_refusals.h"
+
 namespace ferry {
 namespace {
 
@@ -52,7 +54,10 @@ Endpoint local_endpoint(int fd) {
 
 Fd dial_tcp(Endpoint to) {
   Fd fd(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
-  if (!fd) return {};
+  if (!fd) {
+    note_descriptor_refusal();
+    return {};
+  }
   enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
   const sockaddr_in address = address_of(to);
   if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0 && errno != EINPROGRESS)
@@ -64,6 +69,7 @@ Fd accept_tcp(int listener) {
   for (;;) {
     Fd fd(accept4(listener, nullptr, nullptr, kSocketFlags));
     if (fd) enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
+    if (!fd) note_descriptor_refusal();
     if (fd || (errno != ECONNABORTED && errno != EINTR)) return fd;
   }
 }

@@ -34,8 +34,9 @@ Instant AgentThread::now() { return agent_.machine().watch.read(around_.world.no
 void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
+  const bool may_ride = message.kind != Kind::pong && message.kind != Kind::echo;  // A real echo is too large for that.
   if (is_reply(message.kind) && !is_datagram(message))
-    return around_.network.reply(port, to, message, payload, message.kind != Kind::pong);
+    return around_.network.reply(port, to, message, payload, may_ride);
 
   Port* listener = nullptr;  // The agent that this thread believes to be there.
   for (const auto& agent : around_.machines[raw(to)].agents)
@@ -81,6 +82,7 @@ LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, i
   port.file = {agent.mapping.base(), NodeMemory::bytes_needed(agent.memory.shape())};
   LaneLimits limits = around_.config.limits;
   limits.lend_from = limits.unlinked_page = 1;
+  limits.trial_bytes = 2 * KiB;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }
 
@@ -146,7 +148,10 @@ void ConductorThread::step() {
     for (LaneThread& lane : agent_.lanes) lane.ring();
   }
   const Time arrival = around_.network.receive(port, *this);
+  if (around_.network.take_refusal(agent_.node)) conductor_->on_descriptor_refused();
   conductor_->poll(now());
+  if (conductor_->take_roll_call())
+    for (LaneThread& lane : agent_.lanes) lane.ring();
   if (conductor_->is_member() && std::exchange(offered_version_, view().version()) != view().version()) {
     const auto copy = std::make_shared<const View>(view());
     for (LaneThread& lane : agent_.lanes) lane.offer(copy);

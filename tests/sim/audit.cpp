@@ -129,6 +129,13 @@ std::string Cluster::what_is_unsettled() {
   return "";
 }
 
+void Cluster::require_no_hang() {
+  const auto waits = [](Process& process) { return !process.is_halted() && !process.is_idle(); };
+  run_until([&] { return std::ranges::none_of(processes, waits); }, 4 * config.rules.expel + 100 * kLease);
+  for (Process& process : processes)
+    if (waits(process)) world.require(false, "rank {} hangs in {}", raw(process.rank), process.what_it_waits_for());
+}
+
 void Cluster::finish() {
   heal();
   const auto settle = [this] {

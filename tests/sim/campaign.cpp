@@ -125,12 +125,14 @@ class Programs {
   std::set<SegmentId> sealed_;
 };
 
-// Trouble on one node costs no mirrored memory, and no other node its ranks. Of two, nobody can tell which it was.
-void require_contained(Cluster& cluster, NodeId victim) {
+// Trouble on one node costs no mirrored memory, and no other node its ranks. Of two, nobody can tell which it was;
+// nor if it lay between the node and one `peer`.
+void require_contained(Cluster& cluster, NodeId victim, NodeId peer = kNoNode) {
   const View& view = cluster.view();
   cluster.world.require(view.failures() <= 1, "one fault made {} nodes fail", view.failures());
   for (const Process& process : cluster.processes) {
-    const bool spared = view.layout().home(process.rank) != victim && cluster.nodes() > 2;
+    const NodeId home = view.layout().home(process.rank);
+    const bool spared = home != victim && home != peer && cluster.nodes() > 2;
     cluster.world.require(!spared || view.failed_at(process.rank) == 0, "rank {} failed for another's fault",
                           raw(process.rank));
     cluster.world.require(view.placement(shard_of(process.rank, false)).phase != Phase::lost,
@@ -159,6 +161,15 @@ void add_up(Cluster& cluster, Coverage& total) {
     }
 }
 
+// The job must get to its end even if the fault never does.
+void run_with_half_failure(Cluster& cluster, Duration length) {
+  const HalfFailure fault = schedule_half_failure(cluster, length);
+  cluster.world.run_for(length);
+  cluster.require_no_hang();
+  cluster.finish();
+  require_contained(cluster, fault.node, fault.peer);
+}
+
 }  // namespace
 
 std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
@@ -176,6 +187,11 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage&
   std::optional<Nemesis> nemesis;
   const NodeId victim =
       config.may_expel_the_living && random.one_in(5) ? schedule_single_fault(cluster, length) : kNoNode;
+  if (victim == kNoNode && config.may_expel_the_living && random.one_in(5)) {
+    run_with_half_failure(cluster, length);
+    add_up(cluster, coverage);
+    return cluster.world.violation();
+  }
   if (victim == kNoNode) nemesis.emplace(cluster, length);
   cluster.world.run_for(length);
   cluster.finish();

@@ -66,6 +66,30 @@ void Cluster::isolate(NodeId node, Duration duration) {
     if (other != node) cut(node, other, duration), cut(other, node, duration);
 }
 
+void Cluster::half_fail(NodeId node, Half how, Duration duration, Reach reach) {
+  constexpr const char* kHow[] = {"loses large messages", "damages large messages", "has no descriptors",
+                                  "has a stuck lane"};
+  world.trace("FAULT: n{} {} for {} ms (out {}, in {}, peer {}, own dials {})", raw(node), kHow[raw(how)],
+              duration / 1.0ms, reach.out, reach.in, int(raw(reach.peer)), !reach.spares_own_dials);
+  if (how == Half::stuck_lane)
+    return agent(node).lanes[world.random.below(config.rules.lanes)].pause_until(world.now() + duration);
+  const auto set = [=, this](bool sick) {
+    if (how == Half::no_descriptors) return network.deny_descriptors(node, sick);
+    using enum Network::Large;
+    const Network::Large fate = !sick ? passes : how == Half::loses_large ? vanishes : is_damaged;
+    for (NodeId other{0}; raw(other) < nodes(); other = NodeId{raw(other) + 1}) {
+      if (reach.peer != kNoNode && other != reach.peer) continue;
+      if (reach.out) network.treat_large(other, node, true, fate);
+      if (reach.in) network.treat_large(other, node, false, fate);
+      if (reach.spares_own_dials) continue;
+      if (reach.out) network.treat_large(node, other, false, fate);
+      if (reach.in) network.treat_large(node, other, true, fate);
+    }
+  };
+  set(true);
+  world.after(duration, [=] { set(false); });
+}
+
 void Cluster::kill(Rank rank) {
   if (process(rank).is_halted()) return;
   world.trace("FAULT: rank {} is gone", raw(rank));

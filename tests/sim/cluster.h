@@ -23,6 +23,16 @@ class Cluster : public Surroundings {
   void pause(NodeId node, Duration duration);  // The agent and the ranks.
   void cut(NodeId from, NodeId to, Duration duration);
   void isolate(NodeId node, Duration duration);
+  // Pings pass through all of these. The first two harm what goes `out` of the node, `in`, or both; to and from `peer`,
+  // or else all others. kForGood outlasts any story, but not `finish`.
+  enum class Half { loses_large, damages_large, no_descriptors, stuck_lane };
+  struct Reach {
+    bool out = true, in = true;
+    NodeId peer = kNoNode;
+    bool spares_own_dials = false;  // As a rule about its port would.
+  };
+  static constexpr Duration kForGood = 10000 * kLease;
+  void half_fail(NodeId node, Half how, Duration duration, Reach reach);
   void kill(Rank rank);
   void stall(Rank rank);  // Outlasts the healing: all that does not need the rank must finish without it.
   // Its ranks go on for `lingering`. The launcher reports both ends.
@@ -35,6 +45,9 @@ class Cluster : public Surroundings {
 
   // Ends every fault, demands that the job finishes and every shard is home and mirrored, and audits what is left.
   void finish();
+
+  // Demands, with the faults still there, that no rank waits for good.
+  void require_no_hang();
 
   Model model{world};
   std::deque<Process> processes;

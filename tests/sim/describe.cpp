@@ -20,10 +20,10 @@ std::string describe(const Placement& placement) {
 std::string describe(const Message& message) {
   constexpr const char* kKinds[] = {"write",   "get",   "log_write", "log_begin", "log_filter", "log_end",
                                     "probe",   "ping",  "arrive",    "query",     "outcome",    "data",
-                                    "durable", "retry", "logged",    "log_retry", "pong"};
+                                    "durable", "retry", "logged",    "log_retry", "echo",       "pong"};
   const char* kind = raw(message.kind) < std::size(kKinds) ? kKinds[raw(message.kind)] : "message";
   if (is_datagram(message)) kind = message.kind == Kind::ping ? "repeated ping" : "pong to a repeat";
-  if (message.kind == Kind::ping || message.kind == Kind::probe) return kind;
+  if (message.kind == Kind::ping || message.kind == Kind::probe || message.kind == Kind::echo) return kind;
   if (message.kind == Kind::pong)
     return fmt::format("{}, lease {} after view {}", kind, message.result.value, message.sequence);
   if (message.kind >= Kind::arrive && message.kind <= Kind::outcome)

@@ -2,6 +2,33 @@
 
 namespace ferry::sim {
 
+namespace {
+
+Cluster::Half any_half_failure(Random& random) {
+  using enum Cluster::Half;
+  return random.one_of({loses_large, loses_large, damages_large, no_descriptors, stuck_lane});
+}
+
+Cluster::Reach any_reach(Cluster& cluster) {
+  Random& random = cluster.world.random;
+  const std::uint32_t ways = random.between(1, 3);
+  return {(ways & 1) != 0, (ways & 2) != 0, random.one_in(4) ? NodeId{random.below(cluster.nodes())} : kNoNode,
+          random.one_in(3)};
+}
+
+}  // namespace
+
+HalfFailure schedule_half_failure(Cluster& cluster, Duration length) {
+  Random& random = cluster.world.random;
+  const NodeId node{random.below(cluster.nodes())};
+  const Cluster::Half how = any_half_failure(random);
+  const Cluster::Reach reach = any_reach(cluster);
+  const Duration duration = random.one_in(2) ? Cluster::kForGood : random.up_to(20 * kLease);
+  cluster.world.after(kLease / 2 + random.up_to(length / 2),
+                      [=, &cluster] { cluster.half_fail(node, how, duration, reach); });
+  return {node, how <= Cluster::Half::damages_large ? reach.peer : kNoNode};
+}
+
 NodeId schedule_single_fault(Cluster& cluster, Duration length) {
   Random& random = cluster.world.random;
   const NodeId node{random.below(cluster.nodes())};
@@ -139,6 +166,11 @@ void Nemesis::inject(Fault fault, NodeId node) {
       world_.trace("FAULT: n{} has no memory to spare for {} ms", raw(node), duration / 1.0ms);
       cluster_.machines[raw(node)].full_until = world_.now() + duration;
       return;
+    case Fault::half_fail: {
+      const Duration rest = std::max<Duration>(end_ - world_.now(), 1ns);
+      const Cluster::Half how = any_half_failure(random_);
+      return cluster_.half_fail(node, how, random_.one_in(2) ? rest : duration, any_reach(cluster_));
+    }
     case Fault::kill_rank:
       return cluster_.kill(rank);
     case Fault::kill_agent:

@@ -9,6 +9,12 @@ namespace ferry::sim {
 // Instead of a Nemesis: one fault, of any length, on one node. Returns that node.
 NodeId schedule_single_fault(Cluster& cluster, Duration length);
 
+// The same for a half-failure, which may never heal. The node is sick toward all its peers, or toward `peer` alone.
+struct HalfFailure {
+  NodeId node, peer;
+};
+HalfFailure schedule_half_failure(Cluster& cluster, Duration length);
+
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, Duration length);
@@ -27,6 +33,7 @@ class Nemesis {
     partition,
     store_down,
     no_room,
+    half_fail,
     kill_rank,
     kill_agent,
     kill_group,  // Wrapped ranks outlive it.

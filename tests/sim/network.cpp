@@ -22,13 +22,13 @@ void Network::unlink(Bytes pages) {
 void Network::request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload) {
   auto& connection = from.dialled[raw(to)];
   if (!connection) {
-    const bool heard = listener != nullptr && !listener->closed;
+    const bool heard = listener != nullptr && !listener->closed && has_descriptor(from.node) && has_descriptor(to);
     connection = std::make_shared<Connection>(&from, heard ? listener : nullptr, to);
     connection->broken = !heard;
     if (heard) listener->accepted.push_back(connection);
   }
   if (connection->broken) return notify(*connection);
-  push(connection->requests, from, *connection->acceptor, message, payload);
+  if (carries(connection, false, payload)) push(connection->requests, from, *connection->acceptor, message, payload);
 }
 
 void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride) {
@@ -37,10 +37,28 @@ void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload
   if (const auto& carrier = from.dialled[raw(to)];
       may_ride && !message.lent && carrier && carrier->acceptor == connection->dialler && world_.random.one_in(4)) {
     carrier->carried_for = connection;
-    return carrier->broken ? notify(*carrier) : push(carrier->requests, from, *carrier->acceptor, message, payload);
+    if (carrier->broken) return notify(*carrier);
+    if (carries(carrier, false, payload)) push(carrier->requests, from, *carrier->acceptor, message, payload);
+    return;
   }
+  if (!carries(connection, true, payload)) return;
   push(connection->replies, from, *connection->dialler, message, payload);
   if (message.lent && std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
+}
+
+bool Network::carries(const std::shared_ptr<Connection>& connection, bool is_reply, Bytes payload) {
+  const Large fate = large_[raw(connection->dialler->node)][raw(connection->to)][is_reply];
+  if (connection->jammed[is_reply]) return false;
+  if (fate == Large::passes || payload.size() < kLargePayload) return true;
+  connection->jammed[is_reply] = true;
+  const Duration delay = fate == Large::vanishes ? config_.rules.lease * 3 / 2 : config_.latency;
+  world_.after(delay, [=, this] { sever(*connection, !is_reply || fate == Large::is_damaged); });
+  return false;
+}
+
+bool Network::has_descriptor(NodeId node) {
+  refused_[raw(node)] |= denied_[raw(node)];
+  return !denied_[raw(node)];
 }
 
 void Network::send_datagram(const Port& from, Port& to, const Message& message) {
@@ -149,6 +167,8 @@ void Network::back_off(NodeId from, NodeId to, Duration duration) {
 }
 
 void Network::heal() {
+  std::memset(large_, 0, sizeof large_);
+  std::ranges::fill(denied_, false);
   for (auto& row : resend_at_) std::ranges::fill(row, Time{});
   std::memset(cuts_, 0, sizeof cuts_);
   for (auto& row : extra_) std::ranges::fill(row, Duration{});

@@ -28,7 +28,8 @@ struct Connection {
   NodeId to;
   std::deque<Packet> requests, replies;
   bool broken = false;
-  Time reset_at = kForever;               // When the dialler learns that it is broken.
+  bool jammed[2] = {};       // For requests and for replies: nothing more arrives, and it is about to time out.
+  Time reset_at = kForever;  // When the dialler learns that it is broken.
   std::weak_ptr<Connection> carried_for;  // Whose replies have been among its requests.
   bool acceptor_knows = false;            // That it is broken, once it has read what is left.
 };
@@ -75,10 +76,22 @@ class Network {
   // Holds up connections and not datagrams, as TCP's back-off does after losses.
   void back_off(NodeId from, NodeId to, Duration duration);
   void slow_down(NodeId from, NodeId to, Duration extra) { extra_[raw(from)][raw(to)] = extra; }
+  // Half-failures. A payload of kLargePayload or more either holds up its connection until that times out, as in an MTU
+  // black hole, or is damaged, which ends the connection at once.
+  static constexpr std::size_t kLargePayload = 100;
+  enum class Large { passes, vanishes, is_damaged };
+  void treat_large(NodeId dialler, NodeId acceptor, bool replies, Large fate) {
+    large_[raw(dialler)][raw(acceptor)][replies] = fate;
+  }
+  // The node keeps the connections that it has, and gets no more.
+  void deny_descriptors(NodeId node, bool denied) { denied_[raw(node)] = denied; }
+  bool take_refusal(NodeId node) { return std::exchange(refused_[raw(node)], false); }
   void heal();
 
  private:
   void push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload);
+  bool carries(const std::shared_ptr<Connection>& connection, bool is_reply, Bytes payload);
+  bool has_descriptor(NodeId node);
   void sever(Connection& connection, bool noticed);
   void notify(Connection& connection);
   bool is_cut(NodeId from, NodeId to) const { return cuts_[raw(from)][raw(to)] > 0; }
@@ -94,6 +107,8 @@ class Network {
   std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent reply.
   int cuts_[kMostNodes][kMostNodes] = {};
   Time resend_at_[kMostNodes][kMostNodes] = {};
+  Large large_[kMostNodes][kMostNodes][2] = {};
+  bool denied_[kMostNodes] = {}, refused_[kMostNodes] = {};
   Duration extra_[kMostNodes][kMostNodes] = {};
 };
 

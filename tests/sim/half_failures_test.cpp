@@ -1,0 +1,152 @@
+// Nodes that answer pings and move no data, and healthy ones that only look like them.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+using enum Cluster::Half;
+
+constexpr NodeId n3{3};
+constexpr Duration kShardsMoveWithin = 13 * kLease, kNothingMovesBefore = 8 * kLease;  // As docs/model.md says.
+
+// Rank r is on node r, and mirrored on the next. Nodes 0 and 3 are not partners.
+class Half : public Scenario {
+ protected:
+  void start_ring(std::uint32_t lanes = 1) {
+    Config config{.node_of = {0, 1, 2, 3, 4, 5}};
+    config.rules.lanes = lanes;
+    config.rules.mirror_width = 1;
+    start(config);
+  }
+  bool has_failed(Rank rank) { return job->view().failed_at(rank) != 0; }
+  void expect_only_n0_is_expelled() {
+    EXPECT_TRUE(
+        job->run_until([&] { return job->view().failures() > 0; }, kShardsMoveWithin + job->config.rules.expel));
+    job->give_all({allreduce});
+    job->require_no_hang();
+    EXPECT_TRUE(has_failed(r0));
+    EXPECT_EQ(job->view().failures(), 1);
+  }
+  void expect_n0_loses_its_shard() {
+    pass(kNothingMovesBefore - kLease / 2);
+    EXPECT_EQ(job->view().failovers(), 0);
+    EXPECT_TRUE(job->run_until([&] { return placement(r0).primary != n0; }, kShardsMoveWithin - kNothingMovesBefore));
+    for (Rank rank : {r1, r2, r3, r4}) EXPECT_EQ(raw(placement(rank).primary), raw(rank));
+  }
+  // Only one stranger has anything to do with n0.
+  void tell(Cluster::Half how, Cluster::Reach reach, Order::What what) {
+    start_ring(2);
+    job->half_fail(n0, how, Cluster::kForGood, reach);
+    issue(r3, what);
+    expect_n0_loses_its_shard();
+    await([&] { return is_idle(r3); });
+    EXPECT_EQ(job->view().failures(), 0);
+    expect_only_n0_is_expelled();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Half, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(Half, LargeMessagesVanishBothWays) { tell(loses_large, {}, get); }
+TEST_P(Half, LargeRepliesVanish) { tell(loses_large, {.in = false}, get); }
+TEST_P(Half, OnlyOnConnectionsThatOthersDial) { tell(loses_large, {.spares_own_dials = true}, get); }
+TEST_P(Half, LargeRepliesAreDamaged) { tell(damages_large, {.in = false}, get); }
+
+TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {
+  start_ring();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.out = false});
+  issue(r0, get, r1);
+  expect_n0_loses_its_shard();
+  expect_only_n0_is_expelled();
+}
+
+TEST_P(Half, UnmirroredMemory) {
+  segment.pinned = true;
+  start_ring();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {});
+  issue(r3, get);
+  expect_only_n0_is_expelled();
+}
+
+TEST_P(Half, AnIdleLaneIsStuck) {
+  start_ring(2);
+  job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
+  expect_n0_loses_its_shard();
+  expect_only_n0_is_expelled();
+}
+
+TEST_P(Half, OfTwoNodesTheOneWithTheStuckLaneGoes) {
+  start({.node_of = {0, 1}});
+  job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
+  issue(r1, get);
+  expect_only_n0_is_expelled();
+}
+
+TEST_P(Half, ALoneNodeWithAStuckLaneGivesUp) {
+  start({.node_of = {0}});
+  job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
+  EXPECT_TRUE(job->run_until([&] { return !job->agent(n0).is_running(); }));
+}
+
+TEST_P(Half, NoDescriptors) {
+  start_ring();
+  job->half_fail(n0, no_descriptors, Cluster::kForGood, {});
+  job->network.reset(n3, n0, true);
+  issue(r3, get);
+  expect_n0_loses_its_shard();
+  expect_only_n0_is_expelled();
+}
+
+TEST_P(Half, BetweenTwoStrangersOneOfThemGoes) {
+  start_ring();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.peer = n3});
+  issue(r3, get);
+  job->give_all({allreduce});
+  job->require_no_hang();
+  EXPECT_NE(has_failed(r0), has_failed(r3));
+  EXPECT_EQ(job->view().failures(), 1);
+}
+
+TEST_P(Half, ShardsStayAwayUntilDataMovesAgain) {
+  start_ring();
+  job->half_fail(n0, loses_large, 28 * kLease, {});
+  issue(r3, get);
+  pass(16 * kLease);
+  const std::uint64_t version = job->view().version();
+  EXPECT_NE(placement(r0).primary, n0);
+  pass(12 * kLease);
+  EXPECT_EQ(job->view().version(), version);
+  await_return();
+  EXPECT_EQ(job->view().failures(), 0);
+}
+
+// Its paths open one by one, and the last has been silent for nearly long enough.
+TEST_P(Half, ANodeThatRecoversLateBlamesNobody) {
+  start({.node_of = {0, 1, 2, 3}, .rules = {.lease = kLease, .expel = 4 * kLease}});
+  for (NodeId peer : {n1, n2}) job->half_fail(n0, loses_large, 9 * kLease + seed() * kLease / 8, {.peer = peer});
+  job->half_fail(n0, loses_large, 12 * kLease + kLease / 2, {.peer = n3});
+  job->store.cut_off(n3, kLong);
+  issue(r3, get);
+  pass(16 * kLease);
+  for (Rank rank : {r1, r2, r3}) EXPECT_FALSE(has_failed(rank));
+}
+
+TEST_P(Half, WaitingForAStripeIsNoFaultOfTheNode) {
+  segment.pinned = true;
+  start_ring();
+  issue(r0, accumulate);
+  run_to(r0, Point::half_applied);
+  issue(r3, get);
+  pass(60 * kLease);
+  EXPECT_EQ(job->view().failovers() + job->view().failures(), 0);
+}
+
+TEST_P(Half, AnIdleJobHoldsNoTrials) {
+  start_ring();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {});
+  pass(60 * kLease);
+  EXPECT_EQ(job->view().failovers(), 0);
+}
+
+}  // namespace
+}  // namespace ferry::sim
