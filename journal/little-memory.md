@@ -19,7 +19,9 @@ needs a second log and images taken under locks, which belong with serving durin
 while that node's room could protect one that has a single copy.
 
 **Room is claimed at once.** A repair begins with the size of the copy, and the mirror takes all of it or none. Before,
-two copies could each get half, and both fail.
+two copies could each get half, and both fail. No image is sent until the claim is acknowledged. At first they followed
+at once, and a test that counts bytes saw 12 MiB for two copies of 4 MiB: that is one window of images sent twice, as
+happens when the mirror has not yet heard of the epoch.
 
 **Room is told through the event log.** Pongs would do for partners, but a mirror can be any node, and each shard would
 have had to ask every full node in turn. A decline now records the size that does not fit, for all to see, and the node

@@ -18,7 +18,9 @@ Repair::Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, Repair
   progress_.total_kib = total / KiB;
 }
 
+// Until the claim is acknowledged, the mirror may decline, or not know of this epoch and drop all that comes.
 void Repair::advance() {
+  if (log_.durable() == 0) return;
   while (!ended_ && log_.weight() < limits_.repair_window) ranges_.empty() ? append_end() : append_image();
 }
 
