@@ -102,7 +102,10 @@ TEST(Room, BarriersWarnAfterACrashUntilThereIsRoomAgain) {
   EXPECT_EQ(status_of(job).at("room").at("crashes"), 0);
   EXPECT_EQ(status_of(job).at("room").at("lacking_bytes"), 2 * kPart);
   job.crash_node(0);
-  job.expect_failures_reported();
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+    EXPECT_EQ(failed_ranks(), 1u);
+  });
   await("a warning", [&] { return job.on(1, [] { return ferry_fence(); }) == FERRY_ERR_UNPROTECTED; });
   job.on_all([] { EXPECT_STATUS(ferry_barrier(), FERRY_ERR_UNPROTECTED); });
   EXPECT_EQ(status_of(job).at("room").at("lacks_room_now"), true);
