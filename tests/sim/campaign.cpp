@@ -79,6 +79,7 @@ class Programs {
                                      fetch_add, fetch_add, put, swap, compare_swap, random_.one_of({access, stray})});
         if (hammers && !random_.one_in(5)) order.what = accumulate;
         order.which = random_.one_in(3) ? random_.below(kCounters) : 0;
+        if (order.what == Order::stray) order.which = random_.below(std::tuple_size_v<Words>);
         order.strided = random_.one_in(8);
         order.mergeable = !random_.one_in(8);
         order.relayed = random_.one_in(8);

@@ -39,7 +39,7 @@ struct Order {
   What what;
   Segment segment;
   Rank target{};
-  std::uint32_t which = 0;  // Ledger or counter.
+  std::uint32_t which = 0;  // Ledger or counter; for a stray write, any word.
   bool strided = false;
   bool mergeable = true;
   bool relayed = false;  // Even where the direct path is open.

@@ -37,7 +37,7 @@ Process::Slot& Process::prepare(const Order& order, const Write& write) {
   const Action action{.segment = order.segment.id,
                       .offset = order.segment.start + write.word * kWord,
                       .bytes = adds ? kLedgerWords * kWord : kWord,
-                      .runs = adds && order.strided,
+                      .runs = order.strided && (adds || write.kind >= Write::put),
                       .verb = write.expected ? Verb::compare_swap : kVerbs[write.kind],
                       .type = FERRY_INT64,
                       .flags = std::uint8_t(adds && order.mergeable ? Action::mergeable : 0)};
@@ -103,9 +103,14 @@ Task Process::write_directly(Slot& slot, bool& done) {
 
 void Process::stray(const Order& order) {
   const SegmentId freed{raw(order.segment.id) + (std::uint64_t{1} << 40)};
-  Slot& slot = prepare(order.segment.part(order.target).shard,
-                       {.segment = freed, .offset = order.segment.start, .bytes = kWord, .verb = Verb::put});
+  const Action action{.segment = freed,
+                      .offset = order.segment.start + order.which * kWord,
+                      .bytes = kWord,
+                      .runs = order.strided,
+                      .verb = Verb::put};
+  Slot& slot = prepare(order.segment.part(order.target).shard, action);
   std::ranges::fill(payload_of(slot), std::byte{0xff});
+  put_run(action, payload_of(slot));
   slot.stray = true;
   relay(slot);
 }
@@ -175,9 +180,13 @@ Task Process::access(Order order) {
     co_await reach(Point::holding);
     co_await sleep(order.duration);
     const Write& write = *model_.issue(Write::note, rank, part, 0);
-    std::memcpy(path.base() + order.segment.start + write.word * kWord, &write.id, kWord);
+    std::byte* const note = path.base() + order.segment.start + write.word * kWord;
+    std::memcpy(note, &write.id, kWord);
     co_await reach(Point::stored);
-    co_await send(prepare(order, write), order.relayed);
+    // As in the library, the closing put carries whatever the memory holds by now.
+    Slot& slot = prepare(order, write);
+    std::memcpy(&payload_of(slot)[slot.op->action.data_offset()], note, kWord);
+    co_await send(slot, order.relayed);
   }
   hold = 0;
 }
