@@ -31,6 +31,10 @@ class Worker : public Outbox, protected Links::Listener {
     inbox_.bytes_sent += sizeof message + payload.size();
     links_.send(to, message, payload);
   }
+  void lend(NodeId to, const Message& message, Bytes payload) final {
+    inbox_.bytes_sent += sizeof message + payload.size();
+    links_.lend(to, message, payload);
+  }
   bool congested(NodeId node) final { return links_.congested(node); }
   std::uint64_t bytes_moved(NodeId node) final { return links_.bytes_moved(node); }
   void wake(Op& op) final { wake_all(op.state); }

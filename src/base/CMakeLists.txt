@@ -8,7 +8,7 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   foreach(vectors avx2 avx512f)
     add_library(ferry_checksum_${vectors} OBJECT checksum_wide.cpp)
     target_include_directories(ferry_checksum_${vectors} PRIVATE ${xxhash_INCLUDE_DIRS})
-    target_compile_options(ferry_checksum_${vectors} PRIVATE -m${vectors} -Wno-maybe-uninitialized)  # GCC 12 errs.
+    target_compile_options(ferry_checksum_${vectors} PRIVATE -m${vectors} -w)  # GCC 12 warns of its own intrinsics.
     target_compile_definitions(ferry_checksum_${vectors} PRIVATE FERRY_CHECKSUM_NAME=checksum_with_${vectors})
     target_sources(ferry_base PRIVATE $<TARGET_OBJECTS:ferry_checksum_${vectors}>)
   endforeach()

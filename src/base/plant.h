@@ -3,7 +3,14 @@
 
 namespace ferry {
 
-enum class Bug { none, no_duplicate_filter, flush_without_mirror, no_direct_lease_check, repair_without_filter };
+enum class Bug {
+  none,
+  no_duplicate_filter,
+  flush_without_mirror,
+  no_direct_lease_check,
+  repair_without_filter,
+  reuse_lent_buffer
+};
 
 #ifndef FERRY_PLANT
 #define FERRY_PLANT none

@@ -29,20 +29,10 @@ void Lane::on_view(std::shared_ptr<const View> view) {
       const ShardId shard = shard_of(Rank{rank}, pinned);
       take_part(shard, context_.view->placement(shard), first_view);
     }
-  end_loans();
   // Deposed primaries have handed their local writes to the streams by now.
   for (auto& [shard, stream] : streams_) stream.on_view();
   trials_.on_view();
   context_.inbox.view_version = context_.view->version();
-}
-
-// A repair shows that the new primary's lane has left the old epoch. One that took over alone may still be in it.
-void Lane::end_loans() {
-  loans_.remove_if([this](const Loan& loan) {
-    const Placement now = context_.view->placement(loan.shard);
-    return now.phase == Phase::lost ||
-           (now.phase == Phase::serving && (now.mirror != kNoNode || now.primary == context_.self));
-  });
 }
 
 void Lane::take_part(ShardId shard, const Placement& placement, bool first_view) {
@@ -57,7 +47,6 @@ void Lane::take_part(ShardId shard, const Placement& placement, bool first_view)
     if (holding.primary) holding.primary->on_view();
     if (counts || mirrors) return;
   }
-  if (holding.primary) loans_.push_back({shard, holding.primary->log().take_entries()});
   holding.primary.reset();
   holding.mirror.reset();
   if (!counts) retire(std::move(holding.replica));

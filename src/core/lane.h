@@ -40,7 +40,6 @@ class Lane {
     std::unique_ptr<Mirror> mirror;
   };
 
-  void end_loans();
   void take_part(ShardId shard, const Placement& placement, bool first_view);
   std::unique_ptr<Replica> take_in(std::unique_ptr<Replica> replica);
   void retire(std::unique_ptr<Replica> replica);
@@ -60,13 +59,6 @@ class Lane {
   std::unordered_map<ShardId, Stream> streams_;
   std::map<ShardId, Holding> holdings_;
   std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.
-
-  // The log of an epoch that has ended. Its mirror may yet receive what was lent from it, and be promoted.
-  struct Loan {
-    ShardId shard;
-    std::deque<ShardLog::Entry> entries;
-  };
-  std::list<Loan> loans_;
 
   enum class Exit : std::uint8_t { none, delivering, cleared };
   std::vector<Exit> exits_;  // By seat.

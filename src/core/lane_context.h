@@ -19,8 +19,7 @@ struct LaneLimits {
   std::size_t image_bytes = kMaxPayload;
   std::size_t trial_bytes = 64 * KiB;  // The least in a probe that tries a path. It fills the largest packet.
   std::size_t lend_from = kLendFrom;
-  std::size_t unlinked_page = kHugePageBytes;  // Pages that keep their bytes for a borrower when they are discarded.
-  Duration holder_patience = 10ms;             // How long a request waits for a stripe before the gate is barred.
+  Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 };
 // What holding a message counts against a limit.
 constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }
@@ -32,6 +31,7 @@ struct Work {
   Action action;
   MutableBytes payload, landing;
   std::uint32_t seat;
+  std::uint64_t checksum;  // As Op::checksum.
 };
 
 struct Envelope {
@@ -84,6 +84,12 @@ class LaneContext {
   void send(NodeId to, const Message& message, Payload payload = {}) {
     if (to != self) return outbox.send(to, message, payload.bytes());
     loopback.push_back({self, message, std::move(payload).keep()});
+  }
+  // As send, but without a copy if that pays. Only for the first sending of a message: see Loan::repay.
+  [[nodiscard]] Loan lend(NodeId to, const Message& message, const Payload& payload);
+  // A write's payload, which lasts until its op is finished.
+  Payload staged(const Work& write) const {
+    return Payload::lasting(write.payload, memory.lendable_page_of(write.payload));
   }
   Instant set_alarm(Instant at) {
     alarm = std::min(alarm, at);

@@ -43,12 +43,9 @@ struct Message {
   NodeId origin = kNoNode;
   std::uint32_t guest = 0;  // The shell's name for a rank's own connection, if a get came on one. Replies repeat it.
   std::uint64_t sequence = 0, acked = 0, index = 0;
-  // The payload may be lent to the kernel instead of copied; in a get, that of the reply may. A lent write or log entry
-  // does not change while its receiver could still use it: see Lane::Loan and Stream::give_up.
-  std::uint64_t lent = false;
   Result result;
   Action action;
-  // These two are set by the sender's shell, and checked by the receiver's. But see is_forwarded.
+  // These two are set by the sender's shell, and checked by the receiver's. But see has_payload_checksum.
   std::uint64_t payload_checksum = 0, header_checksum = 0;
 };
 static_assert(std::has_unique_object_representations_v<Message>, "messages are sent as their bytes");
@@ -58,9 +55,10 @@ constexpr bool is_datagram(const Message& message) {
   return (message.kind == Kind::ping || message.kind == Kind::pong) && message.attempt != 0;
 }
 
-// A primary passes a write on to its mirror with the checksum that it came with, which saves computing it again.
-constexpr bool is_forwarded(const Message& message) {
-  return message.kind == Kind::log_write && message.payload_checksum != 0;
+// A write is summed once, by the rank that issued it if possible, and keeps that checksum on its way to the mirror.
+// What is sent again is summed again, so that a wrong checksum, too, costs only a retry.
+constexpr bool has_payload_checksum(const Message& message) {
+  return (message.kind == Kind::write || message.kind == Kind::log_write) && message.payload_checksum != 0;
 }
 
 // The reply to a get and the image in a repair are sent straight from a segment. Unless that is sealed, a rank with an

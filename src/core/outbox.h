@@ -19,6 +19,8 @@ class Outbox {
   // order, and a lane's replies in any. If either is lost, the node that asked gets on_reset, at the latest when it
   // probes. But see is_datagram.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
+  // The same, but the payload lies in the node's memory and is kept by a Loan, so it may be read at any later time.
+  virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;
   // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.

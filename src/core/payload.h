@@ -12,9 +12,10 @@ class Payload {
  public:
   Payload() = default;
   explicit Payload(Bytes fleeting) : bytes_(fleeting) {}
-  static Payload lasting(Bytes bytes) {
+  static Payload lasting(Bytes bytes, LendablePage* page = nullptr) {
     Payload payload(bytes);
     payload.lasts_ = true;
+    payload.page_ = page;
     return payload;
   }
   static Payload allocate(std::size_t bytes) {
@@ -24,12 +25,15 @@ class Payload {
     return Payload(std::move(storage), {start, bytes});
   }
   static Payload allocate(Spool& spool, std::size_t bytes) {
-    std::byte* start = spool.take(bytes);
-    return Payload(Storage(start, {&spool, bytes}), {start, bytes});
+    const auto [start, page] = spool.take(bytes);
+    Payload payload(Storage(start, {&spool, page}), {start, bytes});
+    payload.page_ = page;
+    return payload;
   }
 
   Bytes bytes() const { return bytes_; }
   bool is_lasting() const { return lasts_; }
+  LendablePage* page() const { return page_; }                            // Null if the bytes cannot be lent.
   std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
   Payload keep() && {
     if (lasts_ || bytes_.empty()) return std::move(*this);
@@ -41,14 +45,15 @@ class Payload {
  private:
   struct Release {
     Spool* spool;
-    std::size_t bytes;
-    void operator()(std::byte* storage) const { spool ? spool->give_back(storage, bytes) : delete[] storage; }
+    Spool::Page* page;
+    void operator()(std::byte* storage) const { spool ? spool->give_back({storage, page}) : delete[] storage; }
   };
   using Storage = std::unique_ptr<std::byte, Release>;
   Payload(Storage storage, Bytes bytes) : storage_(std::move(storage)), bytes_(bytes), lasts_(true) {}
 
   Storage storage_{nullptr, {}};
   Bytes bytes_;
+  LendablePage* page_ = nullptr;
   bool lasts_ = false;
 };
 

@@ -160,9 +160,11 @@ void Primary::take_local_writes(Place newest) {
     if (!work) return;
     if (work->shard != shard_ || work->action.verb == Verb::get) return context_.finish(*work, {0, FERRY_ERR_ARGUMENT});
     replica_.on_logged(work->seat, op.ticket, work->action, work->payload);
-    const Message write{.sequence = own_.adopt(*work), .acked = own_.acked(), .action = work->action};
-    commit(context_.self, write, {op.result.value}, Payload::lasting(work->payload),
-           stripes_of(work->action, work->payload));
+    const Message write{.sequence = own_.adopt(*work),
+                        .acked = own_.acked(),
+                        .action = work->action,
+                        .payload_checksum = work->checksum};
+    commit(context_.self, write, {op.result.value}, context_.staged(*work), stripes_of(work->action, work->payload));
   });
 }
 
@@ -173,10 +175,6 @@ void Primary::on_request(Envelope request) {
   const bool adds_weight = request.message.kind == Kind::write || !parked_.empty() || !held_.empty();
   // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
   if (state_ != State::serving || draining_ || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
-  // If this node has been expelled, a lent buffer may hold something else by now, and no mirror would stop us using it.
-  // The clock must be read after the payload was received.
-  if (request.message.kind == Kind::write && request.message.lent && !is_logged() && !context_.is_member())
-    return refuse(request);
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
@@ -271,9 +269,6 @@ bool Primary::try_get(const Envelope& request) {
     context_.send(request.from, reply);
   } else {
     context_.inbox.requests_served += 1;
-    // When this copy is given up, whole huge pages are unlinked and keep their bytes. A shared one would be zeroed.
-    reply.lent = get.lent && stable && !barred_ &&
-                 replica_.find(action.segment, round_up(action.offset + action.bytes, context_.limits.unlinked_page));
     Payload data = replica_.read(action, runs);
     if (stable || is_durable(stripes)) {
       context_.send(request.from, reply, std::move(data));
@@ -303,7 +298,6 @@ void Primary::commit(NodeId origin, const Message& write, Result result, Payload
                 .origin = origin,
                 .sequence = write.sequence,
                 .acked = write.acked,
-                .lent = true,
                 .result = result,
                 .action = write.action,
                 .payload_checksum = write.payload_checksum},

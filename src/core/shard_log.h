@@ -16,6 +16,7 @@ class ShardLog {
     Payload payload;
     StripeSet stripes = 0;
     std::uint64_t round = 0;  // LaneContext::round when it was appended.
+    Loan loan;  // After the payload, so that it ends first.
   };
 
   ShardLog(LaneContext& context, ShardId shard, const Placement& placement)
@@ -33,7 +34,9 @@ class ShardLog {
     entry.payload = std::move(entry.payload).keep();
     weight_ += weight_of(entry.payload.bytes().size());
     lag_.on_append(entry.message.index, entry.payload.bytes().size());
-    transmit(entries_.emplace_back(std::move(entry)));
+    entry.message.attempt = attempt_;
+    if (resume_at_ == kNever) entry.loan = context_.lend(mirror_, entry.message, entry.payload);
+    entries_.push_back(std::move(entry));
   }
 
   // Calls settle(Entry&) for each entry up to `index`, in order, and forgets it.
@@ -43,13 +46,11 @@ class ShardLog {
     for (; durable_ < index && !entries_.empty(); ++durable_, entries_.pop_front()) {
       weight_ -= weight_of(entries_.front().payload.bytes().size());
       lag_.on_durable(durable_ + 1, entries_.front().payload.bytes().size());
+      entries_.front().loan.repay();
       settle(entries_.front());
       backoff_.reset();
     }
   }
-
-  // What was never acknowledged, at the end of the epoch.
-  std::deque<Entry> take_entries() { return std::exchange(entries_, {}); }
 
   void on_retry(std::uint32_t attempt) {
     if (attempt == attempt_) on_reset(mirror_);
@@ -62,7 +63,7 @@ class ShardLog {
   void on_alarm(Instant now) {
     if (now >= resume_at_) {
       resume_at_ = kNever;
-      for (Entry& entry : entries_) transmit(entry);
+      for (Entry& entry : entries_) resend(entry);
     }
     context_.set_alarm(resume_at_);
   }
@@ -77,9 +78,11 @@ class ShardLog {
   }
 
  private:
-  void transmit(Entry& entry) {
+  void resend(Entry& entry) {
+    entry.loan.forfeit();
     entry.message.attempt = attempt_;
-    if (resume_at_ == kNever) context_.outbox.send(mirror_, entry.message, entry.payload.bytes());
+    entry.message.payload_checksum = 0;
+    context_.outbox.send(mirror_, entry.message, entry.payload.bytes());
   }
 
   LaneContext& context_;

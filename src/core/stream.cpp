@@ -100,7 +100,7 @@ void Stream::pump() {
     next.acked = acked_;
     Requests& sent = is_get ? gets_ : writes_;
     sent.splice(sent.end(), ready_, ready_.begin());
-    transmit(next);
+    is_get ? transmit(next) : transmit_fresh(next);
   }
 }
 
@@ -111,53 +111,47 @@ std::uint64_t Stream::adopt(const Work& work) {
   return numbered_;
 }
 
+Message Stream::message_for(const Request& request) const {
+  return {.kind = request.work.action.verb == Verb::get ? Kind::get : Kind::write,
+          .shard = shard_,
+          .epoch = placement_.epoch,
+          .failures = context_.view->failures(),
+          .attempt = attempt_,
+          .sequence = request.sequence,
+          .acked = request.acked,
+          .index = request.tag,
+          .action = request.work.action};
+}
+
+// Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
+void Stream::transmit_fresh(Request& write) {
+  write.round = context_.round;
+  Message message = message_for(write);
+  message.payload_checksum = write.work.checksum;
+  if (placement_.primary != context_.self)
+    write.loan = context_.lend(placement_.primary, message, context_.staged(write.work));
+  else
+    context_.send(context_.self, message, payload_of(write.work));
+}
+
 void Stream::transmit(Request& request) {
+  request.loan.forfeit();
   if (!can_send()) return;
-  const Action& action = request.work.action;
-  const bool is_get = action.verb == Verb::get;
-  if (is_get) request.tag = ++last_tag_;
+  if (request.work.action.verb == Verb::get) request.tag = ++last_tag_;
   if (request.round == 0) request.round = context_.round;
-  // Our own primary may log the staged bytes themselves: it needs them only until the write is durable.
-  const Bytes payload = request.work.payload;
-  context_.send(placement_.primary,
-                {.kind = is_get ? Kind::get : Kind::write,
-                 .shard = shard_,
-                 .epoch = placement_.epoch,
-                 .failures = context_.view->failures(),
-                 .attempt = attempt_,
-                 .sequence = request.sequence,
-                 .acked = request.acked,
-                 .index = request.tag,
-                 .lent = may_lend(request),
-                 .action = action},
-                action.runs == 0 ? Payload::lasting(payload) : Payload(payload));
+  context_.send(placement_.primary, message_for(request), payload_of(request.work));
 }
 
-// Lent bytes of a sealed segment are read as they arrive, and only a member knows that it cannot have been unsealed by
-// then. A write is lent once, so that a primary which must refuse loans gets a copy the next time.
-bool Stream::may_lend(Request& request) {
-  const Action& action = request.work.action;
-  if (action.verb == Verb::get) return action.has(Action::sealed) && context_.is_member();
-  if (request.lent_to != kNoNode || placement_.primary == context_.self) return false;
-  if (request.work.payload.size() < context_.limits.lend_from || !context_.is_member()) return false;
-  request.lent_to = placement_.primary;
-  return true;
+// Our own primary may log the staged bytes themselves: it needs them only until the write is durable. Runs are copied,
+// so that their rank cannot change them once they have been checked.
+Payload Stream::payload_of(const Work& work) const {
+  return work.action.runs == 0 ? context_.staged(work) : Payload(work.payload);
 }
 
-// An expelled node may still receive what was lent to it. After a lease it no longer counts itself a member, and
-// refuses loans; only then may the buffers be used again.
 void Stream::give_up() {
-  const Instant now = context_.outbox.now();
-  lost_at_ = std::min(lost_at_, now);
-  const Instant safe_at = lost_at_ + context_.view->rules().lease;
-  const auto is_on_loan = [&](const Request& request) {
-    if (request.lent_to == kNoNode || now >= safe_at) return false;
-    const NodeInfo& node = context_.view->node(request.lent_to);
-    return !node.gone || node.incarnation != node.first_incarnation;
-  };
   for (Requests* list : {&writes_, &gets_, &aside_, &returned_, &ready_, &held_})
-    while (!list->empty() && !is_on_loan(list->front())) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
-  resume_at_ = context_.set_alarm(writes_.empty() ? kNever : safe_at);
+    while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
+  resume_at_ = kNever;
 }
 
 void Stream::suspend() {
@@ -188,7 +182,7 @@ void Stream::on_reset(NodeId node) {
 }
 
 void Stream::on_alarm(Instant now) {
-  if (now >= resume_at_) placement_.phase == Phase::lost ? give_up() : resend();
+  if (now >= resume_at_) resend();
   if (now >= retry_blocked_at_) retry_blocked();
   context_.set_alarm(std::min(resume_at_, retry_blocked_at_));
 }
@@ -227,6 +221,7 @@ void Stream::on_durable(std::uint64_t sequence, Bytes results) {
     if (result.status == FERRY_OK)
       result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
     in_flight_ -= weight_of(writes_.front().work.payload.size());
+    writes_.front().loan.repay();
     if (is_put_off(result))
       put_off(writes_, writes_.begin(), result.status);
     else
@@ -252,7 +247,6 @@ void Stream::on_data(const Message& reply, Bytes payload) {
   }
   if (reply.result.status == FERRY_OK) {
     if (payload.size() != get->work.landing.size()) return;
-    if (reply.lent && !context_.is_member()) return transmit(*get);
     for (const Work& rider : get->riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());
@@ -263,6 +257,7 @@ void Stream::on_data(const Message& reply, Bytes payload) {
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
   if (request->was_blocked) blocked_backoff_.reset();
+  request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
   for (const Work& rider : request->riders) context_.finish(rider, result);
   context_.finish(request->work, result);
   list.erase(request);

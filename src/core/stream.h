@@ -59,7 +59,7 @@ class Stream {
     bool was_blocked = false;
     Payload unmerged;  // The leader's own terms, once it has riders. Kept only where a write can be put off.
     ferry_status warning = FERRY_OK;
-    NodeId lent_to = kNoNode;
+    Loan loan;
 
     bool carries(std::uint32_t seat) const;
   };
@@ -76,7 +76,9 @@ class Stream {
   void put_off(Requests& list, Requests::iterator request, std::int64_t reason);
   void retry_blocked();
   void transmit(Request& request);
-  bool may_lend(Request& request);
+  void transmit_fresh(Request& write);
+  Message message_for(const Request& request) const;
+  Payload payload_of(const Work& work) const;
   void give_up();
   void suspend();
   void resend();
@@ -109,7 +111,6 @@ class Stream {
   Instant resume_at_ = kNever;  // Otherwise, nothing is sent until then.
   Instant retry_blocked_at_ = kNever;
   Backoff blocked_backoff_ = kResendBackoff;
-  Instant lost_at_ = kNever;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;
 };

@@ -120,7 +120,7 @@ void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
-  // A sealed get takes no lock, and its reply may be lent. If it outlived the seal, it could show an unmirrored write.
+  // A sealed get takes no lock. If it outlived the seal, it could show an unmirrored write.
   if (!sealed && segment->sealing != 0) {
     Lock lock = client.ledger.lock();
     if (const Status status = client.ledger.await_reads(lock, segment->id)) return status;

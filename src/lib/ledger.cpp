@@ -46,6 +46,7 @@ Status Ledger::begin(Lock& lock, ShardId shard, std::size_t bytes, Patience pati
   fresh.shard = shard;
   fresh.payload = attachment_.memory().place_of(buffer(*flight));
   fresh.result = {};
+  fresh.checksum = 0;
   return FERRY_OK;
 }
 

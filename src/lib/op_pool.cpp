@@ -6,6 +6,8 @@ namespace ferry {
 namespace {
 
 static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of the bitmap");
+constexpr std::size_t kLendableWords = kHugePageBytes / kMaxPayload;
+constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
 
 std::uint64_t page_bits(const Slot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
 
@@ -27,8 +29,9 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t seat)
     : memory_(memory),
       ops_(memory.ops(seat)),
       staging_(memory.at(memory.staging(seat))),
-      free_pages_(memory.shape().staging_bytes / kMaxPayload, ~std::uint64_t{0}),
-      free_weight_(free_pages_.size() * 64),
+      lendable_(memory.seat(seat).first_staging_page),
+      free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
+      free_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
       least_weight_(round_up(free_weight_, memory.shape().ops_per_seat) / memory.shape().ops_per_seat) {
   for (std::uint32_t index = memory.shape().ops_per_seat; index-- > 0;) free_ops_.push_back(index);
 }
@@ -38,10 +41,21 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t seat)
 void OpPool::consider_huge_page(std::size_t bytes) {
   if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || !by_shard_.empty()) return;
   huge_ = true;
-  (void)reserve_pages(staging_, std::min(kHugePageBytes, memory_.shape().staging_bytes));
+  (void)reserve_pages(staging_, kHugePageBytes);
+}
+
+// The agent forfeits the page only while an op uses a buffer in it, so nobody can set the flag while this clears it.
+void OpPool::renew_lendable_page() {
+  const auto words = std::span(free_pages_).first(kLendableWords);
+  if (!lendable_.forfeited || std::ranges::count(words, kAllFree) != kLendableWords) return;
+  discard_pages(staging_, kHugePageBytes);
+  lendable_.forfeited = false;
+  huge_ = false;
+  staged_ = 0;
 }
 
 std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
+  renew_lendable_page();
   consider_huge_page(bytes);
   Slot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
             .shard = shard,
@@ -57,7 +71,7 @@ std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
 }
 
 bool OpPool::take_pages(Slot& slot) {
-  for (std::size_t word = 0; word < free_pages_.size(); ++word) {
+  for (std::size_t word = lendable_.forfeited ? kLendableWords : 0; word < free_pages_.size(); ++word) {
     std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
     for (std::uint32_t run = 1; run < slot.pages && starts != 0;) {
       const std::uint32_t step = std::min(run, slot.pages - run);

@@ -1,6 +1,8 @@
 // A rank's ops and bounce buffers: one bounded pool for all targets.
 //
 // A target may take only a share of what is left, and so may a node. However many of them stall, the others find room.
+//
+// The first buffers lie in a LendablePage. The others alone are enough for the whole pool, so nothing waits for it.
 #pragma once
 
 #include <memory_resource>
@@ -36,11 +38,13 @@ class OpPool {
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const Slot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
   bool take_pages(Slot& slot);
+  void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
 
   const NodeMemory& memory_;
   Op* ops_;
   std::byte* staging_;
+  LendablePage& lendable_;
   // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;

@@ -50,7 +50,6 @@ bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
               .epoch = epoch,
               .failures = memory.header().failures,
               .index = ++last_tag_,
-              .lent = op.action.has(Action::sealed) && is_member(),
               .action = op.action};
   const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
   get = header_for(get, runs);
@@ -116,8 +115,6 @@ void Shortcut::deliver(const Message& reply, Payload payload) {
 
   const Bytes data = payload.bytes();
   if (reply.kind != Kind::data || reply.result.status != FERRY_OK || data.size() != into.size()) return recall(*op);
-  // As in Stream::on_data: lent bytes are read as they arrive, and only a member knows that they were still sealed.
-  if (reply.lent && !is_member()) return recall(*op);
   if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
   if (op->finish({})) wake_all(op->state);

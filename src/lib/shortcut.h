@@ -47,7 +47,6 @@ class Shortcut final : Decoder::Sink {
   void sleep(std::unique_lock<std::mutex>& lock, Duration limit);
   void recall(Op& op) const { attachment_.submit(op, lane_); }
   void hang_up();
-  bool is_member() const { return Clock::now() < attachment_.memory().header().member_until.load(); }
 
   const Attachment& attachment_;
   const NodeId node_;

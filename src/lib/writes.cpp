@@ -1,4 +1,5 @@
 // The part of Transfers that writes.
+#include "base/checksum.h"
 #include "lib/stripe_locks.h"
 #include "lib/transfers.h"
 #include "memory/arithmetic.h"
@@ -120,6 +121,7 @@ Status Transfers::write_piece(const Write& write, const Piece& piece) {
       std::memcpy(data, from, bytes);
     data += bytes;
   });
+  ledger_.op(*flight).checksum = checksum_of({ledger_.buffer(*flight), action.payload_bytes()});
   hand_over(*flight, {});
   if (at_once) (void)ledger_.await_writes(lock, write.shard);  // It is accepted, so a delay is for a flush to report.
   return FERRY_OK;

@@ -16,7 +16,7 @@ NodeMemory::Regions::Regions(const NodeShape& shape) {
   seats = next(shape.seats * sizeof(Seat), 64);
   logbooks = next(shape.seats * sizeof(Logbook), kPageBytes);
   ops = next(std::uint64_t{shape.seats} * shape.ops_per_seat * sizeof(Op), kPageBytes);
-  staging = next(shape.seats * shape.staging_bytes, kHugePageBytes);
+  staging = next(shape.seats * staging_stride(shape), kHugePageBytes);
   buffers = next(shape.seats * shape.buffer_bytes, kHugePageBytes);
   cache = next(shape.cache_bytes, kHugePageBytes);
   heap = next(shape.heap_bytes, kHugePageBytes);
@@ -45,6 +45,13 @@ Op* NodeMemory::checked_op(Place place) const {
 MutableBytes NodeMemory::checked_bytes(Place place, std::size_t bytes) const {
   const bool valid = raw(place) >= regions_.ops && raw(place) <= regions_.cache && bytes <= regions_.cache - raw(place);
   return valid && keep(place, bytes) ? MutableBytes(at(place), bytes) : MutableBytes();
+}
+
+LendablePage* NodeMemory::lendable_page_of(Bytes bounce_buffer) const {
+  const std::uint64_t offset = raw(place_of(bounce_buffer.data())) - regions_.staging;
+  const std::uint64_t stride = staging_stride(shape());
+  if (offset / stride >= shape().seats || offset % stride + bounce_buffer.size() > kHugePageBytes) return nullptr;
+  return &seat(offset / stride).first_staging_page;
 }
 
 Op* NodeMemory::reverse(Place newest) const {

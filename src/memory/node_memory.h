@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/layout.h"
 #include "memory/gate.h"
+#include "memory/loan.h"
 #include "memory/telemetry.h"
 #include "memory/welcome.h"
 #include "memory/window.h"
@@ -40,6 +41,7 @@ struct alignas(64) Seat {
 
   std::atomic<bool> finalised;
   std::atomic<bool> exited;
+  LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_pinned. For observers.
@@ -152,7 +154,9 @@ class NodeMemory {
   Seat& seat(std::uint32_t seat) const { return at<Seat>(Place{regions_.seats})[seat]; }
   Logbook& logbook(std::uint32_t seat) const { return at<Logbook>(Place{regions_.logbooks})[seat]; }
   Op* ops(std::uint32_t seat) const { return at<Op>(Place{regions_.ops}) + std::size_t{seat} * shape().ops_per_seat; }
-  Place staging(std::uint32_t seat) const { return Place{regions_.staging + seat * shape().staging_bytes}; }
+  // Bounce buffers: one LendablePage, and then `staging_bytes` that are never lent, to use while it is forfeited.
+  Place staging(std::uint32_t seat) const { return Place{regions_.staging + seat * staging_stride(shape())}; }
+  LendablePage* lendable_page_of(Bytes bounce_buffer) const;  // Null unless it lies within one.
   Place buffers(std::uint32_t seat) const { return Place{regions_.buffers + seat * shape().buffer_bytes}; }
   Place cache() const { return Place{regions_.cache}; }
   Place heap() const { return Place{regions_.heap}; }
@@ -175,6 +179,10 @@ class NodeMemory {
   }
 
  private:
+  static std::uint64_t staging_stride(const NodeShape& shape) {
+    return kHugePageBytes + round_up(shape.staging_bytes, kHugePageBytes);
+  }
+
   struct Regions {
     explicit Regions(const NodeShape& shape);
     std::uint64_t ranks, nodes, seats, logbooks, ops, staging, buffers, cache, heap;

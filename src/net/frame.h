@@ -19,7 +19,7 @@ inline std::uint64_t payload_checksum_of(Bytes payload) { return payload.empty()
 // The header to send before a payload that does not change until it has been sent.
 inline Message header_for(Message message, Bytes payload) {
   message.payload_bytes = payload.size();
-  if (!is_forwarded(message)) message.payload_checksum = payload_checksum_of(payload);
+  if (!has_payload_checksum(message)) message.payload_checksum = payload_checksum_of(payload);
   message.header_checksum = header_checksum_of(message);
   return message;
 }

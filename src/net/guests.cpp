@@ -70,11 +70,11 @@ void Guests::send(const Message& reply, Bytes bytes) {
   if (guest.queue.size() + sizeof reply + bytes.size() > kGuestWindow) return drop(guest);
   const auto [header, payload] = framer_.frame(reply, bytes);
   guest.queue.append(bytes_of(header));
-  guest.full ? guest.queue.append(payload) : transmit(guest, payload, reply.lent);
+  guest.full ? guest.queue.append(payload) : transmit(guest, payload);
 }
 
-void Guests::transmit(Guest& guest, Bytes tail, bool lent) {
-  if (!guest.queue.flush(guest.socket.get(), tail, lent ? &file_ : nullptr)) return drop(guest);
+void Guests::transmit(Guest& guest, Bytes tail) {
+  if (!guest.queue.flush(guest.socket.get(), tail)) return drop(guest);
   const bool full = guest.queue.size() > 0;
   if (std::exchange(guest.full, full) != full)
     poller_.change(guest.socket.get(), guest.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);

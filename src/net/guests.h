@@ -27,7 +27,7 @@ class Guests {
  private:
   struct Guest;
   void receive(Guest& guest);
-  void transmit(Guest& guest, Bytes tail = {}, bool lent = false);
+  void transmit(Guest& guest, Bytes tail = {});
   void drop(Guest& guest);
 
   Poller& poller_;

@@ -120,7 +120,7 @@ void Links::drop(Connection& connection) {
 
 // ---- Sending ----
 
-void Links::send(NodeId to, const Message& message, Bytes bytes) {
+void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* lender) {
   if (!view_->is_live(to)) return;
   Peer& peer = peers_[to];
   if (!is_reply(message.kind) && !peer.dialled) {
@@ -142,13 +142,13 @@ void Links::send(NodeId to, const Message& message, Bytes bytes) {
   connection->queue.append(bytes_of(header));
   if (!at_once) connection->queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
-  if (at_once) return transmit(*connection, payload, message.lent);
+  if (at_once) return transmit(*connection, payload, lender);
   if (writable && !std::exchange(connection->listed, true)) unflushed_.push_back(connection);
 }
 
-void Links::transmit(Connection& connection, Bytes tail, bool lent) {
+void Links::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
   backlog_ -= connection.queue.size();
-  const bool alive = connection.queue.flush(connection.socket.get(), tail, lent ? &file_ : nullptr);
+  const bool alive = connection.queue.flush(connection.socket.get(), tail, lender);
   backlog_ += connection.queue.size();
   if (!alive) return drop(connection);
   const bool full = connection.queue.size() > 0;

@@ -40,8 +40,9 @@ class Links {
   // A connection that another agent dialled, after its handshake.
   void adopt(Fd socket, const Hello& hello);
 
-  // As Outbox::send and Outbox::congested. Small messages wait for flush, so that many share a system call.
-  void send(NodeId to, const Message& message, Bytes payload);
+  // As in Outbox. Small messages wait for flush, so that many share a system call.
+  void send(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, nullptr); }
+  void lend(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, &file_); }
   bool congested(NodeId node);
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
@@ -57,7 +58,9 @@ class Links {
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
-  void transmit(Connection& connection, Bytes tail = {}, bool lent = false);
+  // With a `lender`, as in SendQueue::flush.
+  void put(NodeId to, const Message& message, Bytes payload, const NodeFile* lender);
+  void transmit(Connection& connection, Bytes tail = {}, const NodeFile* lender = nullptr);
   void carry_replies(Connection& dialled);
   void drop(Connection& connection);
 

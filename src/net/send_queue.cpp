@@ -6,7 +6,6 @@
 #include <cerrno>
 
 #include "base/check.h"
-#include "core/message.h"
 
 namespace ferry {
 
@@ -25,7 +24,7 @@ void SendQueue::take(SendQueue& other) {
 }
 
 bool SendQueue::flush(int fd, Bytes tail, const NodeFile* lender) {
-  if (const auto place = lender && tail.size() >= kLendFrom ? lender->offset_of(tail.data()) : std::nullopt) {
+  if (const auto place = lender ? lender->offset_of(tail.data()) : std::nullopt) {
     if (!send(fd, {}, MSG_MORE)) return false;
     off_t offset = *place;
     const ssize_t taken = size_ == 0 ? sendfile(fd, lender->fd(), &offset, tail.size()) : 0;

@@ -16,7 +16,7 @@ class SendQueue {
   void take(SendQueue& other);
   // Sends what is queued and then `tail`, as far as the socket takes them, and queues the rest.
   // Returns false if the connection is broken.
-  // A large `tail` that lies in `lender` is sent from there, and the kernel may read it at any later time.
+  // A `tail` that lies in `lender` is sent from there, and the kernel may read it at any later time.
   [[nodiscard]] bool flush(int fd, Bytes tail = {}, const NodeFile* lender = nullptr);
   std::size_t size() const { return size_; }
 

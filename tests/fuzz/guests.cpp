@@ -9,9 +9,9 @@
 namespace ferry::fuzz {
 namespace {
 
-// No reply of the victim's is large enough to be lent.
+// Only for its counters.
 const NodeFile& empty_file() {
-  static constexpr std::uint32_t kNodeOf[] = {0};
+  static constexpr std::uint32_t kNodeOf[] = {0, 1, 2};
   static const NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{MiB}}};
   return file;
 }

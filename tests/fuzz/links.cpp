@@ -169,10 +169,7 @@ class Host : Links::Listener {
   }
 
   Message draw() {
-    Message message{.kind = Kind(input_.below(raw(Kind::pong) + 1)),
-                    .acked = input_.below(8) == 7,
-                    .index = ++serial_,
-                    .lent = input_.ConsumeBool()};
+    Message message{.kind = Kind(input_.below(raw(Kind::pong) + 1)), .acked = input_.below(8) == 7, .index = ++serial_};
     const std::size_t bytes =
         input_.below(8) == 7 ? input_.ConsumeIntegralInRange<std::size_t>(0, kLargest) : input_.number() % (64 * KiB);
     message.payload_bytes = std::min({bytes, max_payload(message.kind), budget_});
@@ -258,7 +255,8 @@ class Host : Links::Listener {
     if (End* asker = newest(to, false); asker && is_reply(message.kind))
       answered_.insert(askers_[message.index] = asker);
     if (!is_reply(message.kind)) asked_.insert(to);
-    links_.send(to, message, node_.payload_of(message));
+    const Bytes payload = node_.payload_of(message);
+    input_.ConsumeBool() ? links_.lend(to, message, payload) : links_.send(to, message, payload);
   }
 
   // A reply can only ride with a request of the same turn, on a connection that is open.

@@ -3,7 +3,7 @@ add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
   process_transfers.cpp store.cpp world.cpp)
 target_include_directories(sim_rig PUBLIC ..)
-target_link_libraries(sim_rig PUBLIC ferry_core fmt::fmt)
+target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
 add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp)
 target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)

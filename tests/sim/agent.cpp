@@ -32,6 +32,15 @@ AgentThread::AgentThread(Agent& agent, std::uint32_t index)
 Instant AgentThread::now() { return agent_.machine().watch.read(around_.world.now()); }
 
 void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
+  transmit(to, message, payload, Network::Handling::copy);
+}
+
+void AgentThread::lend(NodeId to, const Message& message, Bytes payload) {
+  around_.world.require(!is_reply(message.kind), "a reply is lent, though nothing acknowledges it");
+  transmit(to, message, payload, Network::Handling::borrow);
+}
+
+void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Network::Handling handling) {
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
   const bool may_ride = message.kind != Kind::pong && message.kind != Kind::echo;  // A real echo is too large for that.
@@ -42,7 +51,7 @@ void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
   for (const auto& agent : around_.machines[raw(to)].agents)
     if (view().is_live(to, agent->incarnation)) listener = &agent->thread(index_).port;
   if (is_datagram(message)) return listener ? around_.network.send_datagram(port, *listener, message) : void();
-  around_.network.request(port, to, listener, message, payload);
+  around_.network.request(port, to, listener, message, payload, handling);
   if (message.kind == Kind::write) around_.world.on_moment(Moment::data_sent);
   if (message.kind == Kind::log_write) around_.world.on_moment(Moment::log_sent);
   if (message.kind == Kind::arrive || message.kind == Kind::outcome) around_.world.on_moment(Moment::collective_sent);
@@ -79,9 +88,8 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 // ---- Lanes ----
 
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), spool(agent.memory, agent.heap) {
-  port.file = {agent.mapping.base(), NodeMemory::bytes_needed(agent.memory.shape())};
   LaneLimits limits = around_.config.limits;
-  limits.lend_from = limits.unlinked_page = 1;
+  limits.lend_from = 1;
   limits.trial_bytes = 2 * KiB;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }
@@ -102,6 +110,10 @@ void LaneThread::step() {
   const Time arrival = around_.network.receive(port, *this);
   const bool busy = lane->poll(now());
   sleep_until(arrival, busy ? now() : lane->next_poll());
+}
+
+MutableBytes LaneThread::landing(const Port& from, const Message& message) {
+  return view().is_live(from.node, from.incarnation) ? lane->landing(from.node, message) : MutableBytes();
 }
 
 void LaneThread::on_packet(const Port& from, const Packet& packet) {

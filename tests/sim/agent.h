@@ -37,6 +37,7 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
 
   Instant now() override;
   void send(NodeId to, const Message& message, Bytes payload) override;
+  void lend(NodeId to, const Message& message, Bytes payload) override;
   bool congested(NodeId node) override;
   void wake(Op& op) override;
   void propose(Event event) override;
@@ -45,6 +46,7 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
 
  protected:
   virtual const View& view() const = 0;
+  void transmit(NodeId to, const Message& message, Bytes payload, Network::Handling handling);
   bool admit(const Port& from, const Packet& packet);
   void sleep_until(Time arrival, Instant alarm);
 
@@ -63,6 +65,7 @@ class LaneThread : public AgentThread {
  private:
   void step() override;
   void on_packet(const Port& from, const Packet& packet) override;
+  MutableBytes landing(const Port& from, const Message& message) override;
   void on_reset(NodeId node) override { lane->on_reset(node); }
   const View& view() const override { return *view_; }
 

@@ -116,6 +116,12 @@ void Nemesis::inject(Fault fault, NodeId node) {
       }
       if (!random_.one_in(3)) world_.after(random_.any_scale_up_to(kLease), [this] { arm(); });
       return;
+    case Fault::damage: {
+      const NodeId to = any_node();
+      world_.trace("FAULT: the link from n{} to n{} flips bits for {} ms", raw(node), raw(to), duration / 1.0ms);
+      cluster_.network.damage(node, to, random_.one_of({1, 3, 10}));
+      return world_.after(duration, [=, this] { cluster_.network.damage(node, to, 0); });
+    }
     case Fault::delay: {
       const NodeId to = any_node();
       world_.trace("FAULT: the link from n{} to n{} is slow for {} ms", raw(node), raw(to), duration / 1.0ms);

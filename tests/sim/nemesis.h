@@ -22,6 +22,7 @@ class Nemesis {
  private:
   enum class Fault {
     reset,
+    damage,
     delay,
     back_off,
     pause_node,

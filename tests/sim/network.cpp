@@ -1,5 +1,7 @@
 #include "sim/network.h"
 
+#include "net/decoder.h"
+#include "net/frame.h"
 #include "sim/pages.h"
 
 namespace ferry::sim {
@@ -10,16 +12,22 @@ Network::Network(World& world, const Config& config) : world_(world), config_(co
 
 Network::~Network() { before_discard = nullptr; }
 
-// Discarded pages leave the file, and a reply that has borrowed them keeps what they held.
+// Whole huge pages leave the file, and keep their bytes for whoever has borrowed them. A part of one is zeroed in
+// place.
 void Network::unlink(Bytes pages) {
-  std::erase_if(lending_, [](const auto& connection) { return connection->replies.empty(); });
+  if (pages.size() % kHugePageBytes != 0) return;
+  std::erase_if(lending_, [](const auto& connection) { return connection->requests.empty(); });
   for (const auto& connection : lending_)
-    for (Packet& packet : connection->replies)
-      if (std::uintptr_t(packet.lent.data()) - std::uintptr_t(pages.data()) < pages.size())
-        std::ranges::copy(std::exchange(packet.lent, {}), packet.payload.begin());
+    for (Packet& packet : connection->requests)
+      if (std::uintptr_t(packet.lent.data()) - std::uintptr_t(pages.data()) < pages.size()) end_loan(packet);
 }
 
-void Network::request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload) {
+void Network::end_loan(Packet& packet) {
+  const Bytes lent = std::exchange(packet.lent, {});
+  world_.require(lent.empty() || std::ranges::equal(lent, packet.payload), "bytes changed while they were lent");
+}
+
+void Network::request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload, Handling handling) {
   auto& connection = from.dialled[raw(to)];
   if (!connection) {
     const bool heard = listener != nullptr && !listener->closed && has_descriptor(from.node) && has_descriptor(to);
@@ -28,14 +36,18 @@ void Network::request(Port& from, NodeId to, Port* listener, const Message& mess
     if (heard) listener->accepted.push_back(connection);
   }
   if (connection->broken) return notify(*connection);
-  if (carries(connection, false, payload)) push(connection->requests, from, *connection->acceptor, message, payload);
+  if (!carries(connection, false, payload)) return;
+  push(connection->requests, from, *connection->acceptor, message, payload);
+  if (handling == Handling::copy) return;
+  connection->requests.back().lent = payload;
+  if (std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
 }
 
 void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride) {
   const auto& connection = from.answering[raw(to)];
   if (!connection || connection->broken) return;
   if (const auto& carrier = from.dialled[raw(to)];
-      may_ride && !message.lent && carrier && carrier->acceptor == connection->dialler && world_.random.one_in(4)) {
+      may_ride && carrier && carrier->acceptor == connection->dialler && world_.random.one_in(4)) {
     carrier->carried_for = connection;
     if (carrier->broken) return notify(*carrier);
     if (carries(carrier, false, payload)) push(carrier->requests, from, *carrier->acceptor, message, payload);
@@ -43,7 +55,6 @@ void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload
   }
   if (!carries(connection, true, payload)) return;
   push(connection->replies, from, *connection->dialler, message, payload);
-  if (message.lent && std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
 }
 
 bool Network::carries(const std::shared_ptr<Connection>& connection, bool is_reply, Bytes payload) {
@@ -79,10 +90,11 @@ std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
 
 void Network::push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload) {
   const Time arrival = world_.now() + world_.random.up_to(config_.latency) + extra_[raw(from.node)][raw(to.node)];
-  pipe.push_back({arrival, message, {payload.begin(), payload.end()}});
-  pipe.back().message.payload_bytes = payload.size();
-  const bool in_file = std::uintptr_t(payload.data()) - std::uintptr_t(from.file.data()) < from.file.size();
-  if (message.lent && in_file) pipe.back().lent = payload;
+  pipe.push_back({arrival, header_for(message, payload), {payload.begin(), payload.end()}});
+  world_.require(!has_payload_checksum(message) || message.payload_checksum == payload_checksum_of(payload),
+                 "a write is sent with the checksum of other bytes");
+  const std::uint32_t one_in = damage_[raw(from.node)][raw(to.node)];
+  pipe.back().damaged = one_in != 0 && world_.random.one_in(one_in);
   if (pipe.size() == 1 && !is_stalled(from.node, to.node)) to.owner.wake_at(arrival);
 }
 
@@ -92,7 +104,6 @@ Time Network::receive(Port& port, Receiver& receiver) {
   const auto has_arrived = [&](std::deque<Packet>& pipe, NodeId from) {
     if (pipe.empty() || is_stalled(from, port.node)) return false;
     if (pipe.front().arrival > now) next = std::min(next, pipe.front().arrival);
-    std::ranges::copy(pipe.front().lent, pipe.front().payload.begin());
     return pipe.front().arrival <= now;
   };
 
@@ -100,8 +111,7 @@ Time Network::receive(Port& port, Receiver& receiver) {
   for (const auto& connection : port.accepted)
     for (const Port& from = *connection->dialler; has_arrived(connection->requests, from.node);) {
       if (!connection->broken) port.answering[raw(from.node)] = connection;
-      receiver.on_packet(from, connection->requests.front());
-      connection->requests.pop_front();
+      hand_over(*connection, connection->requests, from, receiver);
     }
   const auto has_ended = [](const auto& old) { return old->broken && old->requests.empty(); };
   for (const auto& connection : port.accepted)
@@ -110,8 +120,8 @@ Time Network::receive(Port& port, Receiver& receiver) {
 
   for (auto& connection : port.dialled) {
     if (!connection) continue;
-    for (; has_arrived(connection->replies, connection->to); connection->replies.pop_front())
-      receiver.on_packet(*connection->acceptor, connection->replies.front());
+    while (has_arrived(connection->replies, connection->to))
+      hand_over(*connection, connection->replies, *connection->acceptor, receiver);
     if (connection->reset_at > now) {
       next = std::min(next, connection->reset_at);
       continue;
@@ -125,6 +135,39 @@ Time Network::receive(Port& port, Receiver& receiver) {
     receiver.on_packet(*from, {now, message});
   }
   return port.datagrams.empty() ? next : std::min(next, port.datagrams.begin()->first);
+}
+
+void Network::hand_over(Connection& connection, std::deque<Packet>& pipe, const Port& from, Receiver& receiver) {
+  Packet& packet = pipe.front();
+  end_loan(packet);
+  if (!packet.damaged) {
+    receiver.on_packet(from, packet);
+  } else if (!decode_damaged(packet, from, receiver)) {
+    world_.trace("a damaged packet from n{} ends its connection", raw(from.node));
+    pipe.clear();
+    return sever(connection, &pipe == &connection.replies || world_.random.one_in(2));
+  }
+  pipe.pop_front();
+}
+
+// It comes in two parts, so that the data of a get may land in place before the damage is found.
+bool Network::decode_damaged(const Packet& packet, const Port& from, Receiver& receiver) {
+  struct Sink final : Decoder::Sink {
+    Sink(const Port& from, Receiver& receiver) : from(from), receiver(receiver) {}
+    MutableBytes landing(const Message& message) override { return receiver.landing(from, message); }
+    void deliver(const Message& message, Payload payload) override {
+      receiver.on_packet(from, {{}, message, {payload.bytes().begin(), payload.bytes().end()}});
+    }
+    const Port& from;
+    Receiver& receiver;
+  } sink(from, receiver);
+
+  std::vector<std::byte> bytes(bytes_of(packet.message).begin(), bytes_of(packet.message).end());
+  bytes.insert(bytes.end(), packet.payload.begin(), packet.payload.end());
+  bytes[world_.random.below(bytes.size())] ^= std::byte(1 << world_.random.below(8));
+  const std::size_t first = world_.random.below(bytes.size() + 1);
+  Decoder decoder;
+  return decoder.feed(Bytes(bytes).first(first), sink) && decoder.feed(Bytes(bytes).subspan(first), sink);
 }
 
 void Network::sever(Connection& connection, bool noticed) {
@@ -170,6 +213,7 @@ void Network::heal() {
   std::memset(large_, 0, sizeof large_);
   std::ranges::fill(denied_, false);
   for (auto& row : resend_at_) std::ranges::fill(row, Time{});
+  std::memset(damage_, 0, sizeof damage_);
   std::memset(cuts_, 0, sizeof cuts_);
   for (auto& row : extra_) std::ranges::fill(row, Duration{});
   wake_all();

@@ -1,6 +1,7 @@
 // TCP as the core sees it. Each thread dials the same thread of its peers, sends requests there and hears the replies.
 // A lane's reply may instead ride with its requests, as in net/links.h.
 // A cut stalls a connection, a reset loses any suffix of each direction, and either end may be slow to notice.
+// A damaged packet goes through the shipped Decoder, and ends its connection if that rejects it.
 // Datagrams are lost in a cut and by chance, and may come twice, late and out of order.
 #pragma once
 
@@ -20,7 +21,8 @@ struct Packet {
   Time arrival;
   Message message;
   std::vector<std::byte> payload;
-  Bytes lent;  // If so, the payload is whatever is there when it arrives.
+  Bytes lent;  // Where it was lent from. That must still hold the same bytes when it arrives.
+  bool damaged = false;
 };
 
 struct Connection {
@@ -39,7 +41,6 @@ struct Port {
   Actor& owner;
   NodeId node;
   Incarnation incarnation;
-  Bytes file;  // The node's memory. Only what lies in it can be lent.
   bool closed = false;
   std::shared_ptr<Connection> dialled[kMostNodes];
   std::shared_ptr<Connection> answering[kMostNodes];  // Where replies go: the last on which a request arrived.
@@ -52,8 +53,11 @@ class Network {
   class Receiver {
    public:
     virtual void on_packet(const Port& from, const Packet& packet) = 0;
+    virtual MutableBytes landing(const Port&, const Message&) { return {}; }
     virtual void on_reset(NodeId node) = 0;
   };
+
+  enum class Handling { copy, borrow };
 
   Network(World& world, const Config& config);
   ~Network();
@@ -62,7 +66,7 @@ class Network {
   // The kernel resets the connections of a process that dies. A machine that dies says nothing.
   void close(Port& port, bool silently);
 
-  void request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload);
+  void request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload, Handling handling);
   void reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride);
   void send_datagram(const Port& from, Port& to, const Message& message);
   std::size_t replies_in_flight(const Port& from, NodeId to) const;
@@ -86,12 +90,16 @@ class Network {
   // The node keeps the connections that it has, and gets no more.
   void deny_descriptors(NodeId node, bool denied) { denied_[raw(node)] = denied; }
   bool take_refusal(NodeId node) { return std::exchange(refused_[raw(node)], false); }
+  // One packet in `one_in` has a bit flipped. 0 ends that.
+  void damage(NodeId from, NodeId to, std::uint32_t one_in) { damage_[raw(from)][raw(to)] = one_in; }
   void heal();
 
  private:
   void push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload);
   bool carries(const std::shared_ptr<Connection>& connection, bool is_reply, Bytes payload);
   bool has_descriptor(NodeId node);
+  void hand_over(Connection& connection, std::deque<Packet>& pipe, const Port& from, Receiver& receiver);
+  bool decode_damaged(const Packet& packet, const Port& from, Receiver& receiver);
   void sever(Connection& connection, bool noticed);
   void notify(Connection& connection);
   bool is_cut(NodeId from, NodeId to) const { return cuts_[raw(from)][raw(to)] > 0; }
@@ -99,16 +107,18 @@ class Network {
     return is_cut(from, to) || world_.now() < resend_at_[raw(from)][raw(to)];
   }
   void wake_all();
+  void end_loan(Packet& packet);
   void unlink(Bytes pages);
 
   World& world_;
   const Config& config_;
   std::vector<Port*> ports_;
-  std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent reply.
+  std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent request.
   int cuts_[kMostNodes][kMostNodes] = {};
   Time resend_at_[kMostNodes][kMostNodes] = {};
   Large large_[kMostNodes][kMostNodes][2] = {};
   bool denied_[kMostNodes] = {}, refused_[kMostNodes] = {};
+  std::uint32_t damage_[kMostNodes][kMostNodes] = {};
   Duration extra_[kMostNodes][kMostNodes] = {};
 };
 

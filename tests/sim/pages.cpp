@@ -20,6 +20,10 @@ bool reserve_pages(std::byte*, std::size_t) { return !sim::memory_is_short; }
 // Pages that were never written stay untouched, since a fault costs more than the comparison.
 void discard_pages(std::byte* start, std::size_t bytes) {
   if (sim::before_discard) sim::before_discard({start, bytes});
+  if (bytes >= MiB) {
+    FERRY_CHECK(madvise(start, bytes, MADV_DONTNEED) == 0);
+    return;
+  }
   static constexpr std::byte kZeros[kPageBytes] = {};
   for (std::byte* page = start; page < start + bytes; page += kPageBytes)
     if (std::memcmp(page, kZeros, kPageBytes) != 0) std::memset(page, 0, kPageBytes);

@@ -130,18 +130,30 @@ Process::Slot* Process::free_slot() {
   return found == slots_.end() ? nullptr : &*found;
 }
 
+// As OpPool does.
+Place Process::usable_staging() {
+  const Place first = memory_.staging(seat), rest{raw(first) + kHugePageBytes};
+  LendablePage& page = memory_.seat(seat).first_staging_page;
+  if (!page.forfeited) return first;
+  if (std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.busy && slot.op->payload < rest; })) return rest;
+  discard_pages(memory_.at(first), kHugePageBytes);
+  page.forfeited = false;
+  return first;
+}
+
 // The first half of an op's staging is for its payload, and the second for what it gets.
 Process::Slot& Process::prepare(ShardId shard, const Action& action) {
+  const Place staging = usable_staging();
   Slot& slot = *free_slot();
   slot = {.op = slot.op, .busy = true};
   Op& op = *slot.op;
   op.state = Op::watched;
   op.shard = shard;
   op.action = action;
-  op.payload = Place{raw(memory_.staging(seat)) + (&slot - slots_.data()) * kStagingPerOp};
+  op.payload = Place{raw(staging) + (&slot - slots_.data()) * kStagingPerOp};
   op.landing = Place{raw(op.payload) + kStagingPerOp / 2};
   op.result = {};
-  op.sealing = 0;
+  op.sealing = op.checksum = 0;
   std::memset(memory_.at(op.payload), 0, kStagingPerOp);
   return slot;
 }

@@ -73,6 +73,7 @@ class Process : public Actor {
   Task execute(Order order);
   Task fence();
   Slot* free_slot();
+  Place usable_staging();
   Slot& prepare(ShardId shard, const Action& action);
   MutableBytes payload_of(const Slot& slot) const;
   void relay(Slot& slot);

@@ -1,4 +1,5 @@
 // A rank's puts, gets, accumulates, atomics and direct accesses, on both paths.
+#include "base/checksum.h"
 #include "memory/arithmetic.h"
 #include "sim/process.h"
 
@@ -57,6 +58,7 @@ Process::Slot& Process::prepare(const Order& order, const Write& write) {
 }
 
 Task Process::send(Slot& slot, bool relayed) {
+  slot.op->checksum = checksum_of(payload_of(slot));
   bool done = false;
   if (!relayed && may_go_direct(slot.op->shard)) co_await write_directly(slot, done);
   if (!done) relay(slot);
