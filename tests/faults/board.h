@@ -17,6 +17,8 @@ inline constexpr int kMostRanks = 16;
 struct Board {
   std::atomic<uint32_t> reset_one_send_in;  // 0 leaves connections alone. See resets.cpp.
   std::atomic<uint64_t> resets;
+  std::atomic<uint32_t> damage_one_send_in, damage_from_bytes;  // Shorter sends are spared.
+  std::atomic<uint64_t> damaged;
   std::atomic<bool> failed_over;
   std::atomic<bool> stop;                    // Ends the ranks' loops.
   std::atomic<uint64_t> rounds[kMostRanks];  // How many rounds of its loop each rank has completed.

@@ -179,6 +179,15 @@ int Cluster::await_exit() {
   return *exit_code_;
 }
 
+std::string Cluster::status(const std::string& options) const {
+  const std::string job = "local-" + std::to_string(launcher_);
+  FILE* const pipe = popen((BINARY_DIRECTORY "/ferry status " + job + " " + options).c_str(), "r");
+  std::string text;
+  for (int letter; (letter = fgetc(pipe)) != EOF;) text += char(letter);
+  pclose(pipe);
+  return text;
+}
+
 std::string Cluster::output() const { return contents(directory_ + "/output"); }
 
 }  // namespace ferry::test

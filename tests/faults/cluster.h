@@ -53,6 +53,7 @@ class Cluster {
   bool has_ended();
   int await_exit();  // The launcher's exit code.
   std::string output() const;
+  std::string status(const std::string& options) const;  // What `ferry status` prints.
 
  protected:
   const std::string& directory() const { return directory_; }
