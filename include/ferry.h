@@ -178,6 +178,9 @@ ferry_status ferry_buffer_free(void* buffer);
  * A large write therefore needs address space or a file for that copy, and is refused with FERRY_ERR_NO_MEMORY if the
  * process may have neither.
  *
+ * Until a get is complete its buffer is ferry's. The data is checked where it lands, so if anything else stores there
+ * meanwhile, even another get, that counts as damage in transit and costs a retry.
+ *
  * The local buffer may overlap the remote bytes, as it can through ferry_access_begin and ferry_pointer. The call then
  * acts as if it read all of its source before it wrote anything, like memmove, and makes a private copy to do so.
  *

@@ -25,7 +25,9 @@ class Payload {
     return Payload(std::move(storage), {start, bytes});
   }
   static Payload allocate(Spool& spool, std::size_t bytes) {
-    const auto [start, page] = spool.take(bytes);
+    const auto buffer = spool.take(bytes);
+    if (!buffer) return allocate(bytes);
+    const auto [start, page] = *buffer;
     Payload payload(Storage(start, {&spool, page}), {start, bytes});
     payload.page_ = page;
     return payload;

@@ -26,7 +26,7 @@ Attachment::Attachment(Ticket ticket, const Settings& settings)
   const Welcome welcome = await_welcome(socket_.get(), descriptors_);
   seat_ = welcome.seat;
   memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
-  if (!memory_->keep(memory_->staging(seat_), memory_->shape().staging_bytes))
+  if (!memory_->keep(memory_->staging(seat_), kHugePageBytes + memory_->shape().staging_bytes))
     throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());
 }
 

@@ -10,8 +10,10 @@ constexpr std::size_t kBusyFrom = 8 * kHugePageBytes;
 
 }  // namespace
 
-Spool::Buffer Spool::take(std::size_t bytes) {
-  Page& page = page_with_room(round_up(bytes, kSizeStep));
+std::optional<Spool::Buffer> Spool::take(std::size_t bytes) {
+  Page* const found = page_with_room(round_up(bytes, kSizeStep));
+  if (found == nullptr) return std::nullopt;
+  Page& page = *found;
   // The kernel looks up every page that it is lent, so huge ones are cheaper, but only a busy lane should pay for them.
   // Small pages can be gathered into a huge one only while none of them is lent.
   taken_bytes_ += bytes;
@@ -34,16 +36,23 @@ void Spool::give_back(Buffer buffer) {
   pages_.remove_if([&](const Page& other) { return &other == &page; });
 }
 
-Spool::Page& Spool::page_with_room(std::size_t buffer_bytes) {
+Spool::Page* Spool::page_with_room(std::size_t buffer_bytes) {
   for (Page& page : pages_)
-    if (page.buffer_bytes == buffer_bytes && !page.free.empty() && !page.forfeited) return page;
+    if (page.buffer_bytes == buffer_bytes && !page.free.empty() && !page.forfeited) return &page;
 
+  // A heap that a ulimit has made small needs its room, in one piece, for segments.
+  if (memory_.shape().cramped_by != 0 && memory_.shape().heap_bytes < GiB) return nullptr;
+  const Place start = heap_.allocate_books(kHugePageBytes);
+  if (raw(start) % kHugePageBytes != 0) {  // A heap that is nearly full gives what it has.
+    heap_.release_books(start, kHugePageBytes);
+    return nullptr;
+  }
   Page& page = pages_.emplace_back();
-  page.start = heap_.allocate_books(kHugePageBytes);
+  page.start = start;
   page.buffer_bytes = buffer_bytes;
   for (std::size_t index = kHugePageBytes / buffer_bytes; index-- > 0;)
     page.free.push_back(memory_.at(page.start) + index * buffer_bytes);
-  return page;
+  return &page;
 }
 
 }  // namespace ferry

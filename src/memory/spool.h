@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "memory/heap.h"
@@ -26,11 +27,12 @@ class Spool {
 
   Spool(const NodeMemory& memory, Heap& heap) : memory_(memory), heap_(heap) {}
 
-  Buffer take(std::size_t bytes);  // Up to kMaxPayload.
+  // Up to kMaxPayload. Nothing if the heap cannot spare an aligned huge page.
+  std::optional<Buffer> take(std::size_t bytes);
   void give_back(Buffer buffer);
 
  private:
-  Page& page_with_room(std::size_t buffer_bytes);
+  Page* page_with_room(std::size_t buffer_bytes);
 
   NodeMemory memory_;
   Heap& heap_;

@@ -60,7 +60,7 @@ class Lending : public testing::Test {
   std::vector<Spool::Buffer> take(std::size_t count, int content) {
     std::vector<Spool::Buffer> buffers;
     while (buffers.size() < count) {
-      buffers.push_back(spool.take(kBytes));
+      buffers.push_back(spool.take(kBytes).value());
       std::memset(buffers.back().start, content, kBytes);
     }
     return buffers;
