@@ -46,13 +46,15 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
 
   // Buffers and the cache only save time, so where room is short each kind gets a sixteenth of it.
   const std::uint64_t share = room / 16;
+  // A seat's bounce buffers take whole huge pages, and one more that is lent from.
+  const std::uint64_t staging_pages = share / seats / kHugePageBytes;
+  const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : MiB;
   NodeShape shape{.node = node,
                   .ranks = layout.ranks(),
                   .nodes = layout.nodes(),
                   .seats = seats,
                   .ops_per_seat = 1024,
-                  .staging_bytes = round_up(
-                      std::min(raw(settings.staging), std::max<std::uint64_t>(share / seats, MiB)), kMaxPayload),
+                  .staging_bytes = round_up(std::min(raw(settings.staging), most_staging), kMaxPayload),
                   .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / seats), kHugePageBytes),
                   .cache_bytes = std::min({raw(settings.cache), wanted / 8, share})};
   const std::uint64_t before_heap = NodeMemory::bytes_needed(shape);
