@@ -28,6 +28,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [cache](cache.md) | The cache of sealed segments |
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [lending](lending.md) | Sending payloads without copying them |
+| [loans](loans.md) | Who owns a buffer that was lent to the network |
+| [checksums](checksums.md) | Detecting damage in transit |
 | [riding-replies](riding-replies.md) | Half as many system calls for small requests |
 | [binding](binding.md) | Keeping a node on its own cores, and why that is not the default |
 | [epoll-or-io-uring](epoll-or-io-uring.md) | Why lanes stay on epoll |

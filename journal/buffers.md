@@ -24,3 +24,8 @@ heap and the call returns `FERRY_ERR_TIMEOUT`. This is the one queue that only t
 once, and whatever the socket does not take is copied. The alternative, queues of references, saves that copy under
 backlog, but every reference must then outlive a failover, a free and the release of a stripe. With copying, a primary can
 hold its stripes across the system call and send straight from the segment.
+
+**What was wrong with that.** It stopped being true when [lending](lending.md) came, and this page was not changed. The
+kernel then kept a reference to a bounce buffer, while "until it is durable" still decided when the rank got the buffer
+back. A write can become durable through another node than the one that it was lent to. Now `Outbox::send` owns nothing,
+as above, and `Outbox::lend` is a separate call whose buffer a [loan](loans.md) keeps.

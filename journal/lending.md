@@ -1,5 +1,10 @@
 # Copying payloads into sockets, or lending them
 
+> **The argument for safety on this page was wrong,** and [loans](loans.md) describes what replaced it. It said that a
+> late copy of a write is a duplicate. That holds at the new primary, but a deposed one has never seen the write, and applies
+> it. We thought that harmless, since its copy is given up. But its ranks may have an access open there, and a strided
+> write carries its addresses in the lent bytes. The other rules rested on leases, where ownership was needed.
+
 **Problem.** With the cache in place, a profile of 16×16 put the kernel's copy *into* sockets first (9.1% of all samples),
 ahead of the copy out of them (7.0%), the ranks' own copies (5.9%) and the additions (4.5%). More lanes did not help (one,
 two and four gave 180, 183 and 175 thousand operations/s). A task passed over 64 KiB about eleven times, so the way to

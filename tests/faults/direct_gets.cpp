@@ -187,7 +187,7 @@ TEST(DirectGets, AnExpelledRankTakesNoLentReply) {
   job.crash_node(0);
 }
 
-// Without the store no node knows that it is a member, so none can use a lent reply.
+// Without the store no node knows that it is a member, which must not matter to a reply.
 TEST(DirectGets, SealedOnesAreNotFetchedTwiceWhileTheStoreIsDown) {
   Job job(with_direct_gets(2, 1, "2s"));
   const ferry_address memory = filled(job, 1, 4 * MiB);
