@@ -67,6 +67,7 @@ bool Stream::merge(const Work& write) {
   if (can_be_put_off && sum->riders.empty()) sum->unmerged = Payload(sum->work.payload).keep();
   if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
     sum->warning = FERRY_ERR_INEXACT;
+  sum->work.checksum = 0;
   sum->riders.push_back(write);
   context_.inbox.merges += 1;
   return true;
