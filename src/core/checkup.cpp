@@ -10,7 +10,8 @@ void Checkup::poll(Instant now, Duration elapsed) {
     absent_for_[lane] = has_run ? Duration{} : absent_for_[lane] + elapsed;
   }
   const bool needs_connections = view_.layout().nodes() > 1;
-  short_for_ = needs_connections && now < short_until_ ? short_for_ + elapsed : Duration{};
+  const bool refused_lately = refused_at_ != kNever && now - refused_at_ < view_.rules().lease;
+  short_for_ = needs_connections && refused_lately ? short_for_ + elapsed : Duration{};
   if (now >= call_at_) call_roll(now);
 }
 

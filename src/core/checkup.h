@@ -12,7 +12,7 @@ class Checkup {
 
   // `elapsed` leaves out time for which this thread did not run: the lanes may not have run either.
   void poll(Instant now, Duration elapsed);
-  void on_descriptor_refused(Instant now) { short_until_ = now + view_.rules().lease; }
+  void on_descriptor_refused(Instant now) { refused_at_ = now; }
 
   // Every lane answers a roll call in its next turn. A sleeping one must be woken for that.
   void call_roll(Instant now);
@@ -34,7 +34,9 @@ class Checkup {
   std::array<Duration, kMaxLanes> absent_for_{};  // These two are by lane.
   std::array<std::uint32_t, kMaxLanes> answered_{};
   Duration short_for_{};
-  Instant short_until_, call_at_;
+  // Not a deadline, since an agent that has just started does not yet know the job's lease.
+  Instant refused_at_ = kNever;
+  Instant call_at_;
   bool called_ = false;
 };
 
