@@ -230,7 +230,6 @@ void Lane::on_timers(Instant now) {
   if (now < next_round_) return;
   next_round_ = kNever;
   std::erase_if(retired_, [](const auto& replica) { return !replica->is_occupied(); });
-  for (auto& replica : retired_) replica->shrink();
   std::set<NodeId> silent;
   for (auto& [shard, stream] : streams_) silent.insert(stream.take_silent_node());
   for (auto& [shard, holding] : holdings_)

@@ -88,7 +88,7 @@ class Replica {
   void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
   template <class Over>
   void drop_shadows(Over is_over);
-  bool is_accessed() const;
+  std::vector<ByteRange> accessed_ranges() const;
   ferry_status define(SegmentId segment, std::uint64_t bytes);
   ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void drop(SegmentId segment);

@@ -66,12 +66,15 @@ Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::b
   return result;
 }
 
-bool Replica::is_accessed() const {
+std::vector<ByteRange> Replica::accessed_ranges() const {
   const std::uint64_t place = raw(memory_.place_of(&gate_));
-  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
-    for (const auto& hold : memory_.seat(seat).holds)
-      if ((hold & ~Seat::kHoldForWriting) == place) return true;
-  return false;
+  std::vector<ByteRange> ranges;
+  for (std::uint32_t index = 0; index < memory_.shape().seats; ++index) {
+    const Seat& seat = memory_.seat(index);
+    for (std::uint32_t hold = 0; hold < Seat::kHolds; ++hold)
+      if ((seat.holds[hold] & ~Seat::kHoldForWriting) == place) ranges.push_back(seat.held_ranges[hold].load());
+  }
+  return ranges;
 }
 
 bool Replica::has_writer() const {
@@ -82,16 +85,17 @@ bool Replica::has_writer() const {
   return false;
 }
 
-bool Replica::is_occupied() const { return is_accessed() || !gate_.is_unlocked(); }
+bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.is_unlocked(); }
 
-// Without an open access, only writes that are shadowed can still store. Huge pages are kept or freed whole.
+// With the gate closed, ranks can touch only their open accesses and their shadowed writes. Huge pages are kept or
+// freed whole.
 void Replica::shrink() {
-  if (is_accessed()) return;
+  std::vector<ByteRange> in_use = accessed_ranges();
+  for (const StalledWrite& write : stalled_) in_use.push_back(write.shadow.range());
   for (const auto& [segment, size] : std::exchange(segments_, {})) {
     std::uint64_t begin = size, end = 0;
-    for (const StalledWrite& write : stalled_) {
-      const ByteRange& range = write.shadow.range();
-      if (range.segment != segment) continue;
+    for (const ByteRange& range : in_use) {
+      if (range.begin >= range.end || !range.overlaps({segment, 0, size})) continue;
       begin = std::min(begin, range.begin - range.begin % kHugePageBytes);
       end = std::max(end, std::min(size, round_up(range.end, kHugePageBytes)));
     }

@@ -172,7 +172,7 @@ class NodeReader {
     if (!valid || memory_.at<Gate>(place)->shard != shard) return 0;
     const Gate& gate = *memory_.at<Gate>(place);
     StripeSet claimed = 0;
-    for (int i = 0; i < 64; ++i) claimed |= StripeSet{gate.stripes[i].claim_end != 0} << i;
+    for (int i = 0; i < 64; ++i) claimed |= StripeSet{gate.stripes[i].claim.end != 0} << i;
     return gate.held_by(holder_in(seat)) & claimed;
   }
 

@@ -24,9 +24,11 @@ std::byte* Accesses::open_in_place(Access& access) {
 
   const std::uint64_t mark =
       raw(attachment_.memory().place_of(&path->gate())) | (access.mode == FERRY_WRITE ? Seat::kHoldForWriting : 0);
-  for (Hold& hold : attachment_.memory().seat(attachment_.seat()).holds) {
+  Seat& seat = attachment_.memory().seat(attachment_.seat());
+  for (Hold& hold : seat.holds) {
     if (std::uint64_t unused = 0; !hold.compare_exchange_strong(unused, mark)) continue;
     // The hold comes first: either the lane sees it, or we see the gate closed.
+    seat.describe(hold, {access.segment, access.offset, access.offset + access.bytes});
     const StripeSet stripes = path->is_logged() ? stripes_of(access.segment, access.offset, access.bytes) : 0;
     if (path->begin_read(stripes, access.target.segment->sealing != 0) && path->may_trust(Clock::now)) {
       access.hold = &hold;

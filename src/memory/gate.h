@@ -16,14 +16,28 @@ namespace ferry {
 enum class Holder : std::uint32_t { nobody = 0, lane = UINT32_MAX };
 constexpr Holder holder_in(std::uint32_t seat) { return Holder{seat + 1}; }
 
+// A ByteRange that a rank publishes. The end is stored last and loaded first.
+struct SharedRange {
+  std::atomic<SegmentId> segment;
+  std::atomic<std::uint64_t> begin, end;
+
+  void store(const ByteRange& range) {
+    segment.store(range.segment, std::memory_order_release);
+    begin.store(range.begin, std::memory_order_release);
+    end.store(range.end, std::memory_order_release);
+  }
+  ByteRange load() const {
+    const std::uint64_t last = end;
+    return {segment, begin, last};
+  }
+};
+
 struct alignas(64) Stripe {
   std::atomic<Holder> holder;
   std::atomic<Holder> author;          // Of all writes that are not yet durable; `lane` if several, or remote.
   std::atomic<std::uint64_t> version;  // Twice the writes made, plus one during a write.
   std::atomic<std::uint64_t> settled;  // Twice the writes that are durable, while the copy has a mirror.
-  // The bytes that its holder is changing without a log. There are none while claim_end is 0.
-  std::atomic<SegmentId> claim_segment;
-  std::atomic<std::uint64_t> claim_begin, claim_end;
+  SharedRange claim;                   // The bytes that its holder is changing without a log, if any.
 };
 
 // Written by the lane. The segment is set last and cleared first.
@@ -69,7 +83,7 @@ struct Gate {
   }
   void unlock(StripeSet set) {
     each(set, [](Stripe& stripe) {
-      stripe.claim_end.store(0, std::memory_order_release);
+      stripe.claim.end.store(0, std::memory_order_release);
       stripe.holder.store(Holder::nobody, std::memory_order_release);
     });
   }
@@ -83,19 +97,13 @@ struct Gate {
   // A rank claims and then checks the opening; the lane bars the gate and then reads the claims. So either the lane
   // sees the claim, or the rank writes nothing.
   void claim(StripeSet set, const ByteRange& range) {
-    each(set, [&](Stripe& stripe) {
-      stripe.claim_segment.store(range.segment, std::memory_order_release);
-      stripe.claim_begin.store(range.begin, std::memory_order_release);
-      stripe.claim_end.store(range.end, std::memory_order_release);
-    });
+    each(set, [&](Stripe& stripe) { stripe.claim.store(range); });
     std::atomic_thread_fence(std::memory_order_seq_cst);
   }
   bool is_claimed(const ByteRange& range) {
     bool claimed = false;
-    each(stripes_of(range.segment, range.begin, range.end - range.begin), [&](Stripe& stripe) {
-      const std::uint64_t end = stripe.claim_end;
-      claimed |= range.overlaps({stripe.claim_segment, stripe.claim_begin, end});
-    });
+    each(stripes_of(range.segment, range.begin, range.end - range.begin),
+         [&](Stripe& stripe) { claimed |= range.overlaps(stripe.claim.load()); });
     return claimed;
   }
 

@@ -46,7 +46,15 @@ struct alignas(64) Seat {
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_pinned. For observers.
   std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open direct accesses, plus kHoldForWriting.
+  SharedRange held_ranges[kHolds];           // The bytes of each of those accesses.
   LoggedWrite logged_write;                  // A rank makes one at a time.
+
+  // After taking a hold, and before checking the gate. So a lane that has closed the gate sees the range, or else the
+  // access does not begin.
+  void describe(const std::atomic<std::uint64_t>& hold, const ByteRange& range) {
+    held_ranges[&hold - holds].store(range);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
 };
 
 struct RankEntry {

@@ -178,6 +178,7 @@ Task Process::access(Order order) {
   co_await reach(Point::found_gate);
   auto& hold = memory_.seat(seat).holds[0];
   hold = raw(memory_.place_of(&path.gate())) | Seat::kHoldForWriting;
+  memory_.seat(seat).describe(hold, {part.segment, order.segment.start, order.segment.bytes()});
   if (path.is_open()) {
     co_await reach(Point::holding);
     co_await sleep(order.duration);

@@ -92,17 +92,20 @@ TEST_P(StalledRank, WithNoMirrorLeftItsBytesAreServedAndThenMirrored) {
 }
 
 TEST_P(StalledRank, ACopyThatIsGivenUpKeepsOnlyThePagesThatItCanTouch) {
-  start();
-  job->give_all({alloc, {SegmentId{kSegmentSlots + 2}}});
-  all(fence);
-  const std::uint64_t before = allowance(n0);
-  stall(Point::half_applied);
+  segment.start = kHugePageBytes;  // It touches the second huge page, which is the last and holds one small one.
+  start({.node_of = {0, 1, 2}, .limits = {.repair_window = 16 * MiB}});
+  const bool in_an_access = seed() % 2 == 0;
+  issue(r0, in_an_access ? Order::access : accumulate);
+  run_to(r0, in_an_access ? Point::holding : Point::half_applied);
   job->isolate(n0, 3 * kLease);
   await_move();
   complete(r2, accumulate);
   await_return();
   pass(4 * kLease);
-  EXPECT_GE(allowance(n0) + kPageBytes, before);
+  const std::uint64_t while_stalled = allowance(n0);
+  job->process(r0).resume();
+  pass(kLease);
+  EXPECT_EQ(allowance(n0) - while_stalled, kPageBytes);
 }
 
 TEST_P(StalledRank, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
