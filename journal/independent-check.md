@@ -212,6 +212,50 @@ need not, since `find_program` has resolved every path. Where `vfork` is only `f
 only as status 127. The inspector knows a stripe's holder by rank, not by thread, so it now also hides a thread that really
 waits for another thread of its own rank. That affects only the display, and a stopped rank's stripes are still listed.
 
+## What the check had missed, at 220ad1f
+
+An attack from outside found a dozen defects that about 4,500 random faults had not. Each lay where no fault went, or where
+the checker excused the result. The check was then extended by someone who did not read the implementation.
+
+**The excuses** are now all in `check/EXCUSES.md`, and these were narrowed:
+
+- `LOST` passed after any two crashes, however far apart, if no repair had ended between them. So a repair that never
+  ended excused the loss that it caused. A repair is now *due*, and a crash after that is a single one, unless the job had
+  no room and had warned. Two crashes of one node, and a silence that expelled nobody, no longer count as two.
+- `carry-on` asked for one get in the last 3 s of a silence, however long. It now asks for one as soon as the lease is
+  over too, for a confirmed write, and for both when only two nodes are left. Its exemption after a crash is no longer
+  renewed by later faults, and `ferry status` must put the only copy on the silent node.
+- A call that never returned had no deadline if its rank was killed later. Any fault excused any timeout near it. An
+  expelled node's reads of its own memory were hardly judged. One rank that died in a lock excused every silent takeover.
+
+**The new faults** were run against the library of 220ad1f, one job each, beside other work at a load of 10 to 90.
+
+| Fault | Mode, seed | Rules that caught it |
+|---|---|---|
+| A pause and then a crash, with little memory | local, 1 | `needless-loss`, `unprotected` |
+| Large packets lost: for a while; for good | machines, 4; 2 | `carry-on`; and `progress` |
+| No descriptors | local, 2 | `carry-on` |
+| A stuck lane: for a while; for good | local, 4; 3 | `carry-on`; and `progress` |
+| A rank stopped inside a write: woken late; never | local, 1; 4 | `carry-on` |
+| The same, with two crashes 8.5 s apart | local, 3 | `repair`, `needless-loss` |
+| A wrapped rank outlives its node's process group | local, 4 | `flushed`, `order` |
+| Bytes changed in transit | machines, 2 | `exactly-once`, `phase`, `same-bits` and eight more |
+| Strided writes and an open access, across a pause | local, 1 | `exactly-once` |
+| A full link; two crashes in a phase | machines, 3; local, 5 | none, and none should |
+
+Three of them caught nothing at first, because the load hid the bug:
+
+- **Strided writes.** Probably other large writes were ahead of them in the socket, or took their buffers. The rest of the
+  load now keeps quiet during that pause.
+- **The wrapped rank.** The lease was skipped, but within 50 ms another thread made a call that needed the agent, and the
+  rank learnt that it was expelled. One rank now does nothing but read, and the wrappers are killed before the agent.
+- **No descriptors.** With all its connections reset, the node was only one that datagrams still reach, and was expelled.
+  Now only the connections that carry data are reset.
+
+So a busy client is not always the harder test.
+
+RESULTS
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.

@@ -19,6 +19,7 @@ RULES = (
     failures.check_statuses,
     failures.check_warnings_last,
     failures.check_failovers,
+    failures.check_damage_shows,
     failures.check_failed_ranks,
     losses.check_reasons,
     losses.check_reported,

@@ -88,6 +88,13 @@ def check_failovers(history: History):
             yield Violation("needless-failover", "the node could still be heard", (fault, moved[0]))
 
 
+def check_damage_shows(history: History):
+    """A few damaged packets may all have been on connections that were closing anyway."""
+    for note in history.notes["damaged"]:
+        if note["packets"] >= 10 and note["counted"] == 0:
+            yield Violation("damage-shown", "`ferry status` counted no damaged message", (note,))
+
+
 def check_failed_ranks(history: History):
     for rank, report in first_reports(history).items():
         if not history.doomed(rank, report.end):

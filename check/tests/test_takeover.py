@@ -60,6 +60,12 @@ class Takeover(Story):
         self.call(0, "fence", 1, 11, "TIMEOUT")
         self.breaks("needless-timeout")
 
+    def test_and_are_counted(self):
+        self.note("damaged", 1, packets=50, counted=20)
+        self.breaks()
+        self.note("damaged", 2, packets=50, counted=0)
+        self.breaks("damage-shown")
+
     def test_a_full_link_stretches_a_call_and_fails_no_rank(self):
         self.fault("slow", 1, 41, nodes=[3])
         self.call(0, "fence", 1, 45)

@@ -9,8 +9,12 @@ from .passing import between, shuffled_machines
 OFFSETS = [range(0, 8), range(8, 64), range(64, 1400), range(1400, 8000)]
 
 
+def _counted(n: Nemesis) -> int:
+    return sum(link["messages"] for link in (n.cluster.status() or {}).get("damaged_links", ()))
+
+
 def damage_bytes(n: Nemesis):
-    machines = shuffled_machines(n)
+    machines, before = shuffled_machines(n), _counted(n)
     links = between(n.random.choice([machines, machines[:1]]), machines) - {(m, m) for m in machines}
     offsets, one_in = [n.random.choice(choices) for choices in OFFSETS], n.random.choice([100, 1000])
     with n.fault("damage_bytes", "damage", offsets=offsets, one_in=one_in) as struck:
@@ -18,4 +22,5 @@ def damage_bytes(n: Nemesis):
         n.cluster.network.damage(name, links, offsets, one_in)
         struck()
         time.sleep(n.random.uniform(1, 4))
-        n.log(note="damaged", **n.cluster.network.heal(name, links))
+        packets = n.cluster.network.heal(name, links)
+    n.log(note="damaged", packets=packets["tcp"], datagrams=packets["udp"], counted=_counted(n) - before)
