@@ -254,8 +254,6 @@ Three of them caught nothing at first, because the load hid the bug:
 
 So a busy client is not always the harder test.
 
-RESULTS
-
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.

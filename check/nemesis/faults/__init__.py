@@ -29,6 +29,10 @@ ANYWHERE = {
     holders.wake_holder_late: 2,
     holders.never_wake_holder: 1,
     holders.crash_around_holder: 1,
+    half.exhaust_descriptors: 1.5,
+    half.expel_by_exhausting_descriptors: 0.4,
+    half.stick_lane: 1.5,
+    half.expel_by_sticking_lane: 0.4,
 }
 ON_MACHINES = {
     passing.pause_machine: 1,
@@ -49,18 +53,11 @@ ON_MACHINES = {
     partial.cut_one_of_two: 5,
     damage.damage_bytes: 4,
     half.fill_link: 1,
+    half.lose_large_packets: 2.5,
+    half.expel_by_losing_large_packets: 0.7,
 }
 WITH_WRAPPED_RANKS = {deaths.kill_process_group: 10}
 WITH_LONG_ACCESSES = {passing.pause_under_open_access: 10}
-# These are injected only when they are named.
-BY_NAME_ONLY = [
-    half.lose_large_packets,
-    half.expel_by_losing_large_packets,
-    half.exhaust_descriptors,
-    half.expel_by_exhausting_descriptors,
-    half.stick_lane,
-    half.expel_by_sticking_lane,
-]
 # A job with little memory has only faults that pass, one at a time, and then a crash.
 WITH_LITTLE_MEMORY = {
     passing.pause_node: 4,
@@ -71,7 +68,7 @@ WITH_LITTLE_MEMORY = {
 }
 BY_NAME = {
     fault.__name__: fault
-    for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_LITTLE_MEMORY, BY_NAME_ONLY)
+    for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_LITTLE_MEMORY)
     for fault in faults
 }
 
