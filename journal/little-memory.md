@@ -32,6 +32,10 @@ lost a shard to one crash: a new segment fitted the primary and not the mirror, 
 The library's admission does not prevent that, since it asks only the nodes of the ranks that allocate, and takes small
 parts first. Now the mirror refuses that one entry, and the primary undoes it before anyone hears the result.
 
+**A node that may be going deaf does not go on alone.** One seed in about 200,000 lost a shard to a single cut. The node
+that was cut off found one partner silent, learned from the log that the other was full, went on alone, and was then
+expelled. Now it first needs a recent answer from at least half of its partners, or waits until they are silent too.
+
 **A repair copies only what has memory.** A copy remembers its reserved ranges, so a phase's unused partial sums are
 neither backed nor sent. They still count as room.
 

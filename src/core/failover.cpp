@@ -104,9 +104,22 @@ bool Failover::may_be_at_fault(Instant now) const {
   return checkup_.is_ailing() || (stalling > 0 && 2 * (silent + stalling) > partners.size());
 }
 
+// A node that is cut off finds its partners silent one after another, within the time between two pings. If the
+// others are full, it could go on alone after the first, and take the only copy with it when it is expelled.
+bool Failover::may_be_going_deaf(Instant now) const {
+  const std::vector<NodeId> partners = liveness_.partners();
+  std::size_t silent = 0, fading = 0;
+  for (NodeId node : partners) {
+    silent += liveness_.is_silent(node, now);
+    fading += !liveness_.is_silent(node, now) && liveness_.silence(node, now) >= view_.rules().lease / 2;
+  }
+  return fading > 0 && 2 * (silent + fading) > partners.size();
+}
+
 void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
   const auto propose = [&](EventKind kind, NodeId mirror) {
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
+    if (mirror == kNoNode && may_be_going_deaf(now)) return;
     const NodeId rival = shard.led_by(self_) ? shard.heir() : shard.primary;
     // A mirror that is still being filled may be the heir by the time that this lands.
     const bool out_of_touch = mirror == kNoNode && shard.phase != Phase::orphaned &&

@@ -44,6 +44,7 @@ class Failover {
 
   bool trusts_own_hearing(Instant now, bool store_is_up);
   bool may_be_at_fault(Instant now) const;
+  bool may_be_going_deaf(Instant now) const;
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
   void invite(Rank rank, std::uint32_t epoch, NodeId node);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;

@@ -59,6 +59,16 @@ TEST_P(Room, AShardDoesNotLeaveARankThatIsWritingInPlace) {
   await_return();
 }
 
+// It finds n2 silent a little before n0, and n0 is full, which it learns through the log.
+TEST_P(Room, ANodeThatIsGoingDeafDoesNotGoOnAlone) {
+  start_with_pages({2, 2, 2});
+  job->cut(n2, n1, 4 * kLease);
+  pass(kLease / 5);
+  job->cut(n0, n1, 4 * kLease);
+  pass(2 * kLease);
+  EXPECT_FALSE(job->view().serves_alone(n1));
+}
+
 TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
   start_with_pages({4, 4, 4});
   segment.id = SegmentId{kSegmentSlots + 2};
