@@ -19,8 +19,8 @@ needs a second log and images taken under locks, which belong with serving durin
 while that node's room could protect one that has a single copy.
 
 **Room is claimed at once.** A repair begins with the size of the copy, and the mirror takes all of it or none. Before,
-two copies could each get half, and both fail. No image is sent until the claim is acknowledged. At first they followed
-at once, and a test that counts bytes saw 12 MiB for two copies of 4 MiB: that is one window of images sent twice, as
+two copies could each get half, and both fail. At most one full image is sent until the claim is acknowledged. At first they
+all followed at once, and a test that counts bytes saw 12 MiB for two copies of 4 MiB: that is one window of images sent twice, as
 happens when the mirror has not yet heard of the epoch.
 
 **Room is told through the event log.** Pongs would do for partners, but a mirror can be any node, and each shard would

@@ -18,10 +18,11 @@ Repair::Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, Repair
   progress_.total_kib = total / KiB;
 }
 
-// Until the claim is acknowledged, the mirror may decline, or not know of this epoch and drop all that comes.
+// Until the claim is acknowledged, the mirror may decline, or not know of this epoch and drop all that comes. So
+// only a little follows it, which is enough for a small shard to be copied in one go.
 void Repair::advance() {
-  if (log_.durable() == 0) return;
-  while (!ended_ && log_.weight() < limits_.repair_window) ranges_.empty() ? append_end() : append_image();
+  const std::size_t window = log_.durable() == 0 ? std::min(64 * KiB, limits_.repair_window) : limits_.repair_window;
+  while (!ended_ && log_.weight() < window) ranges_.empty() ? append_end() : append_image();
 }
 
 void Repair::append(const Action& action, Payload data) {
