@@ -88,7 +88,8 @@ TEST(Room, GoingHomeCopiesAShardOnce) {
   Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
   const ferry_segment segment = allocate_and_fill(job);
   job.pause_node(0);
-  add_to_all(job, 1, segment);
+  // No write waits for node 0, which would pass it on to its old mirror when it wakes.
+  await("a warning", [&] { return job.on(1, [] { return ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
   const uint64_t before = bytes_sent(job, {1});
   job.resume(0);
   await_rest(job);
