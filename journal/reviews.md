@@ -85,7 +85,7 @@ launcher held. The launcher closes that socket once it has started. The behaviou
 ## After the run on virtual machines
 
 **A fence took 13.3 s to time out instead of 10.** It waited for a dead node's unmirrored and mirrored shards on one
-clock, which the failover of the second set back. Each shard of a wait now has its own (`lib/shard_clocks.h`), read
+clock, which the failover of the second set back. Each shard of a wait now has its own (`lib/completion/shard_clocks.h`), read
 only every 50 ms, so a short wait does no more work than before. Time spent on the rest of a large write hid another
 shard's silence in the same way, so a flush now waits for what is under way before it turns to that.
 
@@ -168,7 +168,7 @@ same test as the failed get's, and was not seen to fail by itself.
 - `ARMCI_Malloc_local` memory of 16 KiB to 1 MiB ends with `ARMCI_Finalize`. `armci.h` now says so.
 
 **Written twice,** and now once: a node's Unix sockets (`net/local.h`), the search of `PATH` and a process's CPU time
-(`base/programs.h`), and the frame of a collective (`lib/collective.h`). Every setting is in use.
+(`base/programs.h`), and the frame of a collective (`lib/api/collective.h`). Every setting is in use.
 
 ## Riding replies, lending to direct gets, datagrams and failover (`32a5577..45921e2`)
 

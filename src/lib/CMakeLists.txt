@@ -1,8 +1,8 @@
 add_library(ferry SHARED
-  accesses.cpp allocation.cpp api.cpp api_collectives.cpp api_memory.cpp api_segments.cpp api_transfers.cpp
-  attachment.cpp backlog.cpp bootstrap.cpp buffers.cpp direct_gets.cpp diversion.cpp fold.cpp ledger.cpp meters.cpp
-  mutexes.cpp op_pool.cpp packed_copy.cpp partials.cpp patch.cpp reads.cpp rounds.cpp shortcut.cpp spawn.cpp spill.cpp
-  status.cpp writes.cpp)
+  rma/accesses.cpp collectives/allocation.cpp api/job.cpp api/collectives.cpp api/memory.cpp api/segments.cpp api/transfers.cpp
+  node/attachment.cpp rma/backlog.cpp startup/bootstrap.cpp node/buffers.cpp routes/own_socket.cpp partial_sums/redirect.cpp partial_sums/fold.cpp completion/in_flight.cpp node/meters.cpp
+  rma/mutexes.cpp node/op_pool.cpp rma/packed_copy.cpp partial_sums/slots.cpp patch.cpp rma/get.cpp collectives/rounds.cpp routes/lane_connection.cpp startup/spawn.cpp rma/spill.cpp
+  status.cpp rma/write.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_socket)

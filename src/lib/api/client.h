@@ -1,0 +1,97 @@
+// This process as a rank of a job, and the frame around every call of the C interface.
+#pragma once
+
+#include "lib/collectives/rounds.h"
+#include "lib/node/meters.h"
+#include "lib/rma/accesses.h"
+#include "lib/rma/mutexes.h"
+
+namespace ferry {
+
+struct Client {
+  Client(Ticket ticket, const Settings& settings) : attachment(std::move(ticket), settings) {}
+
+  Attachment attachment;
+  Meters meters{attachment.memory(), attachment.seat()};
+  Buffers buffers{attachment};
+  SegmentTable segments;
+  Cache cache{attachment.memory(), [this](SegmentId id, std::uint64_t sealing) {
+                const Segment* segment = segments.find(id);
+                return segment != nullptr && segment->sealing == sealing;
+              }};
+  Ledger ledger{attachment, buffers, cache};
+  Transfers transfers{attachment, ledger, buffers, cache};
+  Accesses accesses{attachment, transfers};
+  Mutexes mutexes{attachment, ledger, transfers};
+  CollectiveHistory history;
+  const Team world{{{0, attachment.ranks()}}};
+
+  Status check_rank(int rank) const {
+    if (std::uint32_t(rank) < attachment.ranks()) return FERRY_OK;
+    return no_such_rank(rank);
+  }
+  [[gnu::cold, gnu::noinline]] static Status no_such_rank(int rank) {
+    return explain(FERRY_ERR_ARGUMENT, "there is no rank " + std::to_string(rank));
+  }
+  Status find(ferry_segment handle, Segment*& segment) const {
+    segment = segments.find(SegmentId{handle.id});
+    return segment ? FERRY_OK : explain(FERRY_ERR_ARGUMENT, "the segment was freed, or never allocated by this rank");
+  }
+  Status locate(const ferry_address& address, Target& target) const {
+    Segment* segment;
+    if (const Status status = find(address.segment, segment)) return status;
+    if (const Status status = check_rank(address.rank)) return status;
+    target = {segment, shard_of(Rank(address.rank), segment->pinned), segment->sizes.of(Rank(address.rank))};
+    return FERRY_OK;
+  }
+  // Locates it, and checks that the segment's state allows the access.
+  Status find(const ferry_address& address, ferry_access access, Target& target, bool is_accumulate = false) const {
+    if (const Status status = locate(address, target)) return status;
+    const Segment& segment = *target.segment;
+    if (access == FERRY_WRITE && segment.sealing != 0) return explain(FERRY_ERR_STATE, "the segment is sealed");
+    if (segment.accumulating && !is_accumulate) return explain(FERRY_ERR_STATE, "the segment takes only accumulates");
+    return segment.lost ? explain(FERRY_ERR_LOST, "partial sums of the segment") : FERRY_OK;
+  }
+};
+
+extern Client* the_client;  // Null outside a job.
+
+// No exception crosses the C interface, and every status but FERRY_OK leaves a message.
+template <class Body>
+Status guarded(const char* call, Body body) noexcept {
+  Status status;
+  Meters::enter(call);
+  try {
+    status = body();
+  } catch (const std::bad_alloc&) {
+    status = FERRY_ERR_NO_MEMORY;
+  } catch (const std::invalid_argument& error) {
+    status = explain(FERRY_ERR_ARGUMENT, error.what());
+  } catch (const std::exception& error) {
+    status = explain(FERRY_ERR_STATE, error.what());
+  }
+  Meters::leave(status);
+  if (status != FERRY_OK) [[unlikely]]
+    report(call, status);
+  return status;
+}
+
+template <class Body>
+Status in_job(const char* call, Body body) noexcept {
+  return guarded(call, [&]() -> Status {
+    if (the_client == nullptr) return explain(FERRY_ERR_STATE, "ferry is not initialised");
+    return the_client->attachment.is_expelled() ? FERRY_ERR_EXPELLED : body(*the_client);
+  });
+}
+
+inline Status require(bool condition, const char* otherwise) {
+  return condition ? FERRY_OK : explain(FERRY_ERR_ARGUMENT, otherwise);
+}
+
+// A C caller may pass any integer for an enumeration, and C++ must not look at it as one.
+template <class Enum>
+bool is_known(const Enum& value, Enum last) {
+  return load<unsigned>(&value) <= unsigned(last);
+}
+
+}  // namespace ferry

@@ -1,0 +1,28 @@
+// The frame around every collective of the C interface.
+//
+// A rank whose own arguments are wrong still takes part, so that every rank gets the error and none hangs.
+#pragma once
+
+#include "lib/api/client.h"
+
+namespace ferry {
+
+template <class... Arguments>
+std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
+  std::uint64_t signature = std::hash<std::string_view>{}(call);
+  ((signature = scramble(signature + std::uint64_t(arguments))), ...);
+  return signature;
+}
+
+// Runs body(Rounds&) between the opening fence and the closing verdict.
+template <class Body>
+Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
+  Rounds rounds(client.attachment, client.ledger, client.history, team, signature);
+  if (const Status status = rounds.begin(client.transfers)) return status;
+  client.accesses.tidy();
+  const Status status = body(rounds);
+  if (status != FERRY_OK) client.history.untold = rounds.warning();
+  return status != FERRY_OK ? status : rounds.warning();
+}
+
+}  // namespace ferry

@@ -1,0 +1,125 @@
+// The C interface: joining and leaving the job, and what can be asked about it.
+#include <pthread.h>
+
+#include <charconv>
+
+#include "base/other_launchers.h"
+#include "base/programs.h"
+#include "lib/api/collective.h"
+#include "memory/process_limits.h"
+
+namespace ferry {
+
+Client* the_client = nullptr;
+
+namespace {
+
+Ticket parse_ticket(const std::string& text) {
+  std::uint32_t rank;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), rank);
+  if (error != std::errc{} || *rest != '@') throw std::invalid_argument("FERRY_CONNECT is for the launcher to set");
+  return greet_agent(Rank{rank}, rest + 1);
+}
+
+// Copies of a program that cannot find each other would each compute an answer alone, and succeed.
+void check_launcher(const ferry_bootstrap* bootstrap, const Settings& settings) {
+  if (bootstrap == nullptr && settings.connect.empty())
+    refuse_to_be_one_of_several(settings, "Start it with ferry run, or have it call ferry_init_mpi");
+  const bool follows_another = !settings.connect.empty() && !settings.connect.starts_with("0@");
+  if (bootstrap != nullptr && bootstrap->ranks == 1 && follows_another && !settings.separate_jobs)
+    throw std::invalid_argument(
+        "ferry run started several copies of this program, and each would be a job of its own. Start it with mpirun, "
+        "or have it call ferry_init");
+}
+
+constexpr ferry_bootstrap kAlone{
+    .size = sizeof(ferry_bootstrap),
+    .ranks = 1,
+    .allgather = [](void*, const void* mine, void* all, size_t bytes) { return std::memcpy(all, mine, bytes), 0; },
+    .broadcast = [](void*, void*, size_t, int) { return 0; }};
+
+Status join(const ferry_bootstrap* bootstrap) {
+  if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
+  const Settings settings = bootstrap ? read_settings_together(*bootstrap) : Settings::from_environment();
+  check_launcher(bootstrap, settings);
+  const bool launched = bootstrap == nullptr && !settings.connect.empty();
+  try {
+    the_client = new Client(
+        launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);
+  } catch (const std::runtime_error& error) {
+    // An agent that a limit has stopped cannot say so to its ranks, but they have the same limits.
+    throw std::runtime_error(error.what() + limits_in_force());
+  }
+  // A child shares the rank's ops but not its books, so any call of its own would damage them.
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { the_client = nullptr; });
+  return FERRY_OK;
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_init() {
+  return guarded(__func__, [] { return join(nullptr); });
+}
+
+ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
+  return guarded(__func__, [&] {
+    const bool whole = bootstrap && bootstrap->size >= sizeof *bootstrap && bootstrap->allgather &&
+                       bootstrap->broadcast && bootstrap->rank >= 0 && bootstrap->rank < bootstrap->ranks;
+    return whole ? join(bootstrap) : explain(FERRY_ERR_ARGUMENT, "the bootstrap is incomplete");
+  });
+}
+
+ferry_status ferry_finalize() {
+  const Status status = in_job(__func__, [](Client& client) {
+    return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
+      const Status status = rounds.run();
+      if (status == FERRY_OK) client.attachment.memory().seat(client.attachment.seat()).finalised = true;
+      return status;
+    });
+  });
+  if (status == FERRY_OK || status > FERRY_ERR_TIMEOUT) delete std::exchange(the_client, nullptr);
+  return status;
+}
+
+int ferry_rank() { return the_client ? int(the_client->attachment.rank()) : -1; }
+
+int ferry_size() { return the_client ? the_client->attachment.ranks() : 0; }
+
+int ferry_node_of(int rank) {
+  return rank >= 0 && rank < ferry_size() ? int(the_client->attachment.memory().entry(Rank(rank)).home) : -1;
+}
+
+int ferry_rank_failed(int rank) {
+  if (rank < 0 || rank >= ferry_size()) return 0;
+  const std::uint32_t failed_at = the_client->attachment.memory().entry(Rank(rank)).failed_at;
+  return failed_at != 0 && failed_at <= the_client->history.failures;
+}
+
+ferry_status ferry_node_counters(ferry_counters* counters) {
+  return in_job(__func__, [&](Client& client) {
+    if (const Status status = require(counters && counters->size >= sizeof(size_t), "counters->size is not set"))
+      return status;
+    const NodeMemory& memory = client.attachment.memory();
+    const NodeHeader& header = memory.header();
+    ferry_counters all{.size = counters->size,
+                       .agent_cpu_ns = cpu_ns_of(header.agent_pid),
+                       .failovers = header.failovers.get(),
+                       .shards_at_risk = header.shards_at_risk.get()};
+    for (const Inbox& inbox : header.inboxes) {
+      all.requests_served += inbox.requests_served.get();
+      all.bytes_sent += inbox.bytes_sent.get();
+      all.bytes_received += inbox.bytes_received.get();
+      all.merges += inbox.merges.get();
+      all.retries += inbox.retries.get();
+    }
+    for (std::uint32_t seat = 0; seat < memory.shape().seats; ++seat) {
+      all.cache_hits += memory.seat(seat).cache_hits;
+      all.cache_misses += memory.seat(seat).cache_misses;
+    }
+    std::memcpy(counters, &all, std::min(counters->size, sizeof all));
+    return FERRY_OK;
+  });
+}

@@ -1,0 +1,58 @@
+// The C interface: the sizes of segments, local buffers, and direct access.
+#include "lib/api/client.h"
+
+using namespace ferry;
+
+ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) {
+  return in_job(__func__, [&](Client& client) {
+    Target target;
+    if (const Status status = require(bytes, "bytes is null")) return status;
+    if (const Status status = client.locate({segment, rank, 0}, target)) return status;
+    *bytes = target.size;
+    return FERRY_OK;
+  });
+}
+
+ferry_status ferry_buffer_alloc(size_t bytes, void** buffer) {
+  return in_job(__func__, [&](Client& client) {
+    return buffer ? client.buffers.allocate(bytes, buffer) : require(false, "the pointer to the buffer is null");
+  });
+}
+
+ferry_status ferry_buffer_free(void* buffer) {
+  return in_job(__func__, [&](Client& client) { return buffer ? client.buffers.free(buffer) : FERRY_OK; });
+}
+
+ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
+  return in_job(__func__, [&](Client& client) {
+    Target target;
+    if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
+    if (const Status status = require(pointer, "the pointer is null")) return status;
+    if (const Status status = client.find(at, access, target)) return status;
+    if (const Status status = Patch(pointer, at.offset, bytes).check(target.size, 1, 1)) return status;
+    return client.accesses.begin(target, at.offset, bytes, access, pointer);
+  });
+}
+
+ferry_status ferry_access_end(void* pointer) {
+  return in_job(__func__, [&](Client& client) { return client.accesses.end(pointer); });
+}
+
+ferry_status ferry_pointer(ferry_address at, void** pointer) {
+  return in_job(__func__, [&](Client& client) {
+    Target target;
+    if (const Status status = require(pointer, "the pointer is null")) return status;
+    if (const Status status = client.find(at, FERRY_READ, target)) return status;
+    if (const Status status = require(is_pinned(target.shard), "the segment is mirrored")) return status;
+    if (const Status status =
+            require(ferry_node_of(at.rank) == ferry_node_of(ferry_rank()), "the rank is on another node"))
+      return status;
+    if (const Status status = Patch(pointer, at.offset, 1).check(target.size, 1, 1)) return status;
+    const DirectPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
+                          client.attachment.seat());
+    if (!path && client.attachment.is_expelled()) return FERRY_ERR_EXPELLED;  // Nothing else closes a pinned shard.
+    if (!path) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
+    *pointer = path.base() + at.offset;
+    return FERRY_OK;
+  });
+}

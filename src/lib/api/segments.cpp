@@ -1,0 +1,235 @@
+// The C interface: the collectives that make, free, seal and open segments.
+#include <cmath>
+
+#include "lib/api/collective.h"
+#include "lib/collectives/allocation.h"
+#include "lib/partial_sums/fold.h"
+
+namespace ferry {
+namespace {
+
+constexpr double kDefaultQuantum = 0x1p-30;
+constexpr std::uint64_t kGroupMark = std::uint64_t{0b0110} << 60, kMarkBits = std::uint64_t{0b1111} << 60;  // In ids.
+
+Status read_options(const ferry_alloc_options* given, ferry_alloc_options& options) {
+  options = {.quantum = kDefaultQuantum};
+  if (given == nullptr) return FERRY_OK;
+  if (given->size != 0 && given->size < sizeof(size_t)) return explain(FERRY_ERR_ARGUMENT, "options->size is wrong");
+  ferry_alloc_options copy{};
+  std::memcpy(&copy, given, given->size == 0 ? sizeof copy : std::min(given->size, sizeof copy));
+  if (!is_known(copy.sums, FERRY_SUMS_RELAXED)) return explain(FERRY_ERR_ARGUMENT, "options->sums is unknown");
+  if (copy.quantum == 0) copy.quantum = kDefaultQuantum;
+  if (int exponent; std::frexp(copy.quantum, &exponent) != 0.5)
+    return explain(FERRY_ERR_ARGUMENT, "the quantum is not a power of two");
+  options = copy;
+  return FERRY_OK;
+}
+
+// A slot that no member uses, and an id that has never been used. `id` stays empty if there is no such slot.
+Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id) {
+  constexpr std::uint32_t kHalf = SegmentTable::kFirstGroupSlot;
+  if (team.id == client.world.id) {
+    for (std::uint32_t slot = 0; slot < kHalf && id == SegmentId{}; ++slot)
+      if (!client.segments.is_used(slot)) id = SegmentId{(client.history.world_round + 1) * kSegmentSlots + slot};
+    return FERRY_OK;
+  }
+  std::array<std::uint64_t, kHalf / 64> used{};
+  for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
+  const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
+  for (std::uint32_t i = 0; i < kHalf && id == SegmentId{}; ++i)
+    if ((used[i / 64] >> i % 64 & 1) == 0)
+      id = SegmentId{((scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i) & ~kMarkBits) | kGroupMark};
+  return status;
+}
+
+struct Kind {
+  bool pinned;
+  ferry_sums sums;
+  int quantum_exponent;
+  std::uint64_t backed = kMaxSegmentBytes;  // As in Allocation::create.
+};
+
+Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::size_t bytes, Segment*& segment) {
+  SegmentId id{};
+  if (const Status status = choose_id(client, team, rounds, id)) return status;
+  if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
+  segment = &client.segments.entry(slot_of(id));
+  segment->pinned = kind.pinned;
+  segment->sums = kind.sums;
+  segment->quantum_exponent = kind.quantum_exponent;
+  segment->sealing = 0;
+  segment->accumulating = segment->lost = false;
+  segment->team = team;
+  const Status status =
+      Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, *segment, bytes, kind.backed);
+  if (status == FERRY_OK) segment->id = id;
+  return status;
+}
+
+// The partial sums of an open phase go with their segment.
+Status destroy(Client& client, Rounds& rounds, Segment& segment) {
+  if (const Status status =
+          Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment.id, segment))
+    return status;
+  segment.id = SegmentId{};
+  const auto partials = std::exchange(segment.partials, {});
+  return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
+}
+
+Exposure& exposure_of(Client& client, const Segment& segment) {
+  return client.attachment.memory().seat(client.attachment.seat()).exposure[segment.pinned];
+}
+
+Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
+                ferry_segment* handle) {
+  ferry_alloc_options options;
+  const Status refusal = std::max(read_options(given, options), require(handle, "the pointer to the segment is null"));
+  const int exponent = options.sums == FERRY_SUMS_EXACT ? std::ilogb(options.quantum) : 0;
+  return collective(
+      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
+        rounds.refuse(refusal);
+        Segment* segment;
+        if (const Status status =
+                create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
+          return status;
+        client.attachment.memory().header().exposed += bytes;
+        exposure_of(client, *segment).bytes += bytes;
+        exposure_of(client, *segment).ever = true;
+        handle->id = raw(segment->id.load());
+        return FERRY_OK;
+      });
+}
+
+// With a handle that names no segment, this rank still meets the whole job and refuses the call there. If the handle
+// was a group's there is no telling who else takes part, so that is refused at once.
+Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
+  const Status refusal = client.find(handle, segment);
+  if (refusal == FERRY_OK || (handle.id & kMarkBits) == kGroupMark) return refusal;
+  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
+    rounds.refuse(refusal);
+    return rounds.run();
+  });
+}
+
+// Stores in place reach the mirror only when their access ends, which is a put. So nothing may bar puts before then.
+void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment) {
+  if (client.accesses.is_writing(segment.id))
+    rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
+}
+
+Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
+  Segment* segment;
+  if (const Status status = find_together(client, handle, segment)) return status;
+  // A sealed get takes no lock. If it outlived the seal, it could show an unmirrored write.
+  if (!sealed && segment->sealing != 0) {
+    Lock lock = client.ledger.lock();
+    if (const Status status = client.ledger.await_reads(lock, segment->id)) return status;
+  }
+  return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
+    if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
+    if (sealed) refuse_while_writing(client, rounds, *segment);
+    if (sealed && client.attachment.memory().shape().nodes > 1) client.cache.grow();
+    const Status status = rounds.run();
+    if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
+    return status;
+  });
+}
+
+// Partial sums only save traffic, so where there is no room for them the phase goes ahead without.
+Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
+  if (segment.sealing != 0) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is sealed"));
+  refuse_while_writing(client, rounds, segment);
+  if (const Status status = rounds.run()) return status;
+  if (std::exchange(segment.accumulating, true)) return FERRY_OK;
+  PartialPlan plan(client.attachment, segment, rounds.failures());
+  if (plan.sets == 0) return FERRY_OK;
+  Segment* scratch;
+  const Status status =
+      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
+             plan.bytes, scratch);
+  if (status != FERRY_OK) return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
+  segment.partials =
+      std::make_shared<Partials>(client.attachment, client.ledger, client.transfers, std::move(plan), *scratch);
+  return FERRY_OK;
+}
+
+Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
+  const Status status =
+      segment.partials ? Fold(client.attachment, client.ledger, client.transfers, rounds, segment).run() : rounds.run();
+  if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
+  segment.accumulating = false;
+  segment.lost |= status == FERRY_ERR_LOST;
+  if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
+  const auto partials = std::exchange(segment.partials, {});
+  return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
+}
+
+Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
+  Segment* segment;
+  if (const Status status = find_together(client, handle, segment)) return status;
+  const std::uint64_t signature = signature_of("phase", handle.id, begin, client.attachment.settings().phase_nodes);
+  return collective(client, segment->team, signature,
+                    [&](Rounds& rounds) { return (begin ? begin_phase : end_phase)(client, rounds, *segment); });
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry_segment* segment) {
+  return in_job(__func__, [&](Client& client) { return allocate(client, client.world, bytes, options, segment); });
+}
+
+ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
+                               ferry_segment* segment) {
+  return in_job(__func__, [&](Client& client) {
+    if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
+    std::vector<int> members(ranks, ranks + count);
+    std::ranges::sort(members);
+    const bool valid = members.front() >= 0 && members.back() < ferry_size() &&
+                       std::ranges::binary_search(members, ferry_rank()) &&
+                       std::ranges::adjacent_find(members) == members.end();
+    if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them"))
+      return status;
+    std::vector<RankRun> runs;
+    for (const std::uint32_t rank : members) {
+      if (runs.empty() || runs.back().first + runs.back().count != rank) runs.push_back({rank, 0});
+      ++runs.back().count;
+    }
+    if (const Status status = require(runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps"))
+      return status;
+    return allocate(client, Team(std::move(runs)), bytes, options, segment);
+  });
+}
+
+ferry_status ferry_free(ferry_segment handle) {
+  return in_job(__func__, [&](Client& client) {
+    Segment* segment;
+    if (const Status status = find_together(client, handle, segment)) return status;
+    const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
+    return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
+      const Status status = destroy(client, rounds, *segment);
+      if (status != FERRY_OK) return status;
+      client.attachment.memory().header().exposed -= mine;
+      exposure_of(client, *segment).bytes -= mine;
+      return FERRY_OK;
+    });
+  });
+}
+
+ferry_status ferry_seal(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, true); });
+}
+
+ferry_status ferry_unseal(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, false); });
+}
+
+ferry_status ferry_accumulate_begin(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_accumulating(client, segment, true); });
+}
+
+ferry_status ferry_accumulate_end(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return set_accumulating(client, segment, false); });
+}

@@ -1,0 +1,260 @@
+// The C interface: transfers, atomics and mutexes, and waiting for them.
+#include "lib/api/client.h"
+#include "lib/rma/packed_copy.h"
+
+namespace ferry {
+namespace {
+
+thread_local RequestId interrupted_atomic;
+
+[[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, const Target& target, const Patch& patch) {
+  const PackedCopy copy(patch);
+  const Status status = client.transfers.get(target, copy.patch(), nullptr);
+  if (status == FERRY_OK) copy.write_original();
+  return status;
+}
+
+// Calls write(const Patch&) with a source that the write itself cannot change.
+template <class Issue>
+Status with_stable_source(Client& client, const Target& target, const Patch& patch, Issue write) {
+  if (!client.accesses.may_overlap(target, patch)) return write(patch);
+  PackedCopy copy(patch);
+  copy.read_original();
+  return write(copy.patch());
+}
+
+// Inlined into each caller, where the form of the patch is known.
+[[gnu::always_inline]] inline Status get(Client& client, ferry_address from, const Patch& patch,
+                                         ferry_request* request) {
+  if (request) request->id = 0;
+  Target target;
+  if (const Status status = client.find(from, FERRY_READ, target)) return status;
+  if (const Status status = patch.check(target.size, 1, 1)) return status;
+  const Metered metered(CallKind::get, &from, patch.bytes());
+  if (const auto rows = patch.as_one_run(); rows && client.transfers.try_get(target, *rows)) return FERRY_OK;
+  if (client.accesses.may_overlap(target, patch)) return get_through_copy(client, target, patch);
+  RequestId id{};
+  const Status status = client.transfers.get(target, patch, request ? &id : nullptr);
+  if (request) request->id = raw(id);
+  return status;
+}
+
+// A write is copied before its call returns, so its request is complete at once.
+Status accepted(Status status, ferry_request* request) {
+  return request && status == FERRY_ERR_TIMEOUT ? FERRY_OK : status;
+}
+
+Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* request) {
+  if (request) request->id = 0;
+  Target target;
+  if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
+  if (const Status status = patch.check(target.size, 1, 1)) return status;
+  const Metered metered(CallKind::put, &to, patch.bytes());
+  const auto write = [&](const Patch& source) { return client.transfers.put(target, source); };
+  return accepted(with_stable_source(client, target, patch, write), request);
+}
+
+Status accumulate(Client& client, ferry_address to, const Patch& patch, const ferry_type& type, const void* scale,
+                  ferry_request* request) {
+  if (request) request->id = 0;
+  Target target;
+  if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
+  if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
+  if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
+  const Metered metered(CallKind::accumulate, &to, patch.bytes());
+  const auto write = [&](const Patch& source) { return client.transfers.accumulate(target, source, type, scale); };
+  return accepted(with_stable_source(client, target, patch, write), request);
+}
+
+Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {
+  if (const Status status = client.find(at, FERRY_WRITE, target)) return status;
+  return Patch(&target, at.offset, bytes).check(target.size, bytes, bytes);
+}
+
+Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
+              std::int64_t* old, ferry_request* request) {
+  if (request) request->id = 0;
+  Target target;
+  if (const Status status = require(is_known(type, FERRY_INT64), "atomics are on FERRY_INT32 or FERRY_INT64"))
+    return status;
+  if (const Status status = find_word(client, at, size_of(type), target)) return status;
+  const Metered metered(CallKind::atomic, &at, size_of(type));
+  const Action action{.segment = target.segment->id,
+                      .offset = at.offset,
+                      .bytes = std::uint32_t(size_of(type)),
+                      .verb = verb,
+                      .type = std::uint8_t(type)};
+  RequestId id{};
+  Status status = client.transfers.atomic(target, action, operands, old, id);
+  if (request) request->id = raw(id);
+  if (request || id == RequestId::none) return status;
+  Lock lock = client.ledger.lock();
+  status = client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
+  if (status != FERRY_ERR_TIMEOUT) return status;
+  // Until it is resumed, nobody may be there to take the old value.
+  if (client.ledger.is_open(interrupted_atomic)) client.ledger.abandon(interrupted_atomic);
+  client.ledger.withhold_old(interrupted_atomic = id);
+  return status;
+}
+
+// Runs body(client, id) for a live request, and retires the handle unless the request still is.
+template <class Body>
+Status with_request(const char* call, ferry_request* request, Body body) {
+  return in_job(call, [&](Client& client) {
+    if (request == nullptr || request->id == 0) return require(request, "the request is null");
+    const RequestId id{request->id};
+    Lock lock = client.ledger.lock();
+    if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed"))
+      return status;
+    const Status status = body(client, lock, id);
+    if (!client.ledger.is_open(id)) request->id = 0;
+    return status;
+  });
+}
+
+Status null_shape() { return explain(FERRY_ERR_ARGUMENT, "the shape or the list of pieces is null"); }
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+// ---- Transfers ----
+
+ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) { return put(client, to, {from, to.offset, bytes}, request); });
+}
+
+[[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) { return get(client, from, {to, from.offset, bytes}, request); });
+}
+
+ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type, const void* scale,
+                              ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return accumulate(client, to, {from, to.offset, bytes}, type, scale, request);
+  });
+}
+
+ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return shape ? put(client, to, {from, to.offset, *shape}, request) : null_shape();
+  });
+}
+
+ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return shape ? get(client, from, {to, from.offset, *shape}, request) : null_shape();
+  });
+}
+
+ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
+                                      const void* scale, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return shape ? accumulate(client, to, {from, to.offset, *shape}, type, scale, request) : null_shape();
+  });
+}
+
+ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return pieces || count == 0 ? put(client, to, {to.offset, {pieces, count}}, request) : null_shape();
+  });
+}
+
+ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return pieces || count == 0 ? get(client, from, {from.offset, {pieces, count}}, request) : null_shape();
+  });
+}
+
+ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
+                                     const void* scale, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return pieces || count == 0 ? accumulate(client, to, {to.offset, {pieces, count}}, type, scale, request)
+                                : null_shape();
+  });
+}
+
+// ---- Atomics and mutexes ----
+
+ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request) {
+  return in_job(__func__,
+                [&](Client& client) { return atomic(client, Verb::fetch_add, at, type, {add}, old, request); });
+}
+
+ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) { return atomic(client, Verb::swap, at, type, {value}, old, request); });
+}
+
+ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
+                                ferry_request* request) {
+  return in_job(__func__, [&](Client& client) {
+    return atomic(client, Verb::compare_swap, at, type, {value, expected}, old, request);
+  });
+}
+
+ferry_status ferry_lock(ferry_address mutex) {
+  return in_job(__func__, [&](Client& client) {
+    Target target;
+    const Status status = find_word(client, mutex, 8, target);
+    return status != FERRY_OK ? status : client.mutexes.lock(target, mutex.offset);
+  });
+}
+
+ferry_status ferry_unlock(ferry_address mutex) {
+  return in_job(__func__, [&](Client& client) {
+    Target target;
+    const Status status = find_word(client, mutex, 8, target);
+    return status != FERRY_OK ? status : client.mutexes.unlock(target, mutex.offset);
+  });
+}
+
+// ---- Requests and completion ----
+
+ferry_status ferry_wait(ferry_request* request) {
+  return with_request(__func__, request, [](Client& client, Lock& lock, RequestId id) {
+    const Metered metered(CallKind::wait);
+    return client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
+  });
+}
+
+ferry_status ferry_test(ferry_request* request, int* done) {
+  if (done == nullptr) return guarded(__func__, [] { return require(false, "done is null"); });
+  const Status status = with_request(__func__, request, [](Client& client, Lock& lock, RequestId id) {
+    if (client.ledger.is_complete(id)) return client.ledger.wait(lock, id, Patience::endless());
+    thread_local unsigned calls = 0;  // A caller that only ever tests must still learn that its agent has died.
+    return ++calls % 1024 == 0 && client.attachment.has_lost_agent() ? FERRY_ERR_EXPELLED : FERRY_OK;
+  });
+  *done = request != nullptr && request->id == 0;
+  return status;
+}
+
+ferry_status ferry_abandon(ferry_request* request) {
+  return with_request(__func__, request,
+                      [](Client& client, Lock&, RequestId id) { return client.ledger.abandon(id), FERRY_OK; });
+}
+
+ferry_status ferry_resume(ferry_request* request) {
+  return in_job(__func__, [&](Client&) {
+    if (const Status status = require(request, "the request is null")) return status;
+    request->id = raw(std::exchange(interrupted_atomic, {}));
+    return request->id != 0 ? FERRY_OK : explain(FERRY_ERR_STATE, "no atomic of this thread has timed out");
+  });
+}
+
+ferry_status ferry_flush(int rank) {
+  return in_job(__func__, [&](Client& client) {
+    if (const Status status = client.check_rank(rank)) return status;
+    const Metered metered(CallKind::flush);
+    const Status status = client.transfers.flush_and_vouch(Rank(rank));
+    const ShardId shard = shard_of(Rank(rank), false);
+    return client.attachment.is_lost(shard) ? explain(FERRY_ERR_LOST, client.attachment.describe(shard)) : status;
+  });
+}
+
+ferry_status ferry_fence() {
+  return in_job(__func__, [](Client& client) {
+    const Metered metered(CallKind::flush);
+    return client.transfers.flush_and_vouch(std::nullopt);
+  });
+}

@@ -1,0 +1,114 @@
+#include "lib/collectives/allocation.h"
+
+#include <thread>
+
+#include "memory/process_limits.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kSmallPart = 2 * MiB;
+// The flags of the rounds: the Ulimits that cramp any node, so that every rank can name them, and this one.
+constexpr std::uint64_t kNeedsAdmission = 1 << 8;
+
+std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, MiB) / MiB) + " MiB"; }
+
+}  // namespace
+
+// Small parts are simply taken, and one round settles it. If any part is large, every machine first adds up what it
+// would have to hold, so that a segment that cannot fit is refused before it has filled the memory.
+Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed) {
+  const NodeMemory& memory = attachment_.memory();
+  const ShardId shard = shard_of(attachment_.rank(), segment.pinned);
+  if (bytes > kMaxSegmentBytes)
+    rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes")), bytes = 0;
+  backed = std::min(backed, bytes);
+  const bool small = backed <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
+  if (small) rounds_.refuse(reserve(id, shard, bytes, backed));
+  rounds_.flags = memory.shape().cramped_by | (small ? 0 : kNeedsAdmission);
+  Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
+
+  if (status == FERRY_OK && (rounds_.flags & kNeedsAdmission) != 0) {
+    rounds_.refuse(admit(segment));
+    status = rounds_.release_sizes(id);
+    if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, shard, bytes, backed));
+    // Gathered again, since a rank that has failed meanwhile may have only some of its part.
+    if (status == FERRY_OK) status = rounds_.gather_sizes(id, bytes, segment.sizes);
+  }
+  if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
+  transfers_.errand(shard, {.segment = id, .verb = Verb::drop}, {});
+  if (status != FERRY_ERR_ARGUMENT) rounds_.release_sizes(id);
+  memory.give_back(id);
+  if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY)
+    return elaborate(status, "a node's memory is bounded by " + names_of_limits(limits));
+  return status;
+}
+
+Status Allocation::admit(const Segment& segment) const {
+  const NodeMemory& memory = attachment_.memory();
+  std::uint64_t on_node = 0, on_machine = 0;
+  for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank) {
+    const RankEntry& entry = memory.entry(Rank{rank});
+    const std::uint64_t bytes = round_up(segment.sizes.of(Rank{rank}), kPageBytes);
+    for (NodeId holder :
+         {segment.pinned ? entry.home : entry.primary.load(), segment.pinned ? kNoNode : entry.mirror.load()}) {
+      if (holder == memory.shape().node) on_node += bytes;
+      if (holder != kNoNode && memory.entry(holder).same_machine) on_machine += bytes;
+    }
+  }
+  if (const std::uint64_t allowance = memory.header().allowance.get(); on_node > allowance)
+    return explain(FERRY_ERR_NO_MEMORY, "this node needs " + in_mib(on_node) +
+                                            " for it, mirrors included, and may take only " + in_mib(allowance) +
+                                            " more");
+  // What was freed just now may still be on its way back to the kernel.
+  for (std::uint64_t spare = spare_memory(), before = 0; on_machine > spare; spare = spare_memory()) {
+    if (spare < std::exchange(before, spare) + 8 * MiB)
+      return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) +
+                                              " for it, mirrors included, and can spare " + in_mib(spare));
+    std::this_thread::sleep_for(200ms);
+  }
+  return FERRY_OK;
+}
+
+// A few steps at a time, so that the lanes get on with other work in between.
+Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed) {
+  for (std::uint64_t at = 0; at < backed;) {
+    Lock lock = ledger_.lock();
+    const RequestId request = ledger_.open_request();
+    lock.unlock();
+    if (at == 0) transfers_.errand(shard, {.segment = id, .offset = bytes, .verb = Verb::define}, request);
+    for (int step = 0; step < 2 && at < backed; ++step, at += kMaxReserve) {
+      const std::uint32_t part = std::min(backed - at, kMaxReserve);
+      transfers_.errand(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve}, request);
+    }
+    lock.lock();
+    const Status status = ledger_.wait(lock, request, Patience::endless());
+    if (status == FERRY_ERR_LOST || status == FERRY_ERR_EXPELLED) break;  // Whoever uses the part will hear of it.
+    if (!is_done(status))
+      return explain(FERRY_ERR_NO_MEMORY, "no room for " + in_mib(bytes) + " on this rank's node or on its mirror's");
+  }
+  return FERRY_OK;
+}
+
+// Each rank drops its own part, and the first survivor those of the failed. The next fence waits for that.
+Status Allocation::destroy(SegmentId id, const Segment& segment) {
+  if (const Status status = rounds_.release_sizes(id)) return status;
+  const NodeMemory& memory = attachment_.memory();
+  memory.give_back(id);
+  const auto drop = [&](Rank rank) {
+    transfers_.errand(shard_of(rank, segment.pinned), {.segment = id, .verb = Verb::drop}, {});
+  };
+  drop(attachment_.rank());
+  std::vector<Rank> failed;
+  for (const RankRun& run : segment.team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
+      if (memory.entry(Rank{rank}).failed_at != 0)
+        failed.push_back(Rank{rank});
+      else if (Rank{rank} < attachment_.rank())
+        return FERRY_OK;
+    }
+  std::ranges::for_each(failed, drop);
+  return FERRY_OK;
+}
+
+}  // namespace ferry

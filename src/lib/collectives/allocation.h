@@ -1,0 +1,28 @@
+// Making and freeing segments, given the Rounds of the collective call.
+#pragma once
+
+#include "lib/collectives/rounds.h"
+
+namespace ferry {
+
+class Allocation {
+ public:
+  Allocation(const Attachment& attachment, Ledger& ledger, Transfers& transfers, Rounds& rounds)
+      : attachment_(attachment), ledger_(ledger), transfers_(transfers), rounds_(rounds) {}
+
+  // Fills in segment.sizes, or fails on every rank and leaves nothing behind.
+  // Only the first `backed` bytes of each part are reserved.
+  Status create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed);
+  Status destroy(SegmentId id, const Segment& segment);
+
+ private:
+  Status admit(const Segment& segment) const;
+  Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
+
+  const Attachment& attachment_;
+  Ledger& ledger_;
+  Transfers& transfers_;
+  Rounds& rounds_;
+};
+
+}  // namespace ferry

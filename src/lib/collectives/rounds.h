@@ -1,0 +1,56 @@
+// The rank's side of collectives. One call of the interface may take several rounds; this sums them up.
+#pragma once
+
+#include "lib/rma/rma.h"
+
+namespace ferry {
+
+// What a rank remembers from one collective to the next.
+struct CollectiveHistory {
+  std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
+  std::uint64_t world_round = 0;
+  Status untold = FERRY_OK;  // A warning of a collective that was refused, which the next one gives instead.
+};
+
+class Rounds {
+ public:
+  // Ranks whose `signature`s differ are not in the same call.
+  Rounds(const Attachment& attachment, Ledger& ledger, CollectiveHistory& history, const Team& team,
+         std::uint64_t signature)
+      : attachment_(attachment), ledger_(ledger), history_(history), team_(team), signature_(signature | 1) {}
+
+  // The fence that a collective begins with. Unless this gives FERRY_OK, the collective has not been entered.
+  Status begin(Transfers& transfers);
+  // A fence between rounds, which waits for as long as it takes.
+  Status fence(Transfers& transfers);
+  void warn(Status status) { warning_ = std::max(warning_, status); }  // Every rank hears of it in the next round.
+  // Makes the next round fail on every rank.
+  void refuse(Status status) { refusal_ = std::max(refusal_, status); }
+
+  // Each gives FERRY_OK, or the refusal of any rank. `values` are replaced by their combination.
+  Status run(Combine combine = Combine::nothing, MutableBytes values = {}, ferry_type type = FERRY_INT64);
+  Status gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes);
+  Status release_sizes(SegmentId segment);
+
+  std::uint64_t flags = 0;  // Or-ed among the ranks in each round.
+  std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
+  std::uint32_t survivors() const { return last_.tally.survivors; }
+  std::uint32_t failures() const { return last_.tally.failures; }
+  std::uint64_t number() const { return last_.round; }
+  Status warning() const { return warning_; }
+
+ private:
+  std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
+  Status run(CollectiveCall call, MutableBytes values);
+  void read_table(SegmentId segment, Sizes& sizes) const;
+
+  const Attachment& attachment_;
+  Ledger& ledger_;
+  CollectiveHistory& history_;
+  const Team& team_;
+  const std::uint64_t signature_;
+  Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
+  CollectiveCall last_{};
+};
+
+}  // namespace ferry

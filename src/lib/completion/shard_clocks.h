@@ -1,0 +1,44 @@
+// A wait on several shards has a clock for each, so that one's answers cannot hide another's silence.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "lib/node/attachment.h"
+
+namespace ferry {
+
+// Times are how long the wait has lasted. The ops are counted only now and then, and not at all in a short wait, so a
+// silence is noticed at most two intervals late, and never early. A wait gains no ops, so fewer means progress.
+class ShardClocks {
+ public:
+  explicit ShardClocks(Duration limit) : limit_(limit) {}
+
+  Duration interval() const { return std::min(Patience::kSlice, limit_ / 16); }
+  bool are_due(Duration now) const { return now - read_at_ >= interval(); }
+
+  // To be called for each op that is still awaited, and then `silent_shard`.
+  void count(ShardId shard) { ++clocks_[shard].counted; }
+  std::optional<ShardId> silent_shard(Duration now) {
+    read_at_ = now;
+    std::optional<ShardId> silent;
+    for (auto& [shard, clock] : clocks_) {
+      if (clock.counted != clock.ops) clock.since = now;
+      clock.ops = std::exchange(clock.counted, 0);
+      if (!silent && clock.ops > 0 && now - clock.since >= limit_) silent = shard;
+    }
+    return silent;
+  }
+
+ private:
+  struct ShardClock {
+    std::uint32_t ops = 0, counted = 0;
+    Duration since{};
+  };
+
+  const Duration limit_;
+  Duration read_at_{};
+  std::map<ShardId, ShardClock> clocks_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,80 @@
+#include "lib/node/attachment.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "base/descriptors.h"
+
+namespace ferry {
+namespace {
+
+Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
+  static_assert(kMaxLanes + 2 <= kMaxDescriptors);
+  const auto welcome = receive_with_descriptors<Welcome>(socket, descriptors);
+  if (!welcome)
+    throw std::runtime_error("this node's agent has ended or refused this rank; a rank can join its job only once");
+  if (descriptors.size() < 3) throw std::runtime_error("too many open files; raise ulimit -n");
+  return *welcome;
+}
+
+}  // namespace
+
+Attachment::Attachment(Ticket ticket, const Settings& settings)
+    : settings_(settings), rank_(ticket.rank), socket_(std::move(ticket.socket)) {
+  const Welcome welcome = await_welcome(socket_.get(), descriptors_);
+  seat_ = welcome.seat;
+  memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
+  if (!memory_->keep(memory_->staging(seat_), kHugePageBytes + memory_->shape().staging_bytes))
+    throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());
+}
+
+void Attachment::submit(Op& op, std::uint32_t channel) const {
+  FERRY_CHECK(memory_->header().inboxes[channel].ops.push(op, memory_->place_of(&op)));
+  ring(channel);
+}
+
+void Attachment::ring(std::uint32_t channel) const {
+  if (memory_->header().inboxes[channel].asleep)
+    eventfd_write(descriptors_[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
+}
+
+bool Attachment::ask_to_dial(DialRequest request) const {
+  return send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof request;
+}
+
+std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
+  std::vector<Fd> descriptors;
+  const auto request = receive_with_descriptors<DialRequest>(socket_.get(), descriptors, MSG_DONTWAIT);
+  connection = descriptors.empty() ? Fd() : std::move(descriptors[0]);
+  return request;
+}
+
+bool Attachment::has_lost_agent() const {
+  pollfd agent{socket_.get(), POLLRDHUP};
+  if (poll(&agent, 1, 0) > 0) memory_->header().expelled = true;
+  return is_expelled();
+}
+
+std::string Attachment::describe(ShardId shard) const {
+  const RankEntry& entry = memory_->entry(owner_of(shard));
+  const NodeId primary = is_pinned(shard) ? entry.home : entry.primary.load();
+  std::string where = "on node " + std::to_string(raw(primary == kNoNode ? entry.home : primary));
+  if (const Nameplate& agent = memory_->header().nameplate; Clock::now() - agent.heartbeat.load() > agent.lease / 4)
+    where += "; this rank's own agent, on node " + std::to_string(raw(memory_->shape().node)) + ", is silent";
+  return "rank " + std::to_string(raw(owner_of(shard))) + " (" + where + ")";
+}
+
+Status Patience::check(const Attachment& attachment) {
+  const Instant now = Clock::now();
+  const Duration step = last_ == kNever ? Duration{} : std::min(now - last_, 4 * kSlice);
+  last_ = now;
+  waited_ += step;
+  const bool look = (unchecked_ += step) >= kSlice || waited_ >= limit_;
+  if (look) unchecked_ = {};
+  if (look ? attachment.has_lost_agent() : attachment.is_expelled()) return FERRY_ERR_EXPELLED;
+  return waited_ >= limit_ ? FERRY_ERR_TIMEOUT : FERRY_OK;
+}
+
+}  // namespace ferry

@@ -1,0 +1,75 @@
+// This rank's place in its node: the shared memory, and the means to wake the agent.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/settings.h"
+#include "lib/startup/bootstrap.h"
+#include "lib/status.h"
+#include "memory/node_memory.h"
+#include "memory/pages.h"
+#include "memory/welcome.h"
+
+namespace ferry {
+
+class Attachment {
+ public:
+  // Returns once every agent of the job has started. Throws std::runtime_error.
+  Attachment(Ticket ticket, const Settings& settings);
+
+  const Settings& settings() const { return settings_; }
+  const NodeMemory& memory() const { return *memory_; }
+  int memory_file() const { return descriptors_[0].get(); }
+  Rank rank() const { return rank_; }
+  std::uint32_t ranks() const { return memory_->shape().ranks; }
+  std::uint32_t seat() const { return seat_; }
+
+  std::uint32_t channel_of(ShardId shard) const { return lane_of(shard, memory_->header().lanes); }
+  void submit(Op& op, std::uint32_t channel) const;
+  void ring(std::uint32_t channel) const;  // After a push.
+
+  // Neither waits. The second gives the next request that the agent has answered, and the connection if there is one.
+  bool ask_to_dial(DialRequest request) const;
+  std::optional<DialRequest> take_dialled(Fd& connection) const;
+
+  bool is_expelled() const { return memory_->header().expelled.load(std::memory_order_relaxed); }
+  // Costs a system call, but also notices an agent that was killed.
+  bool has_lost_agent() const;
+  bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_pinned(shard)]; }
+
+  // "rank 5 (on node 1)", and whether this node's agent has stopped, which makes every target seem silent.
+  std::string describe(ShardId shard) const;
+
+ private:
+  Settings settings_;
+  Rank rank_;
+  std::uint32_t seat_ = 0;
+  Fd socket_;
+  std::vector<Fd> descriptors_;  // As Welcome lists them.
+  std::optional<Window> window_;
+  std::optional<NodeMemory> memory_;
+};
+
+// Counts how long a wait has gone without progress. Time for which this process was itself stopped does not count.
+class Patience {
+ public:
+  static constexpr Duration kSlice = 50ms;  // No sleep is longer.
+
+  explicit Patience(Duration limit) : limit_(limit) {}
+  static Patience endless() { return Patience(Duration::max()); }
+
+  void renew() { waited_ = {}; }
+  Duration limit() const { return limit_; }
+  Duration waited() const { return waited_; }
+  Duration slice() const { return std::min(kSlice, limit_ - waited_); }
+  // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
+  Status check(const Attachment& attachment);
+
+ private:
+  Duration limit_, waited_{}, unchecked_{};
+  Instant last_ = kNever;
+};
+
+}  // namespace ferry

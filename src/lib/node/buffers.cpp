@@ -1,0 +1,79 @@
+#include "lib/node/buffers.h"
+
+#include <sys/mman.h>
+
+#include "base/check.h"
+
+namespace ferry {
+namespace {
+
+void* map_private(void* at, std::size_t bytes) {
+  return mmap(at, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | (at ? MAP_FIXED : 0), -1, 0);
+}
+
+}  // namespace
+
+Buffers::Buffers(const Attachment& attachment)
+    : place_(attachment.memory().buffers(attachment.seat())),
+      bytes_(attachment.memory().shape().buffer_bytes),
+      window_(attachment.memory_file(), raw(place_), bytes_, AddressRange::Access::write),
+      free_(0, bytes_) {}
+
+Buffers::~Buffers() {
+  while (!buffers_.empty()) free(buffers_.begin()->first);
+}
+
+Status Buffers::allocate(std::size_t bytes, void** buffer) {
+  if (bytes > kHugePageBytes && bytes > spare_memory()) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
+  bytes = round_up(std::max<std::size_t>(bytes, 1), kPageBytes);
+  const std::lock_guard lock(mutex_);
+  // Beyond its window a rank gets ordinary memory, which works as well but for a copy.
+  const auto offset = free_.take(bytes, kPageBytes);
+  auto* start = offset ? window_.base() + *offset : static_cast<std::byte*>(map_private(nullptr, bytes));
+  if (start == MAP_FAILED) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
+  if (const Status status = offset ? back(*offset, bytes) : FERRY_OK) {
+    free_.give(*offset, bytes);
+    return status;
+  }
+  buffers_[start] = {bytes, offset ? Buffer::shared : Buffer::private_memory};
+  *buffer = start;
+  return FERRY_OK;
+}
+
+Status Buffers::back(std::uint64_t offset, std::size_t bytes) {
+  if (!window_.map(offset, bytes)) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
+  if (reserve_pages(window_.base() + offset, bytes)) return FERRY_OK;
+  window_.unmap(offset, bytes);
+  return FERRY_ERR_NO_MEMORY;
+}
+
+Status Buffers::free(void* buffer) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = buffers_.extract(static_cast<std::byte*>(buffer));
+  if (!entry) return explain(FERRY_ERR_ARGUMENT, "that is not from ferry_buffer_alloc, or was freed already");
+  const auto [bytes, kind] = entry.mapped();
+  if (kind == Buffer::shared) {  // A late reply may yet land in one that was withdrawn, so that is never reused.
+    discard_pages(entry.key(), bytes);
+    free_.give(entry.key() - window_.base(), bytes);
+  }
+  munmap(buffer, bytes);
+  return FERRY_OK;
+}
+
+Place Buffers::place_of(const std::byte* start, std::size_t bytes) const {
+  const std::size_t offset = reinterpret_cast<std::uintptr_t>(start) - reinterpret_cast<std::uintptr_t>(window_.base());
+  if (offset >= bytes_ || (offset | bytes) % kPageBytes != 0) return {};
+  const std::lock_guard lock(mutex_);
+  const auto buffer = buffers_.lower_bound(start);
+  const bool inside = buffer != buffers_.end() && start + bytes <= buffer->first + buffer->second.bytes;
+  return inside && buffer->second.kind == Buffer::shared ? Place{raw(place_) + offset} : Place{};
+}
+
+void Buffers::withdraw(std::byte* start, std::size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  FERRY_CHECK(map_private(start, bytes) == start);
+  if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end())
+    buffer->second.kind = Buffer::withdrawn;
+}
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+// Registered buffers: local memory that the agent can write the data of a get into. Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "lib/node/attachment.h"
+#include "memory/range_set.h"
+
+namespace ferry {
+
+class Buffers {
+ public:
+  explicit Buffers(const Attachment& attachment);
+  ~Buffers();
+
+  Status allocate(std::size_t bytes, void** buffer);
+  Status free(void* buffer);
+
+  // Where the agent sees these bytes, if they are whole pages of a registered buffer. Otherwise nowhere.
+  Place place_of(const std::byte* start, std::size_t bytes) const;
+  // Takes such pages back from a get that was given up. Its reply may still come, even from an agent that is stopped
+  // in mid-write, so the caller gets other pages at the same address and the agent keeps the old ones.
+  void withdraw(std::byte* start, std::size_t bytes);
+
+ private:
+  struct Buffer {
+    std::size_t bytes;
+    enum { shared, withdrawn, private_memory } kind;
+  };
+
+  Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
+
+  const Place place_;
+  const std::size_t bytes_;
+  AddressRange window_;  // Our own view of those bytes, which withdraw may change. Only live buffers are mapped.
+  mutable std::mutex mutex_;
+  RangeSet free_;
+  std::map<std::byte*, Buffer, std::greater<>> buffers_;
+};
+
+}  // namespace ferry

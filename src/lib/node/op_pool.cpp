@@ -1,0 +1,97 @@
+#include "lib/node/op_pool.h"
+
+#include "memory/pages.h"
+
+namespace ferry {
+namespace {
+
+static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of the bitmap");
+constexpr std::size_t kLendableWords = kHugePageBytes / kMaxPayload;
+constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
+
+std::uint64_t page_bits(const Slot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
+
+template <class Map, class Key>
+std::size_t held_by(const Map& map, Key key) {
+  const auto found = map.find(key);
+  return found == map.end() ? 0 : found->second;
+}
+
+template <class Map, class Key>
+void deduct(Map& map, Key key, std::size_t weight) {
+  const auto found = map.find(key);
+  if ((found->second -= weight) == 0) map.erase(found);
+}
+
+}  // namespace
+
+OpPool::OpPool(const NodeMemory& memory, std::uint32_t seat)
+    : memory_(memory),
+      ops_(memory.ops(seat)),
+      staging_(memory.at(memory.staging(seat))),
+      lendable_(memory.seat(seat).first_staging_page),
+      free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
+      free_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
+      least_weight_(round_up(free_weight_, memory.shape().ops_per_seat) / memory.shape().ops_per_seat) {
+  for (std::uint32_t index = memory.shape().ops_per_seat; index-- > 0;) free_ops_.push_back(index);
+}
+
+// Lending from a huge page is cheaper, but only a rank that moves bulk data should pay for one. Pages can be gathered
+// only while none of them is lent.
+void OpPool::consider_huge_page(std::size_t bytes) {
+  if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || !by_shard_.empty()) return;
+  huge_ = true;
+  (void)reserve_pages(staging_, kHugePageBytes);
+}
+
+// The agent forfeits the page only while an op uses a buffer in it, so nobody can set the flag while this clears it.
+void OpPool::renew_lendable_page() {
+  const auto words = std::span(free_pages_).first(kLendableWords);
+  if (!lendable_.forfeited || std::ranges::count(words, kAllFree) != kLendableWords) return;
+  discard_pages(staging_, kHugePageBytes);
+  lendable_.forfeited = false;
+  huge_ = false;
+  staged_ = 0;
+}
+
+std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
+  renew_lendable_page();
+  consider_huge_page(bytes);
+  Slot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
+            .shard = shard,
+            .node = memory_.entry(owner_of(shard)).home};
+  const std::size_t need = weight(slot), of_node = held_by(by_node_, slot.node), of_shard = held_by(by_shard_, shard);
+  if (of_node + of_shard + need > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+  slot.index = free_ops_.back();
+  free_ops_.pop_back();
+  free_weight_ -= need;
+  by_node_[slot.node] += need;
+  by_shard_[shard] += need;
+  return slot;
+}
+
+bool OpPool::take_pages(Slot& slot) {
+  for (std::size_t word = lendable_.forfeited ? kLendableWords : 0; word < free_pages_.size(); ++word) {
+    std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
+    for (std::uint32_t run = 1; run < slot.pages && starts != 0;) {
+      const std::uint32_t step = std::min(run, slot.pages - run);
+      starts &= starts >> step;
+      run += step;
+    }
+    if (starts == 0) continue;
+    slot.first_page = word * 64 + std::countr_zero(starts);
+    free_pages_[word] &= ~page_bits(slot);
+    return true;
+  }
+  return false;
+}
+
+void OpPool::give_back(const Slot& slot) {
+  if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
+  free_ops_.push_back(slot.index);
+  free_weight_ += weight(slot);
+  deduct(by_node_, slot.node, weight(slot));
+  deduct(by_shard_, slot.shard, weight(slot));
+}
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+// Where the partial sums of an accumulate-only phase lie in its hidden, mirrored segment.
+//
+// Each node has the same number of sets, dealt out among its ranks, which host them. A block can collect only in
+// the set that it hashes to, so one rank can fold all partial sums of a block by reading one set of every node.
+//
+//   a rank's part:  the keys of its sets | set | set | ...
+//   a set:          kWays slots, each a partial sum and its twin, in which the fold stages a total
+//
+// A slot gets its memory when it is claimed, so a phase without hot blocks takes none.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "lib/rma/rma.h"
+
+namespace ferry {
+
+inline constexpr std::uint64_t kBlockBytes = 64 * KiB;
+inline constexpr std::uint32_t kWays = 4;
+inline constexpr std::uint64_t kMostSets = 1024;
+
+// Says what a slot holds. It goes from `free` to `claimed` to `ready`, and never changes again.
+struct SlotKey {
+  enum State { free, claimed, ready };
+  std::uint64_t state : 2, type : 2, block : 39, rank : 21;  // The type is never complex: it is that of a component.
+
+  std::uint64_t word() const { return std::bit_cast<std::uint64_t>(*this); }
+  std::uint64_t address() const { return std::uint64_t{rank} << 39 | block; }
+};
+using SetKeys = std::array<SlotKey, kWays>;
+
+// One set of one node.
+struct SetPlace {
+  Target host;
+  std::uint64_t index;  // Among the host's sets.
+
+  static constexpr std::uint64_t kKeyBytes = kMostSets * sizeof(SetKeys), kBytes = 2 * kWays * kBlockBytes;
+  bool exists() const { return host.size > 0; }  // Not if the host failed while the phase began.
+  std::uint64_t keys() const { return index * sizeof(SetKeys); }
+  std::uint64_t sum(std::uint32_t way) const { return kKeyBytes + index * kBytes + 2 * way * kBlockBytes; }
+  std::uint64_t twin(std::uint32_t way) const { return sum(way) + kBlockBytes; }
+};
+
+using Hosts = std::vector<Rank>;  // Of one node.
+
+// The team's ranks that were not among the first `failures` to fail, by node. None is empty.
+std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team, std::uint32_t failures);
+
+inline SetPlace place_of(const Segment& scratch, const Hosts& hosts, std::uint32_t set) {
+  const Rank host = hosts[set % hosts.size()];
+  return {{&scratch, shard_of(host, false), scratch.sizes.of(host)}, set / hosts.size()};
+}
+
+}  // namespace ferry

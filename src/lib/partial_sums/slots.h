@@ -1,0 +1,62 @@
+// One rank's side of an accumulate-only phase: which blocks collect on its own node instead of travelling home.
+// Thread-safe. journal/hot-blocks-at-scale.md has the reasoning, and fold.h the way home.
+#pragma once
+
+#include "lib/partial_sums/layout.h"
+
+namespace ferry {
+
+// Every rank of a team computes the same `sets` from the same `failures`.
+struct PartialPlan {
+  PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures);
+
+  std::uint32_t failures;
+  std::uint32_t sets = 0;   // On each node. 0 if the job is too small to gain.
+  Hosts hosts;              // On this rank's node.
+  std::uint64_t bytes = 0;  // This rank's part of the hidden segment.
+};
+
+class Partials {
+ public:
+  struct Slot {
+    Target host;
+    std::uint64_t offset;
+  };
+
+  Partials(const Attachment& attachment, Ledger& ledger, Transfers& transfers, PartialPlan plan, Segment& scratch);
+
+  // Counts an accumulate into the block, and gives the slot that it should go to instead, if any. Finding a new
+  // one may take a whole timeout, and a call has only one: `timed_out` forbids that, and is set when it has happened.
+  std::optional<Slot> slot_for(Rank target, std::uint64_t block, ferry_type type, bool& timed_out);
+
+  const PartialPlan& plan() const { return plan_; }
+  Segment& scratch() const { return scratch_; }
+  bool is_used() const { return used_; }  // By this rank.
+
+ private:
+  bool is_hot(std::uint64_t hash) const;
+  std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
+  bool is_full(std::uint32_t set) const;
+  Status look_or_claim(std::uint32_t set, SlotKey key);
+  Status claim(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
+  Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
+
+  const Attachment& attachment_;
+  Ledger& ledger_;
+  Transfers& transfers_;
+  const PartialPlan plan_;
+  Segment& scratch_;
+  std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
+  std::mutex claiming_;
+  std::atomic<bool> used_ = false;
+  std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.
+};
+
+// The bits of a slot's element to which nothing has been added. No exact sum is ever -0, so the fold can tell an
+// untouched element, which it must not round, from one whose terms have cancelled.
+template <class Bits>
+constexpr Bits untouched(const Segment& segment, ferry_type type) {
+  return segment.sums == FERRY_SUMS_EXACT && type >= FERRY_FLOAT ? Bits{1} << (8 * sizeof(Bits) - 1) : 0;
+}
+
+}  // namespace ferry

@@ -1,0 +1,112 @@
+#include "lib/rma/backlog.h"
+
+namespace ferry {
+namespace {
+
+// A deferred piece is stored as this, its Rows, and its bytes, packed and padded to a multiple of 8.
+struct Header {
+  Write write;
+  std::uint32_t rows, bytes;
+
+  std::size_t body_bytes() const { return rows * sizeof(Rows) + round_up(bytes, 8); }
+};
+
+constexpr std::size_t kLongestBody = kMaxPayload / sizeof(Run) * sizeof(Rows);
+constexpr std::uint64_t kSpareBytes = 2 * MiB;
+
+// Cutting adds at most one Rows to each piece. Long rows and partial sums make the smallest pieces, and even those
+// average far more than 8 KiB.
+std::uint64_t room_for(const Patch& patch) {
+  const std::uint64_t body = patch.bytes() + std::min(patch.runs(), kMaxSegmentBytes) * sizeof(Rows);
+  const std::uint64_t pieces = 8 + body / (8 * KiB);
+  return body + pieces * (sizeof(Header) + sizeof(Rows) + 8);
+}
+
+}  // namespace
+
+Backlog::Entry::Entry(std::uint64_t capacity) : pieces(capacity, kLongestBody) {}
+
+Backlog::Reservation::Reservation(Backlog& backlog, const Patch& patch) : backlog_(backlog) {
+  const std::uint64_t room = std::max(room_for(patch), kSpareBytes);
+  if (room == kSpareBytes) {
+    const std::lock_guard lock(backlog_.mutex_);
+    if (!backlog_.spares_.empty()) entry_.splice(entry_.end(), backlog_.spares_, backlog_.spares_.begin());
+  }
+  if (entry_.empty()) entry_.emplace_back(room);
+}
+
+Backlog::Reservation::~Reservation() {
+  const Spill& pieces = entry_.front().pieces;
+  const std::lock_guard lock(backlog_.mutex_);
+  if (pieces.size() > 0) {
+    backlog_.entries_.splice(backlog_.entries_.end(), entry_);
+    ++backlog_.size_;
+  } else if (pieces.capacity() == kSpareBytes) {
+    backlog_.spares_.splice(backlog_.spares_.begin(), entry_);
+  }
+}
+
+void Backlog::Reservation::defer(const Write& write, const Piece& piece) {
+  Entry& entry = entry_.front();
+  entry.owed = write.owed;
+  entry.pieces.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
+  entry.pieces.append(std::as_bytes(piece.rows));
+  piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
+    entry.pieces.append({from, bytes});
+  });
+  constexpr std::byte kPadding[8] = {};
+  entry.pieces.append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
+}
+
+Status Backlog::issue_next(Entry& entry) try {
+  const auto header = load<Header>(entry.pieces.read(entry.issued, sizeof(Header)).data());
+  std::byte* body = entry.pieces.read(entry.issued + sizeof header, header.body_bytes()).data();
+  const std::span rows(reinterpret_cast<Rows*>(body), header.rows);
+  std::byte* data = body + rows.size_bytes();
+  for (Rows& some : rows) {
+    some.local = data;
+    some.local_stride = some.remote.bytes;
+    data += some.remote.bytes * some.remote.count;
+  }
+  const Status status = issue_(header.write, {rows, header.bytes});
+  if (status == FERRY_OK) entry.issued += sizeof header + header.body_bytes();
+  return status;
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_UNREACHABLE;  // It stays in the backlog.
+}
+
+// Only the oldest piece for a target is ever taken, which keeps their order.
+Status Backlog::drain(std::optional<Rank> target) {
+  const auto is_covered = [&](const Entry& entry) { return !target || owner_of(entry.owed) == *target; };
+  std::unique_lock lock(mutex_);
+  std::uint64_t seen_issued = pieces_issued_;
+  Patience waiting(attachment_.settings().timeout);
+  for (;;) {
+    const auto entry = std::ranges::find_if(entries_, is_covered);
+    if (entry == entries_.end()) return FERRY_OK;
+    if (seen_issued != pieces_issued_) waiting.renew();
+    seen_issued = pieces_issued_;
+    if (entry->taken) {
+      const Status status = waiting.check(attachment_);
+      if (status == FERRY_ERR_TIMEOUT)
+        return explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment_.describe(entry->owed));
+      if (status != FERRY_OK) return status;
+      changed_.wait_for(lock, waiting.slice());
+      continue;
+    }
+    entry->taken = true;
+    lock.unlock();
+    const Status status = issue_next(*entry);
+    lock.lock();
+    entry->taken = false;
+    changed_.notify_all();
+    if (status != FERRY_OK) return status;
+    ++pieces_issued_;
+    if (entry->issued == entry->pieces.size()) {
+      entries_.erase(entry);
+      --size_;
+    }
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,62 @@
+// The rest of each write that timed out after its first piece was accepted, with a copy of its bytes. Thread-safe.
+//
+// A write is accepted whole or not at all, and its call must return in time with the caller's buffer free. Both can
+// hold only if the copy cannot fail, so the room for it is reserved before the first piece is issued.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+
+#include "lib/node/attachment.h"
+#include "lib/patch.h"
+#include "lib/rma/spill.h"
+#include "lib/write.h"
+
+namespace ferry {
+
+class Backlog {
+  struct Entry;
+
+ public:
+  using Issue = std::function<Status(const Write&, const Piece&)>;
+  Backlog(const Attachment& attachment, Issue issue) : attachment_(attachment), issue_(std::move(issue)) {}
+
+  // Room for all of one write. What has been deferred joins the backlog when this is destroyed.
+  class Reservation {
+   public:
+    Reservation(Backlog& backlog, const Patch& patch);  // Throws std::bad_alloc.
+    Reservation(const Reservation&) = delete;
+    ~Reservation();
+    void defer(const Write& write, const Piece& piece);  // Cannot fail.
+
+   private:
+    Backlog& backlog_;
+    std::list<Entry> entry_;  // One, in a list so that moving it to the backlog allocates nothing.
+  };
+
+  bool is_empty() const { return size_ == 0; }
+  // Issues what was deferred for one target, or for all. Gives FERRY_ERR_UNREACHABLE if that is still stuck.
+  Status drain(std::optional<Rank> target);
+
+ private:
+  struct Entry {
+    explicit Entry(std::uint64_t capacity);
+    Spill pieces;
+    ShardId owed{};
+    std::uint64_t issued = 0;  // The position of the next piece.
+    bool taken = false;        // A thread is issuing that piece.
+  };
+  Status issue_next(Entry& entry);
+
+  const Attachment& attachment_;
+  const Issue issue_;
+  std::mutex mutex_;  // Never held while waiting, or one stuck target would hold up all others.
+  std::condition_variable changed_;
+  std::list<Entry> entries_;
+  std::list<Entry> spares_;  // Reserved and never filled. They spare most writes a system call.
+  std::uint64_t pieces_issued_ = 0;
+  std::atomic<std::size_t> size_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,93 @@
+#include "lib/rma/mutexes.h"
+
+#include "lib/node/meters.h"
+
+namespace ferry {
+
+Status Mutexes::lock(const Target& target, std::size_t offset) {
+  const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
+  Claim& mine = claim(key);
+  if (mine.held) return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
+  std::int64_t expected = 0, holder = 0;
+  Instant held_since{};
+  for (Duration nap = 5us;;) {
+    const Instant asked = Clock::now();
+    const Status status = swap(target, offset, mine, {me(), expected});
+    if (!is_done(status)) return status;
+    if (mine.swap.value == me() && mine.old == mine.swap.expected) {
+      mine.held = true;
+      if (mine.old == 0) return status;
+      return explain(FERRY_ERR_RANKS_FAILED,
+                     "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex");
+    }
+    if (mine.old < 0 || mine.old > attachment_.ranks()) return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
+    const bool orphaned = mine.old > 0 && attachment_.memory().entry(Rank(mine.old - 1)).failed_at != 0;
+    expected = orphaned ? mine.old : 0;
+    if (orphaned) continue;
+    if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
+    if (std::exchange(holder, mine.old) != mine.old) held_since = Clock::now();
+    if (holder != 0 && asked - held_since >= attachment_.settings().timeout)
+      return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(holder - 1) + " still holds the mutex");
+    Meters::sleeping_on_mutex(target.shard, Rank(mine.old - 1));
+    // At random, so that waiters do not keep arriving in the same order.
+    std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));
+    nap = std::min<Duration>(2 * nap, 2ms);
+  }
+}
+
+Status Mutexes::unlock(const Target& target, std::size_t offset) {
+  const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
+  const Status fenced = transfers_.flush(std::nullopt);
+  Claim& mine = claim(key);
+  const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
+  if (fenced == FERRY_ERR_TIMEOUT && !under_way)
+    return explain(FERRY_ERR_UNREACHABLE, "the fence that unlocking begins with timed out");
+  if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
+  let_go(key);  // Before the swap, after which another thread may hold it.
+  Status status;
+  do status = swap(target, offset, mine, {0, me()});
+  while (is_done(status) && mine.swap.value != 0);  // That was a lock that had timed out.
+  if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) {
+    const bool was_mine = mine.old == me();
+    forget(key);
+    if (!is_done(status) || was_mine) return std::max(status, fenced);
+    status = explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
+  }
+  const Lock lock = ledger_.lock();
+  ledger_.note(target.shard, fenced);  // For the next fence to report.
+  return status;
+}
+
+Status Mutexes::swap(const Target& target, std::size_t offset, Claim& claim, AtomicOperands operands) {
+  if (claim.request == RequestId::none) {
+    claim.swap = operands;
+    const Action action{
+        .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
+    const Status status = transfers_.atomic(target, action, operands, &claim.old, claim.request);
+    if (claim.request == RequestId::none) return status;
+  }
+  Lock lock = ledger_.lock();
+  const Status status = ledger_.wait(lock, claim.request, Patience(attachment_.settings().timeout));
+  if (status != FERRY_ERR_TIMEOUT) claim.request = RequestId::none;
+  return status;
+}
+
+Mutexes::Claim& Mutexes::claim(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  return claims_[key];
+}
+
+void Mutexes::forget(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  claims_.erase(key);
+}
+
+// Any thread of the owner may unlock.
+void Mutexes::let_go(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  const auto& [segment, shard, offset, thread] = key;
+  const auto end = claims_.lower_bound({segment, shard, offset + 1, {}});
+  for (auto at = claims_.lower_bound({segment, shard, offset, {}}); at != end; ++at) at->second.held = false;
+}
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+// A mutex is a word that holds its owner's rank plus one, changed only by compare-and-swap. Thread-safe.
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "lib/rma/rma.h"
+
+namespace ferry {
+
+class Mutexes {
+ public:
+  Mutexes(const Attachment& attachment, Ledger& ledger, Transfers& transfers)
+      : attachment_(attachment), ledger_(ledger), transfers_(transfers) {}
+
+  Status lock(const Target& target, std::size_t offset);
+  Status unlock(const Target& target, std::size_t offset);
+
+ private:
+  // One thread's dealings with one mutex. A swap that timed out is kept here, to be resumed rather than repeated.
+  struct Claim {
+    RequestId request{};
+    AtomicOperands swap{};
+    std::int64_t old = 0;
+    std::atomic<bool> held = false;
+  };
+  using Key = std::tuple<SegmentId, ShardId, std::size_t, std::thread::id>;
+
+  Claim& claim(const Key& key);
+  void let_go(const Key& key);
+  void forget(const Key& key);
+  Status swap(const Target& target, std::size_t offset, Claim& claim, AtomicOperands operands);
+  std::int64_t me() const { return raw(attachment_.rank()) + 1; }
+
+  const Attachment& attachment_;
+  Ledger& ledger_;
+  Transfers& transfers_;
+  std::mutex mutex_;
+  std::map<Key, Claim> claims_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,150 @@
+#include "lib/routes/lane_connection.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/futex.h"
+#include "base/spinner.h"
+#include "net/frame.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::size_t kLookAhead = 2 * KiB;  // A header, or a whole small reply.
+
+}  // namespace
+
+Shortcut::Shortcut(const Attachment& attachment, NodeId node, std::uint32_t lane)
+    : attachment_(attachment),
+      node_(node),
+      lane_(lane),
+      patience_(std::min<Duration>(100ms, attachment.settings().timeout / 4)) {}
+
+void Shortcut::dial() {
+  if (!socket_ && Clock::now() >= dial_at_ && attachment_.ask_to_dial({node_, lane_})) dial_at_ = kNever;
+}
+
+void Shortcut::connect(Fd socket) {
+  socket_ = std::move(socket);
+  dial_at_ = backoff_.after(Clock::now());
+}
+
+void Shortcut::hang_up() {
+  for (const Get& get : std::exchange(gets_, {}))
+    if (get.op != nullptr) recall(*get.op);
+  owed_ = 0;
+  decoder_ = {};
+  connect({});
+}
+
+// ---- Asking ----
+
+bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
+  const std::size_t reply_bytes = sizeof(Message) + op.action.bytes;
+  if (owed_ + reply_bytes > kGuestWindow) receive();
+  if (!socket_ || watched_ || owed_ + reply_bytes > kGuestWindow) return false;
+
+  const NodeMemory& memory = attachment_.memory();
+  Message get{.kind = Kind::get,
+              .shard = op.shard,
+              .epoch = epoch,
+              .failures = memory.header().failures,
+              .index = ++last_tag_,
+              .action = op.action};
+  const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
+  get = header_for(get, runs);
+  iovec parts[] = {{&get, sizeof get}, {runs.data(), runs.size()}};
+  const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
+  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof get + get.payload_bytes))
+    return hang_up(), false;
+  if (gets_.empty()) heard_at_ = Clock::now();
+  gets_.push_back({get.index, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into});
+  owed_ += reply_bytes;
+  return true;
+}
+
+bool Shortcut::withdraw(Op& op) {
+  const auto get = std::ranges::find(gets_, &op, &Get::op);
+  if (get == gets_.end()) return false;
+  get->op = nullptr;
+  return true;
+}
+
+// ---- Receiving ----
+
+void Shortcut::receive() {
+  if (watched_ || gets_.empty()) return;
+  while (!gets_.empty() && read_some()) {
+  }
+  if (!gets_.empty() && Clock::now() - heard_at_ > patience_) hang_up();
+}
+
+// Returns whether there may be more.
+bool Shortcut::read_some() {
+  std::byte ahead[kLookAhead];
+  const MutableBytes window = decoder_.window(*this);
+  iovec parts[] = {{window.data(), window.size()}, {ahead, sizeof ahead}};
+  msghdr message{.msg_iov = parts, .msg_iovlen = 2};
+  const ssize_t count = recvmsg(socket_.get(), &message, MSG_DONTWAIT);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return false;
+  if (count <= 0) return hang_up(), false;
+  heard_at_ = Clock::now();
+  const std::size_t in_place = std::min<std::size_t>(count, window.size());
+  const bool intact =
+      (in_place == 0 || decoder_.filled(in_place, *this)) && decoder_.feed({ahead, count - in_place}, *this);
+  if (decoder_.found_damage()) ++attachment_.memory().entry(node_).damaged;
+  if (!intact) hang_up();
+  return intact && std::size_t(count) == window.size() + sizeof ahead;
+}
+
+MutableBytes Shortcut::landing(const Message& reply) {
+  const auto get = std::ranges::find(gets_, reply.index, &Get::tag);
+  if (get == gets_.end() || get->into.size() != reply.payload_bytes) return {};
+  if (get->op != nullptr) return get->into;
+  deliver(reply, {});  // The lane has let go of it, and the decoder skips the rest.
+  return {};
+}
+
+void Shortcut::deliver(const Message& reply, Payload payload) {
+  const auto found = std::ranges::find(gets_, reply.index, &Get::tag);
+  if (found == gets_.end()) return;
+  const auto [tag, op, into] = *found;
+  gets_.erase(found);
+  owed_ -= sizeof(Message) + into.size();
+  if (op == nullptr) return;
+
+  const Bytes data = payload.bytes();
+  if (reply.kind != Kind::data || reply.result.status != FERRY_OK || data.size() != into.size()) return recall(*op);
+  if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
+  if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
+  if (op->finish({})) wake_all(op->state);
+  backoff_.reset();
+}
+
+// ---- Waiting ----
+
+bool Shortcut::await(std::unique_lock<std::mutex>& lock, Op& op, Duration limit) {
+  const auto is_here = [&] { return std::ranges::find(gets_, &op, &Get::op) != gets_.end(); };
+  if (watched_ && withdraw(op)) recall(op);
+  if (!is_here()) return false;
+  sleep(lock, std::min(limit, patience_));
+  receive();
+  return true;
+}
+
+void Shortcut::sleep(std::unique_lock<std::mutex>& lock, Duration limit) {
+  thread_local Spinner spinner;
+  pollfd socket{socket_.get(), POLLIN};
+  const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
+  watched_ = true;
+  lock.unlock();
+  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().ample_cores,
+                    is_ready)) {
+    const timespec timeout{limit / 1s, (limit % 1s).count()};
+    ppoll(&socket, 1, &timeout, nullptr);
+  }
+  lock.lock();
+  watched_ = false;
+}
+
+}  // namespace ferry

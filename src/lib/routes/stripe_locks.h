@@ -1,0 +1,45 @@
+// How a rank waits for stripes.
+#pragma once
+
+#include <thread>
+
+#include "base/spinner.h"
+#include "lib/node/attachment.h"
+#include "lib/node/meters.h"
+#include "memory/direct.h"
+
+namespace ferry {
+
+// For about as long as a holder that is running needs. A lane that is waiting goes first.
+inline bool try_lock_briefly(DirectPath& path, StripeSet stripes) {
+  const auto attempt = [&] {
+    return (path.gate().wanted.load(std::memory_order_relaxed) & stripes) == 0 && path.try_lock(stripes);
+  };
+  if (attempt()) return true;
+  for (const Instant end = Clock::now() + 25us; Clock::now() < end; relax_cpu())
+    if (attempt()) return true;
+  return false;
+}
+
+// Until the timeout, if a holder has claimed bytes of `range`. After a while even a waiting lane is passed, since it
+// may have been stopped. If a stalled holder only shares a stripe, this succeeds with `locked` false: the agent can
+// pass it.
+inline Status lock_patiently(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes,
+                             const ByteRange& range, bool& locked) {
+  locked = false;
+  Patience patience(attachment.settings().timeout);
+  for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
+    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_claimed(range)) return FERRY_OK;
+    const Status status = patience.check(attachment);
+    if (status == FERRY_ERR_EXPELLED) return status;
+    if (status != FERRY_OK)
+      return explain(FERRY_ERR_UNREACHABLE, "a stopped process holds a lock on " + attachment.describe(shard));
+    Meters::sleeping_on_stripes(shard, stripes);
+    std::this_thread::sleep_for(nap);
+    nap = std::min<Duration>(nap + nap / 4, 2ms);
+  }
+  locked = true;
+  return FERRY_OK;
+}
+
+}  // namespace ferry

@@ -1,0 +1,238 @@
+#include "lib/startup/bootstrap.h"
+
+#include <poll.h>
+#include <sys/random.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <sstream>
+#include <stdexcept>
+#include <vector>
+
+#include "lib/startup/spawn.h"
+#include "memory/welcome.h"
+#include "net/local.h"
+#include "net/socket.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kAgentStartMs = 60'000;
+
+// All that ranks learn about each other.
+struct Whereabouts {
+  std::uint64_t machine;  // The boot and the host name: machines cloned from one snapshot share the first.
+  std::uint64_t network;  // The namespace. Where both are equal, ranks share loopback, ports and abstract sockets.
+  auto operator<=>(const Whereabouts&) const = default;
+};
+
+// What rank 0 decides for everyone.
+struct Charter {
+  char job[17], secret[65];
+  std::uint32_t ranks_per_node;
+};
+
+struct Placement {
+  std::vector<std::uint32_t> node_of;  // Nodes are numbered in the order of their first ranks.
+  std::uint32_t node = 0;
+  bool leads = false;             // This rank is the first of its node.
+  bool one_network = true;        // All nodes can reach each other on loopback.
+  std::uint32_t port_offset = 0;  // How many earlier nodes share this one's ports.
+};
+
+// The other launcher's callbacks.
+class Peers {
+ public:
+  explicit Peers(const ferry_bootstrap& bootstrap) : bootstrap_(bootstrap) {}
+
+  template <class Value>
+  std::vector<Value> allgather(const Value& mine) const {
+    std::vector<Value> all(bootstrap_.ranks);
+    require(bootstrap_.allgather(bootstrap_.context, &mine, all.data(), sizeof mine));
+    return all;
+  }
+
+  template <class Value>
+  void broadcast(Value& value, int root = 0) const {
+    require(bootstrap_.broadcast(bootstrap_.context, &value, sizeof value, root));
+  }
+
+  // Runs `step` here if `mine`. If it throws on any rank, every rank throws the first such message.
+  template <class Error = std::runtime_error>
+  void together(bool mine, const std::function<void()>& step) const {
+    char message[512] = "";
+    try {
+      if (mine) step();
+    } catch (const std::exception& error) {
+      std::snprintf(message, sizeof message, "rank %d: %s", bootstrap_.rank, error.what());
+    }
+    const std::vector<char> failed = allgather<char>(message[0] != 0);
+    const auto first = std::ranges::find(failed, 1);
+    if (first == failed.end()) return;
+    broadcast(message, first - failed.begin());
+    throw Error(message);
+  }
+
+ private:
+  static void require(int result) {
+    if (result != 0) throw std::runtime_error("a callback of the ferry_bootstrap failed");
+  }
+  const ferry_bootstrap& bootstrap_;
+};
+
+std::uint64_t random_word() {
+  std::uint64_t word;
+  while (getrandom(&word, sizeof word, 0) != sizeof word)
+    if (errno != EINTR) or_throw(-1, "cannot get random bytes");
+  return word;
+}
+
+template <std::size_t kSize>
+void fill_with_random_hex(char (&text)[kSize]) {
+  static_assert(kSize % 16 == 1);
+  for (std::size_t at = 0; at + 1 < kSize; at += 16)
+    std::snprintf(text + at, 17, "%016llx", static_cast<unsigned long long>(random_word()));
+}
+
+Whereabouts where_am_i() {
+  std::string boot;
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
+  char host[256] = "";
+  gethostname(host, sizeof host - 1);
+  struct stat network = {};
+  stat("/proc/self/ns/net", &network);
+  return {std::hash<std::string>{}(boot + ' ' + host), network.st_ino};
+}
+
+Placement place(const std::vector<Whereabouts>& all, std::size_t me, std::uint32_t ranks_per_node) {
+  struct Filling {
+    std::uint32_t node, ranks;
+  };
+  std::map<Whereabouts, Filling> newest;  // The node that each host is filling.
+  std::vector<std::size_t> leaders;
+  Placement placement;
+  for (std::size_t rank = 0; rank < all.size(); ++rank) {
+    Filling& filling = newest[all[rank]];
+    if (filling.ranks == 0 || filling.ranks == ranks_per_node) {
+      filling = {static_cast<std::uint32_t>(leaders.size()), 0};
+      leaders.push_back(rank);
+    }
+    ++filling.ranks;
+    placement.node_of.push_back(filling.node);
+    placement.one_network &= all[rank] == all[me];
+  }
+  placement.node = placement.node_of[me];
+  placement.leads = leaders[placement.node] == me;
+  for (std::uint32_t node = 0; node < placement.node; ++node) placement.port_offset += all[leaders[node]] == all[me];
+  return placement;
+}
+
+Endpoint choose_endpoint(const Settings& settings, const Placement& placement) {
+  const Endpoint at{placement.one_network ? kLoopback : interface_address(settings.interface),
+                    settings.port ? settings.port + placement.port_offset : 0};
+  if (!placement.one_network && at.address == kLoopback)
+    throw std::runtime_error("the job has several machines, but this one has only loopback; set FERRY_INTERFACE");
+  if (at.port > 65535) throw std::runtime_error("FERRY_PORT leaves no room for this machine's agents");
+  listen_tcp(at);  // The agent would find out too, but could tell only its own ranks.
+  return at;
+}
+
+std::string json(Endpoint endpoint) {
+  return R"({"address":)" + std::to_string(endpoint.address) + R"(,"port":)" + std::to_string(endpoint.port) + '}';
+}
+
+// An AgentConfig.
+std::string json(const Charter& charter, const Placement& placement, std::uint64_t machine, Endpoint listen,
+                 Endpoint store) {
+  std::ostringstream out;
+  out.imbue(std::locale::classic());
+  out << R"({"job":")" << charter.job << R"(","secret":")" << charter.secret << R"(","node":)" << placement.node
+      << R"(,"incarnation":)" << (random_word() | 1) << R"(,"machine":)" << machine << R"(,"listen":)" << json(listen)
+      << R"(,"store":)" << json(store) << R"(,"supervised":false,"node_of":)";
+  char separator = '[';
+  for (std::uint32_t node : placement.node_of) out << std::exchange(separator, ',') << node;
+  out << "]}";
+  return out.str();
+}
+
+bool send_line(const Fd& lifeline, std::string line) {
+  line += '\n';
+  for (std::string_view rest = line; !rest.empty();) {
+    const ssize_t sent = send(lifeline.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno != EINTR) return false;
+    rest.remove_prefix(std::max<ssize_t>(sent, 0));
+  }
+  return true;
+}
+
+Endpoint receive_store(const Fd& lifeline) {
+  std::string line;
+  while (!line.ends_with('\n')) {
+    pollfd readable{lifeline.get(), POLLIN};
+    char letter;
+    const int ready = poll(&readable, 1, kAgentStartMs);
+    if (ready < 0 && errno == EINTR) continue;
+    if (ready <= 0 || recv(lifeline.get(), &letter, 1, 0) != 1) throw std::runtime_error("ferry-agent did not start");
+    line += letter;
+  }
+  const auto number = [&](const char* key) -> std::uint32_t {
+    const std::size_t colon = line.find(':', line.find(key));
+    if (colon == line.npos) throw std::runtime_error("ferry-agent is of another version: it said " + line);
+    return std::strtoul(&line[colon + 1], nullptr, 10);
+  };
+  return {number("\"address\""), number("\"port\"")};
+}
+
+}  // namespace
+
+Ticket greet_agent(Rank rank, const std::string& socket_name) {
+  Fd socket = connect_to_agent(socket_name);
+  const Greeting greeting{.rank = raw(rank)};
+  or_throw(send(socket.get(), &greeting, sizeof greeting, MSG_NOSIGNAL), "cannot reach this node's agent");
+  return {rank, std::move(socket)};
+}
+
+Settings read_settings_together(const ferry_bootstrap& bootstrap) {
+  Settings settings{};
+  Peers(bootstrap).together<std::invalid_argument>(true, [&] { settings = Settings::from_environment(); });
+  return settings;
+}
+
+Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) {
+  const Peers peers(bootstrap);
+  const std::vector<Whereabouts> all = peers.allgather(where_am_i());
+  Charter charter{.ranks_per_node = settings.ranks_per_node};
+  peers.together(bootstrap.rank == 0, [&] {
+    fill_with_random_hex(charter.job);
+    fill_with_random_hex(charter.secret);
+  });
+  peers.broadcast(charter);
+
+  const Placement placement = place(all, bootstrap.rank, charter.ranks_per_node);
+  const std::string socket_name = "ferry-" + std::string(charter.job) + '-' + std::to_string(placement.node);
+  Endpoint listen, store;
+  peers.together(placement.leads, [&] { listen = choose_endpoint(settings, placement); });
+
+  Fd lifeline;
+  const auto start_agent = [&] {
+    lifeline = spawn_agent(settings, socket_name, bootstrap.ranks > 1 ? Binding::kLauncher : Binding::kOwn);
+    if (!send_line(lifeline, json(charter, placement, all[bootstrap.rank].machine, listen, store)))
+      throw std::runtime_error("ferry-agent did not start");
+    store = receive_store(lifeline);
+  };
+  peers.together(bootstrap.rank == 0, start_agent);
+  peers.broadcast(store);
+  peers.together(placement.leads && bootstrap.rank != 0, start_agent);
+  // The lifeline closes only after this, or on a failure. Either way the agent then knows that no more ranks will come.
+  Ticket ticket;
+  peers.together(true, [&] { ticket = greet_agent(static_cast<Rank>(bootstrap.rank), socket_name); });
+  return ticket;
+}
+
+}  // namespace ferry

@@ -1,0 +1,113 @@
+#include "lib/startup/spawn.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <signal.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <stdexcept>
+#include <vector>
+
+#include "base/programs.h"
+#include "net/local.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFirstFree = kRankListenerFd + 1;
+
+std::string find_agent(const Settings& settings) {
+  if (!settings.agent.empty()) {
+    if (!is_program(settings.agent)) throw std::runtime_error("FERRY_AGENT=" + settings.agent + " is not a program");
+    return fs::absolute(settings.agent);
+  }
+  std::vector<fs::path> folders;
+  if (Dl_info library; dladdr(reinterpret_cast<void*>(&find_agent), &library) && library.dli_fname) {
+    const fs::path folder = fs::path(library.dli_fname).parent_path();
+    folders = {folder / "../bin", folder / "../../bin"};  // From lib, or from lib/ARCHITECTURE.
+  }
+#ifdef FERRY_INSTALLED_PROGRAMS
+  folders.emplace_back(FERRY_INSTALLED_PROGRAMS);
+#endif
+
+  for (const fs::path& folder : folders)
+    if (is_program(folder / "ferry-agent")) return fs::absolute(folder / "ferry-agent");
+  if (const std::string found = find_program("ferry-agent"); !found.empty()) return fs::absolute(found);
+  throw std::runtime_error("ferry-agent is neither beside libferry nor in PATH; set FERRY_AGENT to its path");
+}
+
+// A copy that the child's descriptors 3 and 4 cannot overwrite.
+Fd out_of_the_way(Fd fd) { return Fd(or_throw(fcntl(fd.get(), F_DUPFD_CLOEXEC, kFirstFree), "no descriptor is free")); }
+
+// A child inherits the processors of the thread that starts it.
+class WiderAffinity {
+ public:
+  explicit WiderAffinity(Binding binding) {
+    cpu_set_t wider;
+    if (binding == Binding::kOwn || sched_getaffinity(0, sizeof own_, &own_) != 0 ||
+        sched_getaffinity(getppid(), sizeof wider, &wider) != 0)
+      return;
+    CPU_OR(&wider, &wider, &own_);
+    changed_ = sched_setaffinity(0, sizeof wider, &wider) == 0;
+  }
+  ~WiderAffinity() {
+    if (changed_) sched_setaffinity(0, sizeof own_, &own_);
+  }
+
+ private:
+  cpu_set_t own_;
+  bool changed_ = false;
+};
+
+// The agent outlives this rank and must not be its child, which the program might reap or leave a zombie. A second
+// fork would copy the page tables of a large process, and upsets RDMA drivers; so a shell starts the agent and exits.
+// The agent stays in our process group, where the launcher's signals find it.
+void start_detached(const std::string& program, const Fd& lifeline, const Fd& listener) {
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, lifeline.get(), kLifelineFd);
+  posix_spawn_file_actions_adddup2(&files, listener.get(), kRankListenerFd);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, kFirstFree);
+
+  sigset_t none, all;
+  sigemptyset(&none);
+  sigfillset(&all);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  const char* arguments[] = {"sh", "-c", "\"$0\" &", program.c_str(), nullptr};
+  pid_t shell;
+  const int error = posix_spawn(&shell, "/bin/sh", &files, &attributes, const_cast<char**>(arguments), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error) throw std::system_error(error, std::generic_category(), "cannot start " + program);
+
+  int status = 0;  // Stays 0 if the program ignores SIGCHLD, or reaps the shell itself.
+  while (waitpid(shell, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (status != 0) throw std::runtime_error("cannot start " + program);
+}
+
+}  // namespace
+
+Fd spawn_agent(const Settings& settings, const std::string& socket_name, Binding binding) {
+  const std::string program = find_agent(settings);
+  const Fd listener = out_of_the_way(listen_for_ranks(socket_name));
+  auto [ours, far_end] = make_lifeline();
+  const Fd theirs = out_of_the_way(std::move(far_end));
+  const WiderAffinity affinity(binding);
+  start_detached(program, theirs, listener);
+  return std::move(ours);
+}
+
+}  // namespace ferry
