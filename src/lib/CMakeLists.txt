@@ -1,8 +1,14 @@
 add_library(ferry SHARED
-  rma/accesses.cpp collectives/allocation.cpp api/job.cpp api/collectives.cpp api/memory.cpp api/segments.cpp api/transfers.cpp
-  node/attachment.cpp rma/backlog.cpp startup/bootstrap.cpp node/buffers.cpp routes/own_socket.cpp partial_sums/redirect.cpp partial_sums/fold.cpp completion/in_flight.cpp node/meters.cpp
-  rma/mutexes.cpp node/op_pool.cpp rma/packed_copy.cpp partial_sums/slots.cpp patch.cpp rma/get.cpp collectives/rounds.cpp routes/lane_connection.cpp startup/spawn.cpp rma/spill.cpp
-  status.cpp rma/write.cpp)
+  patch.cpp status.cpp
+  startup/bootstrap.cpp startup/spawn.cpp
+  node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/timeout.cpp
+  completion/in_flight.cpp completion/requests.cpp
+  routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
+  rma/accesses.cpp rma/backlog.cpp rma/flush.cpp rma/get.cpp rma/mutexes.cpp rma/packed_copy.cpp rma/piece_writer.cpp
+  rma/spill.cpp rma/write.cpp
+  collectives/allocation.cpp collectives/rounds.cpp
+  partial_sums/fold.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
+  api/collectives.cpp api/job.cpp api/memory.cpp api/segments.cpp api/transfers.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_socket)

@@ -22,14 +22,19 @@ class Cutter {
       std::size_t taken = 1;
       if (bytes > kLongRow) {
         if (!flush()) return false;
-        Patch(local, offset, bytes).cut([&](const Piece& piece) { return going_ = emit_(piece); });
+        Patch(local, offset, bytes).cut([&](const Piece& piece) {
+          going_ = emit_(piece);
+          return going_;
+        });
       } else {
         if (room() < bytes && !flush()) return false;
         taken = std::min(count, room() / bytes);
         rows_.push_back({{offset, stride, std::uint32_t(bytes), std::uint32_t(taken)}, local, local_stride});
         bytes_ += bytes * taken;
       }
-      count -= taken, local += taken * local_stride, offset += taken * stride;
+      count -= taken;
+      local += taken * local_stride;
+      offset += taken * stride;
     }
     return going_;
   }
@@ -80,10 +85,12 @@ Status Patch::check_rows(std::uint64_t size, std::size_t element, std::size_t al
   if (is_vector_) {
     for (const ferry_piece& piece : pieces_) {
       include(piece.local, Wide{offset_} + piece.offset, piece.bytes);
-      lengths |= piece.bytes, offsets |= piece.offset;
+      lengths |= piece.bytes;
+      offsets |= piece.offset;
     }
   } else if (shape_ == nullptr) {
-    include(local_, offset_, lengths = bytes_);
+    lengths = bytes_;
+    include(local_, offset_, bytes_);
   } else if (shape_->dimensions < 1 || shape_->dimensions > 8) {
     return explain(FERRY_ERR_ARGUMENT, "a shape has 1 to 8 dimensions");
   } else if (!is_empty(*shape_)) {
@@ -153,8 +160,10 @@ void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
     std::size_t index[8] = {};
     for (int turned = 0; turned < shape.dimensions;) {
       std::size_t local = 0, remote = offset_;
-      for (int d = 2; d < shape.dimensions; ++d)
-        local += index[d] * shape.local_stride[d], remote += index[d] * shape.remote_stride[d];
+      for (int d = 2; d < shape.dimensions; ++d) {
+        local += index[d] * shape.local_stride[d];
+        remote += index[d] * shape.remote_stride[d];
+      }
       if (!cutter.add(local_ + local, flat ? 0 : shape.local_stride[1], remote, flat ? 0 : shape.remote_stride[1],
                       shape.count[0], flat ? 1 : shape.count[1]))
         return;

@@ -129,7 +129,10 @@ class Patch {
   // If it throws for lack of memory, it does so before the first piece.
   template <class Emit>
   void cut(Emit emit) const {
-    if (const auto rows = as_one_run()) return void(emit(Piece(*rows)));
+    if (const auto rows = as_one_run()) {
+      emit(Piece(*rows));
+      return;
+    }
     if (!is_one_row()) return cut_rows(std::ref(emit));
     for (std::size_t at = 0; at < bytes_; at += kMaxPayload) {
       const Rows row{{offset_ + at, 0, std::uint32_t(std::min(bytes_ - at, kMaxPayload)), 1}, local_ + at, 0};

@@ -17,4 +17,13 @@ for folder, others in forbidden.items():
             used = re.findall(r'^#include "(?:\.\./)*(?:src/)?(\w+)/', path.read_text(), re.MULTILINE)
             faults += [f"{path.relative_to(root)} includes from src/{name}" for name in used if name in others]
 
+# The same holds for the folders of the library.
+lib_layers = re.findall(r"^\| `src/lib/(\w+)` \|", (root / "docs/architecture.md").read_text(), re.MULTILINE)
+lib_folders = {path.name for path in (root / "src/lib").iterdir() if path.is_dir()}
+faults += [f"src/lib/{name} is missing from the tree or from the table" for name in lib_folders ^ set(lib_layers)]
+for i, folder in enumerate(lib_layers):
+    for path in (root / "src/lib" / folder).glob("*"):
+        used = re.findall(r'^#include "lib/(\w+)/', path.read_text(), re.MULTILINE)
+        faults += [f"{path.relative_to(root)} includes from src/lib/{name}" for name in used if name in lib_layers[i + 1:]]
+
 sys.exit("\n".join(faults) or None)

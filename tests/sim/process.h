@@ -1,4 +1,4 @@
-// One rank. It keeps the library's rules toward shared memory, and tells the model all that it issues and gets back.
+// One rank. The library's own functions choose its routes. It tells the model all that it issues and gets back.
 #pragma once
 
 #include <set>
@@ -85,13 +85,13 @@ class Process : public Actor {
   // process_transfers.cpp
   Task write(Order order);
   Task send(Slot& slot, bool relayed);
-  Task write_directly(Slot& slot, bool& done);
+  Task write_directly(DirectPath path, Slot& slot, bool& done);
   Task get(Order order, std::uint64_t sealing);
-  Task read_directly(Order order, Read read, bool sealed, bool& done);
+  Task read_directly(DirectPath path, Order order, Read read, bool sealed, bool& done);
   Task access(Order order);
   void stray(const Order& order);
   Slot& prepare(const Order& order, const Write& write);
-  bool may_go_direct(ShardId shard) const;
+  bool has_relayed_writes(ShardId shard) const;
 
   // process_collectives.cpp
   Task agree(RankSet team, RankSet holders, std::uint32_t refusal);

@@ -1,5 +1,6 @@
 // A rank's puts, gets, accumulates, atomics and direct accesses, on both paths.
 #include "base/checksum.h"
+#include "lib/rma/route.h"
 #include "memory/arithmetic.h"
 #include "sim/process.h"
 
@@ -16,8 +17,8 @@ void put_run(const Action& action, MutableBytes payload) {
 
 }  // namespace
 
-bool Process::may_go_direct(ShardId shard) const {
-  return std::ranges::none_of(slots_, [&](const Slot& slot) { return slot.relayed_write && slot.op->shard == shard; });
+bool Process::has_relayed_writes(ShardId shard) const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.relayed_write && slot.op->shard == shard; });
 }
 
 // ---- Writes ----
@@ -59,18 +60,22 @@ Process::Slot& Process::prepare(const Order& order, const Write& write) {
 
 Task Process::send(Slot& slot, bool relayed) {
   slot.op->checksum = checksum_of(payload_of(slot));
+  const Op& op = *slot.op;
+  const DirectPath path(memory_, op.shard, op.action.segment, reach_of(op.action, payload_of(slot)), seat);
+  const WriteFacts facts{.served_here = path && !relayed,
+                         .logged = path.is_logged(),
+                         .log_open = path && !path.gate().log.is_closed(),
+                         .behind_unapplied_write = has_relayed_writes(op.shard)};
   bool done = false;
-  if (!relayed && may_go_direct(slot.op->shard)) co_await write_directly(slot, done);
+  if (route_of_write(facts) != WriteRoute::via_agent) co_await write_directly(path, slot, done);
   if (!done) relay(slot);
 }
 
-Task Process::write_directly(Slot& slot, bool& done) {
+Task Process::write_directly(DirectPath path, Slot& slot, bool& done) {
   Op& op = *slot.op;
   const Action action = op.action;
   const Bytes payload = payload_of(slot);
   const StripeSet stripes = stripes_of(action, payload);
-  DirectPath path(memory_, op.shard, action.segment, reach_of(action, payload), seat);
-  if (!path) co_return;
   co_await reach(Point::found_gate);
   if ((path.gate().wanted & stripes) != 0 || !path.try_lock(stripes)) co_return;
   co_await reach(Point::locked);
@@ -121,15 +126,20 @@ void Process::stray(const Order& order) {
 
 Task Process::get(Order order, std::uint64_t sealing) {
   const Read read = model_.begin_read(rank, order.segment.part(order.target), reported_);
+  const DirectPath path(memory_, read.part.shard, order.segment.id, order.segment.bytes(), seat);
+  const GetRoute route = route_of_get({.sealed = sealing != 0,
+                                       .served_here = path && !order.relayed,
+                                       .cacheable = !order.relayed,
+                                       .behind_unapplied_write = has_relayed_writes(read.part.shard)});
   bool done = false;
-  if (!order.relayed && may_go_direct(read.part.shard)) co_await read_directly(order, read, sealing != 0, done);
+  if (route == GetRoute::shared_memory) co_await read_directly(path, order, read, sealing != 0, done);
   if (done) co_return;
 
   // What the node has kept is good only while no collective can have unsealed it behind our back.
   const CacheKey key{order.segment.id, sealing, 0, raw(order.target)};
   Words words;
   const auto copy = [&](const std::byte* line) { words = load<Words>(line); };
-  if (sealing != 0 && !order.relayed && cache_.read(key, copy) && now() < memory_.header().member_until.load()) {
+  if (route == GetRoute::cache && cache_.read(key, copy) && now() < memory_.header().member_until.load()) {
     ++cache_hits;
     co_return model_.end_read(read, words);
   }
@@ -146,10 +156,8 @@ Task Process::get(Order order, std::uint64_t sealing) {
   relay(slot);
 }
 
-Task Process::read_directly(Order order, Read read, bool sealed, bool& done) {
+Task Process::read_directly(DirectPath path, Order order, Read read, bool sealed, bool& done) {
   const Segment& segment = order.segment;
-  DirectPath path(memory_, read.part.shard, segment.id, segment.bytes(), seat);
-  if (!path) co_return;
   co_await reach(Point::found_gate);
   if (!path.begin_read(stripes_of(segment.id, segment.start, sizeof(Words)), sealed)) co_return;
   co_await reach(Point::reading);

@@ -15,14 +15,9 @@ struct Client {
   Meters meters{attachment.memory(), attachment.seat()};
   Buffers buffers{attachment};
   SegmentTable segments;
-  Cache cache{attachment.memory(), [this](SegmentId id, std::uint64_t sealing) {
-                const Segment* segment = segments.find(id);
-                return segment != nullptr && segment->sealing == sealing;
-              }};
-  Ledger ledger{attachment, buffers, cache};
-  Transfers transfers{attachment, ledger, buffers, cache};
-  Accesses accesses{attachment, transfers};
-  Mutexes mutexes{attachment, ledger, transfers};
+  Rma rma{attachment, segments, buffers};
+  Accesses accesses{attachment, rma};
+  Mutexes mutexes{attachment, rma};
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
 

@@ -17,11 +17,11 @@ std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
 // Runs body(Rounds&) between the opening fence and the closing verdict.
 template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
-  Rounds rounds(client.attachment, client.ledger, client.history, team, signature);
-  if (const Status status = rounds.begin(client.transfers)) return status;
-  client.accesses.tidy();
+  Rounds rounds(client.attachment, client.rma, client.history, team, signature);
+  if (const Status status = rounds.begin()) return status;
+  client.accesses.release_lingering_holds();
   const Status status = body(rounds);
-  if (status != FERRY_OK) client.history.untold = rounds.warning();
+  if (status != FERRY_OK) client.history.unreported_warning = rounds.warning();
   return status != FERRY_OK ? status : rounds.warning();
 }
 

@@ -32,11 +32,15 @@ void check_launcher(const ferry_bootstrap* bootstrap, const Settings& settings) 
         "or have it call ferry_init");
 }
 
+int gather_alone(void*, const void* mine, void* all, size_t bytes) {
+  std::memcpy(all, mine, bytes);
+  return 0;
+}
+
 constexpr ferry_bootstrap kAlone{
-    .size = sizeof(ferry_bootstrap),
-    .ranks = 1,
-    .allgather = [](void*, const void* mine, void* all, size_t bytes) { return std::memcpy(all, mine, bytes), 0; },
-    .broadcast = [](void*, void*, size_t, int) { return 0; }};
+    .size = sizeof(ferry_bootstrap), .ranks = 1, .allgather = gather_alone, .broadcast = [](void*, void*, size_t, int) {
+      return 0;
+    }};
 
 Status join(const ferry_bootstrap* bootstrap) {
   if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
@@ -50,7 +54,7 @@ Status join(const ferry_bootstrap* bootstrap) {
     // An agent that a limit has stopped cannot say so to its ranks, but they have the same limits.
     throw std::runtime_error(error.what() + limits_in_force());
   }
-  // A child shares the rank's ops but not its books, so any call of its own would damage them.
+  // A child shares the rank's ops but not its record of them, so any call of its own would damage them.
   [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { the_client = nullptr; });
   return FERRY_OK;
 }

@@ -60,20 +60,18 @@ Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::
   segment->sealing = 0;
   segment->accumulating = segment->lost = false;
   segment->team = team;
-  const Status status =
-      Allocation(client.attachment, client.ledger, client.transfers, rounds).create(id, *segment, bytes, kind.backed);
+  const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes, kind.backed);
   if (status == FERRY_OK) segment->id = id;
   return status;
 }
 
 // The partial sums of an open phase go with their segment.
 Status destroy(Client& client, Rounds& rounds, Segment& segment) {
-  if (const Status status =
-          Allocation(client.attachment, client.ledger, client.transfers, rounds).destroy(segment.id, segment))
+  if (const Status status = Allocation(client.attachment, client.rma, rounds).destroy(segment.id, segment))
     return status;
   segment.id = SegmentId{};
-  const auto partials = std::exchange(segment.partials, {});
-  return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
+  const auto partial_sums = std::exchange(segment.partial_sums, {});
+  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
 }
 
 Exposure& exposure_of(Client& client, const Segment& segment) {
@@ -122,13 +120,13 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   if (const Status status = find_together(client, handle, segment)) return status;
   // A sealed get takes no lock. If it outlived the seal, it could show an unmirrored write.
   if (!sealed && segment->sealing != 0) {
-    Lock lock = client.ledger.lock();
-    if (const Status status = client.ledger.await_reads(lock, segment->id)) return status;
+    if (const Status status = client.rma.requests.wait_for_gets(segment->id, Timeout::usual(client.attachment)))
+      return status;
   }
   return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
     if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
     if (sealed) refuse_while_writing(client, rounds, *segment);
-    if (sealed && client.attachment.memory().shape().nodes > 1) client.cache.grow();
+    if (sealed && client.attachment.memory().shape().nodes > 1) client.rma.routes.cache.grow();
     const Status status = rounds.run();
     if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
     return status;
@@ -148,20 +146,19 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
       create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
              plan.bytes, scratch);
   if (status != FERRY_OK) return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
-  segment.partials =
-      std::make_shared<Partials>(client.attachment, client.ledger, client.transfers, std::move(plan), *scratch);
+  segment.partial_sums = std::make_shared<PartialSums>(client.attachment, client.rma, std::move(plan), *scratch);
   return FERRY_OK;
 }
 
 Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
   const Status status =
-      segment.partials ? Fold(client.attachment, client.ledger, client.transfers, rounds, segment).run() : rounds.run();
+      segment.partial_sums ? Fold(client.attachment, client.rma, rounds, segment).run() : rounds.run();
   if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
   segment.accumulating = false;
   segment.lost |= status == FERRY_ERR_LOST;
   if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
-  const auto partials = std::exchange(segment.partials, {});
-  return partials ? destroy(client, rounds, partials->scratch()) : FERRY_OK;
+  const auto partial_sums = std::exchange(segment.partial_sums, {});
+  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
 }
 
 Status set_accumulating(Client& client, ferry_segment handle, bool begin) {

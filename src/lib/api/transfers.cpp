@@ -1,5 +1,6 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
 #include "lib/api/client.h"
+#include "lib/partial_sums/redirect.h"
 #include "lib/rma/packed_copy.h"
 
 namespace ferry {
@@ -9,7 +10,7 @@ thread_local RequestId interrupted_atomic;
 
 [[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, const Target& target, const Patch& patch) {
   const PackedCopy copy(patch);
-  const Status status = client.transfers.get(target, copy.patch(), nullptr);
+  const Status status = client.rma.reader.get(target, copy.patch(), nullptr);
   if (status == FERRY_OK) copy.write_original();
   return status;
 }
@@ -31,10 +32,10 @@ Status with_stable_source(Client& client, const Target& target, const Patch& pat
   if (const Status status = client.find(from, FERRY_READ, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
-  if (const auto rows = patch.as_one_run(); rows && client.transfers.try_get(target, *rows)) return FERRY_OK;
+  if (const auto rows = patch.as_one_run(); rows && client.rma.reader.try_get(target, *rows)) return FERRY_OK;
   if (client.accesses.may_overlap(target, patch)) return get_through_copy(client, target, patch);
   RequestId id{};
-  const Status status = client.transfers.get(target, patch, request ? &id : nullptr);
+  const Status status = client.rma.reader.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);
   return status;
 }
@@ -50,7 +51,7 @@ Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* 
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
-  const auto write = [&](const Patch& source) { return client.transfers.put(target, source); };
+  const auto write = [&](const Patch& source) { return client.rma.writer.put(target, source); };
   return accepted(with_stable_source(client, target, patch, write), request);
 }
 
@@ -62,7 +63,12 @@ Status accumulate(Client& client, ferry_address to, const Patch& patch, const fe
   if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
   if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
-  const auto write = [&](const Patch& source) { return client.transfers.accumulate(target, source, type, scale); };
+  const Write sum = describe_accumulate(target, type, scale, client.attachment.settings());
+  PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
+  const auto write = [&](const Patch& source) {
+    if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
+    return client.rma.writer.write(sum, source);
+  };
   return accepted(with_stable_source(client, target, patch, write), request);
 }
 
@@ -85,15 +91,15 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
                       .verb = verb,
                       .type = std::uint8_t(type)};
   RequestId id{};
-  Status status = client.transfers.atomic(target, action, operands, old, id);
+  Status status = client.rma.writer.atomic(target, action, operands, old, id);
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
-  Lock lock = client.ledger.lock();
-  status = client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
+  status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
   if (status != FERRY_ERR_TIMEOUT) return status;
   // Until it is resumed, nobody may be there to take the old value.
-  if (client.ledger.is_open(interrupted_atomic)) client.ledger.abandon(interrupted_atomic);
-  client.ledger.withhold_old(interrupted_atomic = id);
+  client.rma.requests.abandon(interrupted_atomic);
+  interrupted_atomic = id;
+  client.rma.requests.withhold_old(id);
   return status;
 }
 
@@ -103,11 +109,10 @@ Status with_request(const char* call, ferry_request* request, Body body) {
   return in_job(call, [&](Client& client) {
     if (request == nullptr || request->id == 0) return require(request, "the request is null");
     const RequestId id{request->id};
-    Lock lock = client.ledger.lock();
-    if (const Status status = require(client.ledger.is_open(id), "the request has completed, or never existed"))
+    if (const Status status = require(client.rma.requests.is_open(id), "the request has completed, or never existed"))
       return status;
-    const Status status = body(client, lock, id);
-    if (!client.ledger.is_open(id)) request->id = 0;
+    const Status status = body(client, id);
+    if (!client.rma.requests.is_open(id)) request->id = 0;
     return status;
   });
 }
@@ -212,16 +217,16 @@ ferry_status ferry_unlock(ferry_address mutex) {
 // ---- Requests and completion ----
 
 ferry_status ferry_wait(ferry_request* request) {
-  return with_request(__func__, request, [](Client& client, Lock& lock, RequestId id) {
+  return with_request(__func__, request, [](Client& client, RequestId id) {
     const Metered metered(CallKind::wait);
-    return client.ledger.wait(lock, id, Patience(client.attachment.settings().timeout));
+    return client.rma.requests.wait(id, Timeout::usual(client.attachment));
   });
 }
 
 ferry_status ferry_test(ferry_request* request, int* done) {
   if (done == nullptr) return guarded(__func__, [] { return require(false, "done is null"); });
-  const Status status = with_request(__func__, request, [](Client& client, Lock& lock, RequestId id) {
-    if (client.ledger.is_complete(id)) return client.ledger.wait(lock, id, Patience::endless());
+  const Status status = with_request(__func__, request, [](Client& client, RequestId id) {
+    if (client.rma.requests.is_complete(id)) return client.rma.requests.wait(id, Timeout::never());
     thread_local unsigned calls = 0;  // A caller that only ever tests must still learn that its agent has died.
     return ++calls % 1024 == 0 && client.attachment.has_lost_agent() ? FERRY_ERR_EXPELLED : FERRY_OK;
   });
@@ -230,8 +235,10 @@ ferry_status ferry_test(ferry_request* request, int* done) {
 }
 
 ferry_status ferry_abandon(ferry_request* request) {
-  return with_request(__func__, request,
-                      [](Client& client, Lock&, RequestId id) { return client.ledger.abandon(id), FERRY_OK; });
+  return with_request(__func__, request, [](Client& client, RequestId id) {
+    client.rma.requests.abandon(id);
+    return FERRY_OK;
+  });
 }
 
 ferry_status ferry_resume(ferry_request* request) {
@@ -246,7 +253,7 @@ ferry_status ferry_flush(int rank) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
-    const Status status = client.transfers.flush_and_vouch(Rank(rank));
+    const Status status = client.rma.flusher.flush_and_check_mirrors(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
     return client.attachment.is_lost(shard) ? explain(FERRY_ERR_LOST, client.attachment.describe(shard)) : status;
   });
@@ -255,6 +262,6 @@ ferry_status ferry_flush(int rank) {
 ferry_status ferry_fence() {
   return in_job(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
-    return client.transfers.flush_and_vouch(std::nullopt);
+    return client.rma.flusher.flush_and_check_mirrors(std::nullopt);
   });
 }

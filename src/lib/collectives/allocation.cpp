@@ -20,8 +20,10 @@ std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, 
 Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed) {
   const NodeMemory& memory = attachment_.memory();
   const ShardId shard = shard_of(attachment_.rank(), segment.pinned);
-  if (bytes > kMaxSegmentBytes)
-    rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes")), bytes = 0;
+  if (bytes > kMaxSegmentBytes) {
+    rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes"));
+    bytes = 0;
+  }
   backed = std::min(backed, bytes);
   const bool small = backed <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, shard, bytes, backed));
@@ -36,7 +38,7 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, s
     if (status == FERRY_OK) status = rounds_.gather_sizes(id, bytes, segment.sizes);
   }
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
-  transfers_.errand(shard, {.segment = id, .verb = Verb::drop}, {});
+  rma_.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
   if (status != FERRY_ERR_ARGUMENT) rounds_.release_sizes(id);
   memory.give_back(id);
   if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY)
@@ -73,16 +75,15 @@ Status Allocation::admit(const Segment& segment) const {
 // A few steps at a time, so that the lanes get on with other work in between.
 Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed) {
   for (std::uint64_t at = 0; at < backed;) {
-    Lock lock = ledger_.lock();
-    const RequestId request = ledger_.open_request();
-    lock.unlock();
-    if (at == 0) transfers_.errand(shard, {.segment = id, .offset = bytes, .verb = Verb::define}, request);
+    const RequestId request = rma_.requests.open();
+    if (at == 0)
+      rma_.routes.via_agent.send_control(shard, {.segment = id, .offset = bytes, .verb = Verb::define}, request);
     for (int step = 0; step < 2 && at < backed; ++step, at += kMaxReserve) {
       const std::uint32_t part = std::min(backed - at, kMaxReserve);
-      transfers_.errand(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve}, request);
+      rma_.routes.via_agent.send_control(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve},
+                                         request);
     }
-    lock.lock();
-    const Status status = ledger_.wait(lock, request, Patience::endless());
+    const Status status = rma_.requests.wait(request, Timeout::never());
     if (status == FERRY_ERR_LOST || status == FERRY_ERR_EXPELLED) break;  // Whoever uses the part will hear of it.
     if (!is_done(status))
       return explain(FERRY_ERR_NO_MEMORY, "no room for " + in_mib(bytes) + " on this rank's node or on its mirror's");
@@ -96,7 +97,7 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
   const NodeMemory& memory = attachment_.memory();
   memory.give_back(id);
   const auto drop = [&](Rank rank) {
-    transfers_.errand(shard_of(rank, segment.pinned), {.segment = id, .verb = Verb::drop}, {});
+    rma_.routes.via_agent.send_control(shard_of(rank, segment.pinned), {.segment = id, .verb = Verb::drop}, {});
   };
   drop(attachment_.rank());
   std::vector<Rank> failed;

@@ -7,8 +7,8 @@ namespace ferry {
 
 class Allocation {
  public:
-  Allocation(const Attachment& attachment, Ledger& ledger, Transfers& transfers, Rounds& rounds)
-      : attachment_(attachment), ledger_(ledger), transfers_(transfers), rounds_(rounds) {}
+  Allocation(const Attachment& attachment, Rma& rma, Rounds& rounds)
+      : attachment_(attachment), rma_(rma), rounds_(rounds) {}
 
   // Fills in segment.sizes, or fails on every rank and leaves nothing behind.
   // Only the first `backed` bytes of each part are reserved.
@@ -20,8 +20,7 @@ class Allocation {
   Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
   const Attachment& attachment_;
-  Ledger& ledger_;
-  Transfers& transfers_;
+  Rma& rma_;
   Rounds& rounds_;
 };
 

@@ -4,18 +4,20 @@
 
 namespace ferry {
 
-Status Rounds::begin(Transfers& transfers) {
-  const Status status = transfers.flush_and_vouch(std::nullopt);
+Status Rounds::begin() {
+  const Status status = rma_.flusher.flush_and_check_mirrors(std::nullopt);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
-  warning_ = std::max(status, std::exchange(history_.untold, FERRY_OK));
+  warning_ = std::max(status, std::exchange(history_.unreported_warning, FERRY_OK));
   return FERRY_OK;
 }
 
-Status Rounds::fence(Transfers& transfers) {
+Status Rounds::fence() {
   Status status;
-  do status = transfers.flush(std::nullopt);
+  do status = rma_.flusher.flush(std::nullopt);
   while (status == FERRY_ERR_TIMEOUT);
-  return status == FERRY_ERR_EXPELLED ? status : (warn(status), FERRY_OK);
+  if (status == FERRY_ERR_EXPELLED) return status;
+  warn(status);
+  return FERRY_OK;
 }
 
 Status Rounds::run(Combine combine, MutableBytes values, ferry_type type) {
@@ -61,27 +63,13 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   call.team = team_.id;
   call.runs = team_.runs.size();
 
-  Lock lock = ledger_.lock();
-  Flight* flight;
-  const std::size_t bytes = header_bytes() + values.size();
-  const ShardId own = shard_of(attachment_.rank(), true);
-  if (const Status status = ledger_.begin(lock, own, bytes, Patience::endless(), flight)) return status;
-  // The payload is made of three parts, and comes back into the same three.
   std::vector<RankRun> runs = team_.runs;
-  std::byte* payload = ledger_.buffer(*flight);
-  for (MutableBytes part :
-       {std::as_writable_bytes(std::span(&call, 1)), std::as_writable_bytes(std::span(runs)), values}) {
-    if (part.empty()) continue;
-    payload = std::ranges::copy(part, payload).out;
-    flight->rows.push_back({{0, 0, std::uint32_t(part.size()), 1}, part.data(), 0});
-  }
-  Op& op = ledger_.op(*flight);
-  op.action = {.bytes = std::uint32_t(bytes)};
-  op.landing = op.payload;
-  const RequestId request = ledger_.open_request();
-  attachment_.submit(op, NodeHeader::kConductor);
-  ledger_.launched(*flight, Flight::Use::collective, request);
-  if (const Status status = ledger_.wait(lock, request, Patience::endless())) return status;
+  const MutableBytes call_bytes = std::as_writable_bytes(std::span(&call, 1));
+  const MutableBytes run_bytes = std::as_writable_bytes(std::span(runs));
+  RequestId request;
+  if (const Status status = rma_.routes.via_agent.send_collective({call_bytes, run_bytes, values}, request))
+    return status;
+  if (const Status status = rma_.requests.wait(request, Timeout::never())) return status;
 
   last_ = call;
   flags = call.tally.flags;

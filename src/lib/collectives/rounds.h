@@ -9,20 +9,20 @@ namespace ferry {
 struct CollectiveHistory {
   std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
   std::uint64_t world_round = 0;
-  Status untold = FERRY_OK;  // A warning of a collective that was refused, which the next one gives instead.
+  // A warning of a collective that was refused, which the next one gives instead.
+  Status unreported_warning = FERRY_OK;
 };
 
 class Rounds {
  public:
   // Ranks whose `signature`s differ are not in the same call.
-  Rounds(const Attachment& attachment, Ledger& ledger, CollectiveHistory& history, const Team& team,
-         std::uint64_t signature)
-      : attachment_(attachment), ledger_(ledger), history_(history), team_(team), signature_(signature | 1) {}
+  Rounds(const Attachment& attachment, Rma& rma, CollectiveHistory& history, const Team& team, std::uint64_t signature)
+      : attachment_(attachment), rma_(rma), history_(history), team_(team), signature_(signature | 1) {}
 
   // The fence that a collective begins with. Unless this gives FERRY_OK, the collective has not been entered.
-  Status begin(Transfers& transfers);
+  Status begin();
   // A fence between rounds, which waits for as long as it takes.
-  Status fence(Transfers& transfers);
+  Status fence();
   void warn(Status status) { warning_ = std::max(warning_, status); }  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.
   void refuse(Status status) { refusal_ = std::max(refusal_, status); }
@@ -45,7 +45,7 @@ class Rounds {
   void read_table(SegmentId segment, Sizes& sizes) const;
 
   const Attachment& attachment_;
-  Ledger& ledger_;
+  Rma& rma_;
   CollectiveHistory& history_;
   const Team& team_;
   const std::uint64_t signature_;

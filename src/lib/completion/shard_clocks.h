@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "lib/node/attachment.h"
+#include "lib/node/timeout.h"
 
 namespace ferry {
 
@@ -14,7 +14,7 @@ class ShardClocks {
  public:
   explicit ShardClocks(Duration limit) : limit_(limit) {}
 
-  Duration interval() const { return std::min(Patience::kSlice, limit_ / 16); }
+  Duration interval() const { return std::min(Timeout::kSlice, limit_ / 16); }
   bool are_due(Duration now) const { return now - read_at_ >= interval(); }
 
   // To be called for each op that is still awaited, and then `silent_shard`.

@@ -66,15 +66,4 @@ std::string Attachment::describe(ShardId shard) const {
   return "rank " + std::to_string(raw(owner_of(shard))) + " (" + where + ")";
 }
 
-Status Patience::check(const Attachment& attachment) {
-  const Instant now = Clock::now();
-  const Duration step = last_ == kNever ? Duration{} : std::min(now - last_, 4 * kSlice);
-  last_ = now;
-  waited_ += step;
-  const bool look = (unchecked_ += step) >= kSlice || waited_ >= limit_;
-  if (look) unchecked_ = {};
-  if (look ? attachment.has_lost_agent() : attachment.is_expelled()) return FERRY_ERR_EXPELLED;
-  return waited_ >= limit_ ? FERRY_ERR_TIMEOUT : FERRY_OK;
-}
-
 }  // namespace ferry

@@ -52,24 +52,4 @@ class Attachment {
   std::optional<NodeMemory> memory_;
 };
 
-// Counts how long a wait has gone without progress. Time for which this process was itself stopped does not count.
-class Patience {
- public:
-  static constexpr Duration kSlice = 50ms;  // No sleep is longer.
-
-  explicit Patience(Duration limit) : limit_(limit) {}
-  static Patience endless() { return Patience(Duration::max()); }
-
-  void renew() { waited_ = {}; }
-  Duration limit() const { return limit_; }
-  Duration waited() const { return waited_; }
-  Duration slice() const { return std::min(kSlice, limit_ - waited_); }
-  // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
-  Status check(const Attachment& attachment);
-
- private:
-  Duration limit_, waited_{}, unchecked_{};
-  Instant last_ = kNever;
-};
-
 }  // namespace ferry

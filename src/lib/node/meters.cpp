@@ -23,18 +23,18 @@ Logbook* logbook;
 std::bitset<Logbook::kDesks> taken;
 
 // What a thread needs only when it samples or sleeps. At its end, its desk goes to the next thread, counts and all.
-struct Tenant {
+struct ThreadState {
   const Logbook* book = nullptr;
   std::uint32_t desk = 0;
   Instant sampled[kCallKinds];
   Instant timed_out_at, timed_out_since;
 
-  ~Tenant() {
+  ~ThreadState() {
     const std::lock_guard lock(desks_mutex);
     if (book == logbook) taken.reset(desk);
   }
 };
-thread_local Tenant tenant;
+thread_local ThreadState this_thread;
 
 }  // namespace
 
@@ -59,8 +59,8 @@ Desk& Meters::take_desk() {
   while (index < Logbook::kDesks - 1 && taken[index]) ++index;
   taken.set(index);
   logbook->desks_used = std::max(logbook->desks_used.load(), index + 1);
-  tenant.book = logbook;
-  tenant.desk = index;
+  this_thread.book = logbook;
+  this_thread.desk = index;
   thread_.generation = generation_;
   return *(thread_.desk = &logbook->desks[index]);
 }
@@ -73,18 +73,18 @@ Wait& Meters::begin_wait(ShardId shard) {
   wait.shard.store(shard, relaxed);
   if (std::exchange(thread_.waiting, true)) return wait;
   const Instant now = Clock::now();
-  const bool retried = now - std::exchange(tenant.timed_out_at, {}) < kRetriedWithin && same_shard;
+  const bool retried = now - std::exchange(this_thread.timed_out_at, {}) < kRetriedWithin && same_shard;
   wait.call.set(thread_.call);
   wait.mutex_holder.store(0, relaxed);
-  wait.since.store(retried ? tenant.timed_out_since : now, std::memory_order_release);
+  wait.since.store(retried ? this_thread.timed_out_since : now, std::memory_order_release);
   return wait;
 }
 
 void Meters::end_wait(Status status) {
   Wait& wait = thread_.desk->wait;
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNREACHABLE) {
-    tenant.timed_out_at = Clock::now();
-    tenant.timed_out_since = wait.since.load(relaxed);
+    this_thread.timed_out_at = Clock::now();
+    this_thread.timed_out_since = wait.since.load(relaxed);
   }
   wait.since.store({}, relaxed);
   thread_.waiting = false;
@@ -130,7 +130,7 @@ void Metered::end_sample(CallKind kind, Instant began) {
   Desk::Calls& calls = desk.calls[raw(kind)];
   const std::uint64_t weight = calls.gap.get() + 1;
   desk.latency[raw(kind)].add(now - began, weight);
-  const Duration elapsed = std::max(now - std::exchange(tenant.sampled[raw(kind)], now), Duration(1));
+  const Duration elapsed = std::max(now - std::exchange(this_thread.sampled[raw(kind)], now), Duration(1));
   const std::uint64_t usual = std::min<std::uint64_t>(weight * kSampleEvery / elapsed, kWidestGap);
   calls.gap.set(usual / 2 + scramble(now.time_since_epoch().count()) % (usual + 1));
   calls.next_sample.set(calls.count.get() + calls.gap.get() + 1);

@@ -9,7 +9,7 @@ static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of 
 constexpr std::size_t kLendableWords = kHugePageBytes / kMaxPayload;
 constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
 
-std::uint64_t page_bits(const Slot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
+std::uint64_t page_bits(const OpSlot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
 
 template <class Map, class Key>
 std::size_t held_by(const Map& map, Key key) {
@@ -54,12 +54,12 @@ void OpPool::renew_lendable_page() {
   staged_ = 0;
 }
 
-std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
+std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes) {
   renew_lendable_page();
   consider_huge_page(bytes);
-  Slot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
-            .shard = shard,
-            .node = memory_.entry(owner_of(shard)).home};
+  OpSlot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
+              .shard = shard,
+              .node = memory_.entry(owner_of(shard)).home};
   const std::size_t need = weight(slot), of_node = held_by(by_node_, slot.node), of_shard = held_by(by_shard_, shard);
   if (of_node + of_shard + need > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
   slot.index = free_ops_.back();
@@ -70,7 +70,7 @@ std::optional<Slot> OpPool::take(ShardId shard, std::size_t bytes) {
   return slot;
 }
 
-bool OpPool::take_pages(Slot& slot) {
+bool OpPool::take_pages(OpSlot& slot) {
   for (std::size_t word = lendable_.forfeited ? kLendableWords : 0; word < free_pages_.size(); ++word) {
     std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
     for (std::uint32_t run = 1; run < slot.pages && starts != 0;) {
@@ -86,7 +86,7 @@ bool OpPool::take_pages(Slot& slot) {
   return false;
 }
 
-void OpPool::give_back(const Slot& slot) {
+void OpPool::give_back(const OpSlot& slot) {
   if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
   free_ops_.push_back(slot.index);
   free_weight_ += weight(slot);

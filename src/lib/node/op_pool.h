@@ -14,7 +14,7 @@
 
 namespace ferry {
 
-struct Slot {
+struct OpSlot {
   std::uint32_t index;  // Of its op.
   std::uint32_t first_page, pages;
   ShardId shard;
@@ -26,18 +26,18 @@ class OpPool {
   OpPool(const NodeMemory& memory, std::uint32_t seat);
 
   // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.
-  std::optional<Slot> take(ShardId shard, std::size_t bytes);
-  void give_back(const Slot& slot);
+  std::optional<OpSlot> take(ShardId shard, std::size_t bytes);
+  void give_back(const OpSlot& slot);
 
-  Op& op(const Slot& slot) const { return ops_[slot.index]; }
-  std::byte* buffer(const Slot& slot) const {
+  Op& op(const OpSlot& slot) const { return ops_[slot.index]; }
+  std::byte* buffer(const OpSlot& slot) const {
     return slot.pages == 0 ? op(slot).small : staging_ + slot.first_page * kPageBytes;
   }
 
  private:
   // An op costs at least its share of the pages, so that ops and pages run out together.
-  std::size_t weight(const Slot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
-  bool take_pages(Slot& slot);
+  std::size_t weight(const OpSlot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
+  bool take_pages(OpSlot& slot);
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
 

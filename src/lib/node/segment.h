@@ -34,19 +34,29 @@ struct Sizes {
   }
 };
 
-class Partials;
+class PartialSums;
 
 struct Segment {
   std::atomic<SegmentId> id{};  // Set last.
   bool pinned = false;
   ferry_sums sums{};
   int quantum_exponent = 0;
-  std::atomic<std::uint64_t> sealing{};  // 0 while it is unsealed, and never the same twice.
-  bool accumulating = false;             // In an accumulate-only phase.
-  std::shared_ptr<Partials> partials;    // During one, unless the job is too small.
-  bool lost = false;                     // Partial sums were, so no part of it can be trusted.
+  std::atomic<std::uint64_t> sealing{};       // 0 while it is unsealed, and never the same twice.
+  bool accumulating = false;                  // In an accumulate-only phase.
+  std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.
+  bool lost = false;                          // Partial sums were, so no part of it can be trusted.
   Sizes sizes;
   Team team;
+
+  // Whether accumulates of that type may be added to each other before they reach their target.
+  bool sums_in_any_order(ferry_type type) const { return type <= FERRY_INT64 || sums != FERRY_SUMS_SERIAL; }
+};
+
+// One rank's part of a segment.
+struct Target {
+  const Segment* segment;
+  ShardId shard;
+  std::uint64_t size;
 };
 
 // Read by any thread without a lock, and changed only during collectives. Entries are reused but never freed, so a

@@ -19,20 +19,15 @@ void for_each_touched(const std::byte* data, std::size_t bytes, Bits blank, Visi
 
 }  // namespace
 
-Fold::Fold(const Attachment& attachment, Ledger& ledger, Transfers& transfers, Rounds& rounds, const Segment& segment)
-    : attachment_(attachment),
-      ledger_(ledger),
-      transfers_(transfers),
-      rounds_(rounds),
-      segment_(segment),
-      partials_(*segment.partials) {}
+Fold::Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment)
+    : attachment_(attachment), rma_(rma), rounds_(rounds), segment_(segment), sums_(*segment.partial_sums) {}
 
 // After the first round no slot changes any more: every rank has either fenced or been cut off.
 Status Fold::run() {
-  rounds_.flags = partials_.is_used() ? kSomeUsed : 0;
+  rounds_.flags = sums_.is_used() ? kSomeUsed : 0;
   if (const Status status = rounds_.run()) return status;
-  if (rounds_.flags == 0 && rounds_.failures() == partials_.plan().failures) return FERRY_OK;
-  nodes_ = hosts_by_node(attachment_, segment_.team, partials_.plan().failures);
+  if (rounds_.flags == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;
+  nodes_ = hosts_by_node(attachment_, segment_.team, sums_.plan().failures);
   total_.resize(kBlockBytes);
   if (const Status status = repeat(&Fold::stage)) return status;
   return repeat(&Fold::commit);
@@ -43,7 +38,7 @@ Status Fold::repeat(void (Fold::*step)(const Block&)) {
     if (listed_at_ != rounds_.failures()) list_my_blocks();
     for (const Block& block : blocks_) (this->*step)(block);
     if (expelled_) return FERRY_ERR_EXPELLED;
-    if (const Status status = rounds_.fence(transfers_)) return status;
+    if (const Status status = rounds_.fence()) return status;
     if (const Status status = rounds_.run()) return status;
     if (rounds_.flags & kSomeLost) return FERRY_ERR_LOST;
   } while (listed_at_ != rounds_.failures());
@@ -56,7 +51,7 @@ void Fold::list_my_blocks() {
   std::vector<Rank> survivors;
   for (const Hosts& hosts : hosts_by_node(attachment_, segment_.team, *listed_at_))
     survivors.insert(survivors.end(), hosts.begin(), hosts.end());
-  const std::uint64_t sets = partials_.plan().sets;
+  const std::uint64_t sets = sums_.plan().sets;
   for (std::uint32_t set = 0; set < sets; ++set)
     if (survivors[set * survivors.size() / sets] == attachment_.rank()) list_blocks_of(set);
 }
@@ -66,9 +61,9 @@ void Fold::list_my_blocks() {
 void Fold::list_blocks_of(std::uint32_t set) {
   std::vector<SetPlace> places;
   std::vector<Read> reads;
-  const std::size_t first = set * nodes_.size() / partials_.plan().sets;
+  const std::size_t first = set * nodes_.size() / sums_.plan().sets;
   for (std::size_t i = 0; i < nodes_.size(); ++i) {
-    const SetPlace place = place_of(partials_.scratch(), nodes_[(first + i) % nodes_.size()], set);
+    const SetPlace place = place_of(sums_.scratch(), nodes_[(first + i) % nodes_.size()], set);
     if (!place.exists()) continue;
     places.push_back(place);
     reads.push_back({place.host, place.keys(), sizeof(SetKeys)});
@@ -93,7 +88,10 @@ void Fold::stage(const Block& block) {
   std::vector<Read> reads{{block.home, block.offset, block.bytes}};
   for (const Part& part : block.parts) reads.push_back({part.place.host, part.place.sum(part.way), block.bytes});
   const bool whole = read(reads, [&](std::size_t i, const std::byte* data) {
-    i == 0 ? void(std::memcpy(total_.data(), data, block.bytes)) : add(block, block.parts[i - 1].type, data);
+    if (i == 0)
+      std::memcpy(total_.data(), data, block.bytes);
+    else
+      add(block, block.parts[i - 1].type, data);
   });
   const Part& first = block.parts.front();
   if (whole) put(first.place.host, first.place.twin(first.way), block.bytes);
@@ -132,13 +130,12 @@ bool Fold::read(std::span<const Read> reads, const std::function<void(std::size_
       const Read& next = reads[started];
       const Patch patch(&buffers[started % window * bytes], next.offset, bytes);
       Status status;
-      do status = transfers_.get(next.from, patch, &requests[started % window]);
+      do status = rma_.reader.get(next.from, patch, &requests[started % window]);
       while (status == FERRY_ERR_UNREACHABLE);
       good = succeeded(next.from, status);
     }
     if (const RequestId request = std::exchange(requests[taken % window], {}); request != RequestId::none) {
-      Lock lock = ledger_.lock();
-      good &= succeeded(reads[taken].from, ledger_.wait(lock, request, Patience::endless()));
+      good &= succeeded(reads[taken].from, rma_.requests.wait(request, Timeout::never()));
     }
     if (good) take(taken, &buffers[taken % window * bytes]);
   }
@@ -148,7 +145,7 @@ bool Fold::read(std::span<const Read> reads, const std::function<void(std::size_
 // A put that is lost later leaves a shard that says so to whoever reads it.
 void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
   Status status;
-  do status = transfers_.put(to, Patch(total_.data(), offset, bytes));
+  do status = rma_.writer.put(to, Patch(total_.data(), offset, bytes));
   while (status == FERRY_ERR_UNREACHABLE);
   succeeded(to, status);
 }
@@ -156,8 +153,10 @@ void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
 // A lost home spoils only itself. Nobody can tell which blocks had sums in a lost set, so that spoils them all.
 bool Fold::succeeded(const Target& target, Status status) {
   if (status == FERRY_OK) return true;
-  // An expelled rank must not go on to a round as if it had done its share.
-  if (status == FERRY_ERR_EXPELLED) return expelled_ = true, false;
+  if (status == FERRY_ERR_EXPELLED) {
+    expelled_ = true;  // This rank must not go on to a round as if it had done its share.
+    return false;
+  }
   rounds_.warn(FERRY_ERR_LOST);
   if (target.segment != &segment_ || status != FERRY_ERR_LOST) rounds_.flags |= kSomeLost;
   return false;

@@ -16,7 +16,7 @@ namespace ferry {
 
 class Fold {
  public:
-  Fold(const Attachment& attachment, Ledger& ledger, Transfers& transfers, Rounds& rounds, const Segment& segment);
+  Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment);
 
   // Collective, and waits for as long as it takes. Gives FERRY_ERR_LOST, on every rank, if partial sums are gone.
   Status run();
@@ -50,11 +50,10 @@ class Fold {
   bool succeeded(const Target& target, Status status);
 
   const Attachment& attachment_;
-  Ledger& ledger_;
-  Transfers& transfers_;
+  Rma& rma_;
   Rounds& rounds_;
   const Segment& segment_;
-  const Partials& partials_;
+  const PartialSums& sums_;
   std::vector<Hosts> nodes_;                // As they were when the phase began.
   std::optional<std::uint32_t> listed_at_;  // The count of failures for which blocks_ is this rank's share.
   std::vector<Block> blocks_;

@@ -1,52 +1,86 @@
-// The part of Transfers that sends accumulates into hot blocks to their partial sums.
-#include "lib/partial_sums/slots.h"
+#include "lib/partial_sums/redirect.h"
 
 namespace ferry {
+namespace {
 
-// A contiguous piece is taken block by block, if no element straddles two. A strided one must lie within one block.
-bool Transfers::divert(const Write& write, const Piece& piece, Partials& partials, bool& timed_out, const Emit& emit) {
-  const auto type = ferry_type(write.model.type);
-  // Earlier pieces may have been accepted, so a lack of memory must not end the write. The piece goes home instead.
-  std::vector<Rows> copy;
-  const auto slot_at = [&](std::uint64_t offset) -> std::optional<Partials::Slot> {
-    try {
-      if (!piece.is_contiguous() || offset % size_of(type) != 0) copy.assign(piece.rows.begin(), piece.rows.end());
-      return partials.slot_for(owner_of(write.shard), offset / kBlockBytes, type, timed_out);
-    } catch (const std::bad_alloc&) {
-      return std::nullopt;
+using Slot = PartialSums::Slot;
+
+// Its functions return what PiecewiseWrite::add did.
+class Redirector {
+ public:
+  Redirector(PartialSums& sums, const Write& write, PiecewiseWrite& out) : sums_(sums), write_(write), out_(out) {}
+
+  // A contiguous piece is taken block by block, if no element straddles two. Any other is taken whole.
+  bool add(const Piece& piece) {
+    const bool aligned = piece.rows[0].remote.offset % size_of(type()) == 0;
+    return piece.is_contiguous() && aligned ? add_by_blocks(piece.rows[0]) : add_whole(piece);
+  }
+
+ private:
+  ferry_type type() const { return ferry_type(write_.model.type); }
+
+  bool add_by_blocks(const Rows& row) {
+    const std::uint64_t start = row.remote.offset, end = start + row.remote.bytes;
+    const auto part = [&](std::uint64_t from, std::uint64_t to) {
+      return Rows{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
+    };
+    std::uint64_t added = start;  // Neighbouring blocks that have no slot stay in one piece.
+    for (std::uint64_t at = start; at < end;) {
+      const std::uint64_t next = std::min(end, round_up(at + 1, kBlockBytes));
+      if (const auto slot = slot_at(at)) {
+        Rows hot = part(at, next);
+        if (!add_unchanged(part(added, at)) || !add_to_slot(*slot, {&hot, 1}, hot.remote.bytes)) return false;
+        added = next;
+      }
+      at = next;
     }
-  };
-  const auto emit_to = [&](const Partials::Slot& slot, std::span<Rows> rows, std::uint32_t bytes) {
-    Write partial = write;
-    partial.shard = slot.host.shard;
-    partial.model.segment = slot.host.segment->id;
+    return add_unchanged(part(added, end));
+  }
+
+  bool add_whole(const Piece& piece) {
+    if (!piece.lies_in_one(kBlockBytes)) return out_.add(write_, piece);
+    const auto slot = slot_at(piece.rows[0].remote.offset);
+    if (!slot) return out_.add(write_, piece);
+    std::vector<Rows> rows;
+    try {
+      rows.assign(piece.rows.begin(), piece.rows.end());
+    } catch (const std::bad_alloc&) {
+      return out_.add(write_, piece);
+    }
+    return add_to_slot(*slot, rows, piece.bytes);
+  }
+
+  bool add_unchanged(const Rows& row) { return row.remote.bytes == 0 || out_.add(write_, Piece(row)); }
+
+  bool add_to_slot(const Slot& slot, std::span<Rows> rows, std::uint32_t bytes) {
+    Write redirected = write_;
+    redirected.shard = slot.host.shard;
+    redirected.model.segment = slot.host.segment->id;
     for (Rows& some : rows) some.remote.offset = slot.offset + some.remote.offset % kBlockBytes;
-    return emit(partial, {rows, bytes});
-  };
-  const std::uint64_t start = piece.rows[0].remote.offset, end = start + piece.bytes;
-
-  if (!piece.is_contiguous() || start % size_of(type) != 0) {
-    const auto slot = piece.lies_in_one(kBlockBytes) ? slot_at(start) : std::nullopt;
-    if (!slot) return emit(write, piece);
-    return emit_to(*slot, copy, piece.bytes);
+    return out_.add(redirected, {rows, bytes});
   }
 
-  const auto between = [&](std::uint64_t from, std::uint64_t to) {
-    return Rows{{from, 0, std::uint32_t(to - from), 1}, piece.rows[0].local + (from - start), 0};
-  };
-  const auto emit_home = [&](const Rows& row) {
-    return row.remote.bytes == 0 || emit(write, {{&row, 1}, row.remote.bytes});
-  };
-  std::uint64_t emitted = start;  // Cold neighbours stay in one piece.
-  for (std::uint64_t at = start, next; at < end; at = next) {
-    next = std::min(end, round_up(at + 1, kBlockBytes));
-    const auto slot = slot_at(at);
-    if (!slot) continue;
-    Rows row = between(at, next);
-    if (!emit_home(between(emitted, at)) || !emit_to(*slot, {&row, 1}, row.remote.bytes)) return false;
-    emitted = next;
+  // Earlier pieces may have been accepted, so a lack of memory must not end the write. The block goes without a slot.
+  std::optional<Slot> slot_at(std::uint64_t offset) try {
+    const auto [slot, timed_out] = sums_.find(owner_of(write_.shard), offset / kBlockBytes, type(), out_.may_wait());
+    if (timed_out) out_.time_out("no answer from the holders of this node's partial sums");
+    return slot;
+  } catch (const std::bad_alloc&) {
+    return std::nullopt;
   }
-  return emit_home(between(emitted, end));
+
+  PartialSums& sums_;
+  const Write& write_;
+  PiecewiseWrite& out_;
+};
+
+}  // namespace
+
+Status accumulate_in_phase(Writer& writer, PartialSums& sums, const Write& write, const Patch& patch) {
+  PiecewiseWrite whole(writer, write.shard, patch);
+  Redirector redirector(sums, write, whole);
+  patch.cut([&](const Piece& piece) { return redirector.add(piece); });
+  return whole.status();
 }
 
 }  // namespace ferry

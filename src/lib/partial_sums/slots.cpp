@@ -40,62 +40,62 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - seat) / hosts.size() * SetPlace::kBytes;
 }
 
-Partials::Partials(const Attachment& attachment, Ledger& ledger, Transfers& transfers, PartialPlan plan,
-                   Segment& scratch)
-    : attachment_(attachment),
-      ledger_(ledger),
-      transfers_(transfers),
-      plan_(std::move(plan)),
-      scratch_(scratch),
-      known_(plan_.sets) {}
+PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan, Segment& scratch)
+    : attachment_(attachment), rma_(rma), plan_(std::move(plan)), scratch_(scratch), known_(plan_.sets) {}
 
-std::optional<Partials::Slot> Partials::slot_for(Rank target, std::uint64_t block, ferry_type type, bool& timed_out) {
-  if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return std::nullopt;
+PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait) {
+  if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;
   const SlotKey key{SlotKey::ready, type, block, raw(target)};
   const std::uint32_t set = scramble(key.address()) % plan_.sets;
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_.id.load())));
-  if (hot && !known_way(set, key) && !is_full(set) && !timed_out && !stalled_) {
+  bool timed_out = false;
+  if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
     const Status status = look_or_claim(set, key);
-    if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT) stalled_ = timed_out = true;
+    timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
+    if (timed_out) stalled_ = true;
   }
   const auto way = known_way(set, key);
-  if (!way) return std::nullopt;
+  if (!way) return {std::nullopt, timed_out};
   if (!used_) used_ = true;
   const SetPlace place = place_of(scratch_, plan_.hosts, set);
-  return Slot{place.host, place.sum(*way)};
+  return {Slot{place.host, place.sum(*way)}, timed_out};
 }
 
 // The node's ranks count together. An entry is a tag and a count, which other blocks wear down before one takes it
 // over; so traffic that does not repeat never looks hot. Updates may be lost.
-bool Partials::is_hot(std::uint64_t hash) const {
+bool PartialSums::is_hot(std::uint64_t hash) const {
   auto& sightings = attachment_.memory().header().sightings;
   std::atomic<std::uint32_t>& entry = sightings[hash % std::size(sightings)];
   const std::uint32_t tag = hash >> 32 & ~kMostSightings, old = entry.load(std::memory_order_relaxed);
   const std::uint32_t count = old & kMostSightings;
   const bool same = old - count == tag;
-  if (!same || count < kMostSightings)
-    entry.store(same ? old + 1 : count > 1 ? old - 1 : tag + 1, std::memory_order_relaxed);
-  return same && count + 1 >= kHotAt;
+  if (!same) {
+    entry.store(count > 1 ? old - 1 : tag + 1, std::memory_order_relaxed);
+    return false;
+  }
+  if (count < kMostSightings) entry.store(old + 1, std::memory_order_relaxed);
+  return count + 1 >= kHotAt;
 }
 
-std::optional<std::uint32_t> Partials::known_way(std::uint32_t set, SlotKey key) const {
+std::optional<std::uint32_t> PartialSums::known_way(std::uint32_t set, SlotKey key) const {
   for (std::uint32_t way = 0; way < kWays; ++way)
     if (known_[set][way] == key.word()) return way;
   return std::nullopt;
 }
 
-bool Partials::is_full(std::uint32_t set) const {
+bool PartialSums::is_full(std::uint32_t set) const {
   return std::ranges::none_of(known_[set], [](const auto& word) { return word == 0; });
 }
 
 // Whatever goes wrong here, the block simply goes on without a slot.
-Status Partials::look_or_claim(std::uint32_t set, SlotKey key) {
+Status PartialSums::look_or_claim(std::uint32_t set, SlotKey key) {
   const std::unique_lock only_thread(claiming_, std::try_to_lock);
   const SetPlace place = place_of(scratch_, plan_.hosts, set);
   SetKeys keys;
   if (!only_thread || !place.exists()) return FERRY_OK;
-  if (const Status status = transfers_.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr)) return status;
+  if (const Status status = rma_.reader.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr))
+    return status;
   for (std::uint32_t way = 0; way < kWays; ++way)
     if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
   for (std::uint32_t way = 0; way < kWays; ++way) {
@@ -111,7 +111,7 @@ Status Partials::look_or_claim(std::uint32_t set, SlotKey key) {
 }
 
 // A claim that times out, or whose rank dies, wastes its slot and does no other harm.
-Status Partials::claim(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
+Status PartialSums::claim(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
   key.state = SlotKey::claimed;
   const Action reserve{
       .segment = scratch_.id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
@@ -120,19 +120,16 @@ Status Partials::claim(const SetPlace& place, std::uint32_t way, SlotKey key, bo
                     .bytes = sizeof key,
                     .verb = Verb::compare_swap,
                     .type = FERRY_INT64};
-  const Patience patience(attachment_.settings().timeout);
-  Lock lock = ledger_.lock();
-  const RequestId reserving = ledger_.open_request();
-  lock.unlock();
+  const Timeout timeout = Timeout::usual(attachment_);
+  const RequestId reserving = rma_.requests.open();
   std::int64_t old = -1;
   RequestId swapping{};
-  Status status = transfers_.errand(place.host.shard, reserve, reserving, patience);
+  Status status = rma_.routes.via_agent.send_control(place.host.shard, reserve, reserving, timeout);
   if (status == FERRY_OK)
-    status = transfers_.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
-  lock.lock();
+    status = rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
   for (const RequestId request : {swapping, reserving}) {
-    if (request != RequestId::none && is_done(status)) status = ledger_.wait(lock, request, patience);
-    if (ledger_.is_open(request)) ledger_.abandon(request);
+    if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, timeout);
+    rma_.requests.abandon(request);
   }
   won = is_done(status) && old == 0;
   return status;
@@ -140,17 +137,17 @@ Status Partials::claim(const SetPlace& place, std::uint32_t way, SlotKey key, bo
 
 // Nothing is waited for: these writes and this rank's accumulates apply in order, and other ranks see the key only
 // once it is durable.
-Status Partials::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
+Status PartialSums::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
   const auto type = ferry_type(key.type);
   const std::uint64_t blank = size_of(type) == 8
                                   ? untouched<std::uint64_t>(scratch_, type)
                                   : untouched<std::uint32_t>(scratch_, type) * std::uint64_t{0x1'0000'0001};
   if (blank != 0) {
     const std::vector<std::uint64_t> block(kBlockBytes / sizeof blank, blank);
-    if (const Status status = transfers_.put(place.host, Patch(block.data(), place.sum(way), kBlockBytes)))
+    if (const Status status = rma_.writer.put(place.host, Patch(block.data(), place.sum(way), kBlockBytes)))
       return status;
   }
-  return transfers_.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key));
+  return rma_.writer.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key));
 }
 
 }  // namespace ferry

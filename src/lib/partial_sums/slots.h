@@ -16,18 +16,22 @@ struct PartialPlan {
   std::uint64_t bytes = 0;  // This rank's part of the hidden segment.
 };
 
-class Partials {
+class PartialSums {
  public:
   struct Slot {
     Target host;
     std::uint64_t offset;
   };
+  struct Found {
+    std::optional<Slot> slot;
+    bool timed_out = false;
+  };
 
-  Partials(const Attachment& attachment, Ledger& ledger, Transfers& transfers, PartialPlan plan, Segment& scratch);
+  PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan, Segment& scratch);
 
-  // Counts an accumulate into the block, and gives the slot that it should go to instead, if any. Finding a new
-  // one may take a whole timeout, and a call has only one: `timed_out` forbids that, and is set when it has happened.
-  std::optional<Slot> slot_for(Rank target, std::uint64_t block, ferry_type type, bool& timed_out);
+  // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
+  // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
+  Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait);
 
   const PartialPlan& plan() const { return plan_; }
   Segment& scratch() const { return scratch_; }
@@ -42,8 +46,7 @@ class Partials {
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
   const Attachment& attachment_;
-  Ledger& ledger_;
-  Transfers& transfers_;
+  Rma& rma_;
   const PartialPlan plan_;
   Segment& scratch_;
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.

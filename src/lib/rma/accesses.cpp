@@ -9,7 +9,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     access.copy.reset(std::aligned_alloc(64, round_up(bytes + 1, 64)));
     if (!access.copy) return explain(FERRY_ERR_NO_MEMORY, "no room for a private copy of the range");
     start = static_cast<std::byte*>(access.copy.get());
-    if (const Status status = transfers_.get(target, Patch(start, offset, bytes), nullptr)) return status;
+    if (const Status status = rma_.reader.get(target, Patch(start, offset, bytes), nullptr)) return status;
   }
   const std::lock_guard lock(mutex_);
   if (open_.emplace(start, std::move(access))->second.hold) ++holds_;
@@ -18,7 +18,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
 }
 
 std::byte* Accesses::open_in_place(Access& access) {
-  auto path = transfers_.direct_path(access.target, access.offset + access.bytes);
+  auto path = rma_.reader.path_for_access(access.target, access.offset + access.bytes);
   if (!path) return nullptr;
   if (is_pinned(access.target.shard)) return path->base() + access.offset;  // Never replaced, and never mirrored.
 
@@ -43,7 +43,7 @@ std::byte* Accesses::open_in_place(Access& access) {
 // A refusal must leave the access open, or its stores would be lost, or be on one copy only.
 Status Accesses::put_back(const Access& access, void* pointer) {
   try {
-    const Status status = transfers_.put(access.target, Patch(pointer, access.offset, access.bytes));
+    const Status status = rma_.writer.put(access.target, Patch(pointer, access.offset, access.bytes));
     if (status != FERRY_ERR_NO_MEMORY) return status;
   } catch (const std::bad_alloc&) {
   }
@@ -97,9 +97,9 @@ bool Accesses::is_writing(SegmentId segment) {
       open_, [&](const auto& open) { return open.second.segment == segment && open.second.mode == FERRY_WRITE; });
 }
 
-void Accesses::tidy() {
+void Accesses::release_lingering_holds() {
   const std::lock_guard lock(mutex_);
-  if (transfers_.has_backlog()) return;
+  if (!rma_.backlog.is_empty()) return;
   for (Hold* hold : std::exchange(lingering_, {})) *hold = 0;
 }
 

@@ -12,14 +12,14 @@ namespace ferry {
 
 class Accesses {
  public:
-  Accesses(const Attachment& attachment, Transfers& transfers) : attachment_(attachment), transfers_(transfers) {}
+  Accesses(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
 
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer);
   Status end(void* pointer);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
   bool is_writing(SegmentId segment);
-  void tidy();
+  void release_lingering_holds();
 
  private:
   using Hold = std::atomic<std::uint64_t>;
@@ -35,7 +35,7 @@ class Accesses {
   Status put_back(const Access& access, void* pointer);
 
   const Attachment& attachment_;
-  Transfers& transfers_;
+  Rma& rma_;
   std::mutex mutex_;
   std::multimap<void*, Access> open_;
   std::atomic<std::uint32_t> holds_ = 0;  // Open accesses that have a hold.

@@ -24,7 +24,7 @@ std::uint64_t room_for(const Patch& patch) {
 
 }  // namespace
 
-Backlog::Entry::Entry(std::uint64_t capacity) : pieces(capacity, kLongestBody) {}
+Backlog::Entry::Entry(std::uint64_t capacity) : copy(capacity, kLongestBody) {}
 
 Backlog::Reservation::Reservation(Backlog& backlog, const Patch& patch) : backlog_(backlog) {
   const std::uint64_t room = std::max(room_for(patch), kSpareBytes);
@@ -36,31 +36,31 @@ Backlog::Reservation::Reservation(Backlog& backlog, const Patch& patch) : backlo
 }
 
 Backlog::Reservation::~Reservation() {
-  const Spill& pieces = entry_.front().pieces;
+  const Spill& copy = entry_.front().copy;
   const std::lock_guard lock(backlog_.mutex_);
-  if (pieces.size() > 0) {
+  if (copy.size() > 0) {
     backlog_.entries_.splice(backlog_.entries_.end(), entry_);
     ++backlog_.size_;
-  } else if (pieces.capacity() == kSpareBytes) {
+  } else if (copy.capacity() == kSpareBytes) {
     backlog_.spares_.splice(backlog_.spares_.begin(), entry_);
   }
 }
 
 void Backlog::Reservation::defer(const Write& write, const Piece& piece) {
   Entry& entry = entry_.front();
-  entry.owed = write.owed;
-  entry.pieces.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
-  entry.pieces.append(std::as_bytes(piece.rows));
+  entry.destination = write.destination;
+  entry.copy.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
+  entry.copy.append(std::as_bytes(piece.rows));
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
-    entry.pieces.append({from, bytes});
+    entry.copy.append({from, bytes});
   });
   constexpr std::byte kPadding[8] = {};
-  entry.pieces.append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
+  entry.copy.append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
 }
 
 Status Backlog::issue_next(Entry& entry) try {
-  const auto header = load<Header>(entry.pieces.read(entry.issued, sizeof(Header)).data());
-  std::byte* body = entry.pieces.read(entry.issued + sizeof header, header.body_bytes()).data();
+  const auto header = load<Header>(entry.copy.read(entry.issued, sizeof(Header)).data());
+  std::byte* body = entry.copy.read(entry.issued + sizeof header, header.body_bytes()).data();
   const std::span rows(reinterpret_cast<Rows*>(body), header.rows);
   std::byte* data = body + rows.size_bytes();
   for (Rows& some : rows) {
@@ -68,7 +68,7 @@ Status Backlog::issue_next(Entry& entry) try {
     some.local_stride = some.remote.bytes;
     data += some.remote.bytes * some.remote.count;
   }
-  const Status status = issue_(header.write, {rows, header.bytes});
+  const Status status = pieces_.write(header.write, {rows, header.bytes});
   if (status == FERRY_OK) entry.issued += sizeof header + header.body_bytes();
   return status;
 } catch (const std::bad_alloc&) {
@@ -77,21 +77,19 @@ Status Backlog::issue_next(Entry& entry) try {
 
 // Only the oldest piece for a target is ever taken, which keeps their order.
 Status Backlog::drain(std::optional<Rank> target) {
-  const auto is_covered = [&](const Entry& entry) { return !target || owner_of(entry.owed) == *target; };
+  const auto is_covered = [&](const Entry& entry) { return !target || owner_of(entry.destination) == *target; };
   std::unique_lock lock(mutex_);
   std::uint64_t seen_issued = pieces_issued_;
-  Patience waiting(attachment_.settings().timeout);
+  Timeout timeout = Timeout::usual(attachment_);
   for (;;) {
     const auto entry = std::ranges::find_if(entries_, is_covered);
     if (entry == entries_.end()) return FERRY_OK;
-    if (seen_issued != pieces_issued_) waiting.renew();
+    if (seen_issued != pieces_issued_) timeout.restart();
     seen_issued = pieces_issued_;
     if (entry->taken) {
-      const Status status = waiting.check(attachment_);
-      if (status == FERRY_ERR_TIMEOUT)
-        return explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment_.describe(entry->owed));
-      if (status != FERRY_OK) return status;
-      changed_.wait_for(lock, waiting.slice());
+      if (const Status status = timeout.check(attachment_))
+        return refuse_if_timed_out(status, attachment_, entry->destination);
+      changed_.wait_for(lock, timeout.slice());
       continue;
     }
     entry->taken = true;
@@ -102,7 +100,7 @@ Status Backlog::drain(std::optional<Rank> target) {
     changed_.notify_all();
     if (status != FERRY_OK) return status;
     ++pieces_issued_;
-    if (entry->issued == entry->pieces.size()) {
+    if (entry->issued == entry->copy.size()) {
       entries_.erase(entry);
       --size_;
     }

@@ -8,10 +8,8 @@
 #include <list>
 #include <mutex>
 
-#include "lib/node/attachment.h"
-#include "lib/patch.h"
+#include "lib/rma/piece_writer.h"
 #include "lib/rma/spill.h"
-#include "lib/write.h"
 
 namespace ferry {
 
@@ -19,8 +17,7 @@ class Backlog {
   struct Entry;
 
  public:
-  using Issue = std::function<Status(const Write&, const Piece&)>;
-  Backlog(const Attachment& attachment, Issue issue) : attachment_(attachment), issue_(std::move(issue)) {}
+  Backlog(const Attachment& attachment, PieceWriter& pieces) : attachment_(attachment), pieces_(pieces) {}
 
   // Room for all of one write. What has been deferred joins the backlog when this is destroyed.
   class Reservation {
@@ -36,21 +33,26 @@ class Backlog {
   };
 
   bool is_empty() const { return size_ == 0; }
+  // Every get and write begins with this, since none may pass a deferred write to the same target.
+  Status admit(ShardId shard) {
+    if (attachment_.is_lost(shard)) return explain(FERRY_ERR_LOST, attachment_.describe(shard));
+    return is_empty() ? FERRY_OK : drain(owner_of(shard));
+  }
   // Issues what was deferred for one target, or for all. Gives FERRY_ERR_UNREACHABLE if that is still stuck.
   Status drain(std::optional<Rank> target);
 
  private:
   struct Entry {
     explicit Entry(std::uint64_t capacity);
-    Spill pieces;
-    ShardId owed{};
+    Spill copy;
+    ShardId destination{};
     std::uint64_t issued = 0;  // The position of the next piece.
     bool taken = false;        // A thread is issuing that piece.
   };
   Status issue_next(Entry& entry);
 
   const Attachment& attachment_;
-  const Issue issue_;
+  PieceWriter& pieces_;
   std::mutex mutex_;  // Never held while waiting, or one stuck target would hold up all others.
   std::condition_variable changed_;
   std::list<Entry> entries_;

@@ -1,110 +1,112 @@
-// The part of Transfers that gets.
-#include "lib/rma/rma.h"
-#include "lib/routes/stripe_locks.h"
+#include "lib/rma/get.h"
 
 namespace ferry {
 
-Status Transfers::get(const Target& target, const Patch& patch, RequestId* request) {
-  Status status = admit(target.shard);
+Status Reader::get(const Target& target, const Patch& patch, RequestId* request) {
+  Status status = backlog_.admit(target.shard);
   if (status != FERRY_OK) return status;
-  const Action model{.segment = target.segment->id,
-                     .verb = Verb::get,
-                     .flags = std::uint8_t(target.segment->sealing != 0 ? Action::sealed : 0)};
-  RequestId id{};
-  patch.cut([&](const Piece& piece) { return (status = get_piece(target, model, piece, id)) == FERRY_OK; });
-  if (request != nullptr && status == FERRY_OK) *request = std::exchange(id, {});
+  RequestId id = RequestId::none;
+  patch.cut([&](const Piece& piece) {
+    status = get_piece(target, piece, id);
+    return status == FERRY_OK;
+  });
+  if (request != nullptr && status == FERRY_OK) {
+    *request = id;
+    return FERRY_OK;
+  }
   if (id == RequestId::none) return status;
 
-  Lock lock = ledger_.lock();
-  if (status == FERRY_OK) status = ledger_.wait(lock, id, patience());
-  if (ledger_.is_open(id)) ledger_.abandon(id);
-  if (status != FERRY_ERR_TIMEOUT) return status;
-  return explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment_.describe(target.shard));
+  if (status == FERRY_OK) status = requests_.wait(id, Timeout::usual(attachment_));
+  if (status != FERRY_OK) requests_.abandon(id);
+  return refuse_if_timed_out(status, attachment_, target.shard);
 }
 
-std::optional<DirectPath> Transfers::direct_path(const Target& target, std::uint64_t reach) {
-  if (attachment_.memory().gate_of(target.shard).load(std::memory_order_relaxed) == Place{}) return std::nullopt;
-  if (target.segment->sealing == 0 && (has_backlog() || ledger_.may_have_relayed_writes())) {
-    const Lock lock = ledger_.lock();
-    if (has_backlog() || ledger_.has_writes(target.shard, true)) return std::nullopt;
+std::optional<DirectPath> Reader::path_for_access(const Target& target, std::uint64_t reach) {
+  const DirectPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, reach);
+  if (route_of_get(local_facts(target, path)) != GetRoute::shared_memory) return std::nullopt;
+  return path;
+}
+
+// What decides between the routes that need no op. The lock is taken only where the answer can depend on it.
+GetFacts Reader::local_facts(const Target& target, const DirectPath& path) {
+  GetFacts facts{.sealed = target.segment->sealing != 0,
+                 .served_here = bool(path),
+                 .behind_unapplied_write = may_have_unapplied_writes()};
+  if (facts.served_here && !facts.sealed && facts.behind_unapplied_write) {
+    const Lock lock = in_flight_.lock();
+    facts.behind_unapplied_write = !backlog_.is_empty() || in_flight_.has_relayed_writes(target.shard);
   }
-  const DirectPath path = path_to(target.shard, target.segment->id, reach);
-  return path ? std::optional(path) : std::nullopt;
+  return facts;
 }
 
-Status Transfers::get_piece(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
-  auto path = direct_path(target, piece.reach());
-  if (!path && model.has(Action::sealed)) return get_sealed(target, model, piece, request);
-  if (!path) return fetch(target, model, piece, request);
-  if (read_directly(*path, *target.segment, piece)) return FERRY_OK;
-  // With a mirror, the agent knows when the bytes are durable. Without, it is only a matter of finding them at rest.
-  if (!path->is_logged()) {
-    bool locked;
-    if (const Status status = lock_patiently(attachment_, *path, target.shard, piece.stripes(model.segment),
-                                             piece.range(model.segment), locked))
-      return status;
-    const bool read = locked && read_directly(*path, *target.segment, piece);
-    if (locked) path->unlock();
-    if (read) return FERRY_OK;
+Status Reader::get_piece(const Target& target, const Piece& piece, RequestId& request) {
+  DirectPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
+  GetFacts facts = local_facts(target, path);
+  facts.cacheable = piece.is_contiguous() || piece.lies_in_one(Cache::kLineBytes);
+  const GetRoute route = route_of_get(facts);
+  if (route == GetRoute::cache) return get_by_lines(target, piece, request);
+  if (route == GetRoute::shared_memory) {
+    if (const auto status = routes_.shared_memory.get(path, target, piece)) return *status;
   }
-  return fetch(target, model, piece, request);
+  return fetch(target, piece, std::nullopt, request);
 }
 
-// A contiguous piece is taken line by line. A strided one can use the cache if it lies within a single line.
-Status Transfers::get_sealed(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
-  constexpr std::uint64_t kLine = Cache::kLineBytes;
-  const Rows& first = piece.rows[0];
-  if (!piece.is_contiguous())
-    return piece.lies_in_one(kLine) ? get_from_line(target, model, piece, request)
-                                    : fetch(target, model, piece, request);
-  for (std::uint32_t at = 0, bytes; at < piece.bytes; at += bytes) {
-    const std::uint64_t offset = first.remote.offset + at;
-    bytes = std::min<std::uint64_t>(piece.bytes - at, kLine - offset % kLine);
-    const Rows part{{offset, 0, bytes, 1}, first.local + at, 0};
-    if (const Status status = get_from_line(target, model, Piece(part), request)) return status;
+Status Reader::get_by_lines(const Target& target, const Piece& piece, RequestId& request) {
+  if (!piece.is_contiguous()) return get_from_line(target, piece, request);
+  const Rows& row = piece.rows[0];
+  for (std::uint32_t done = 0; done < piece.bytes;) {
+    const std::uint64_t offset = row.remote.offset + done;
+    const std::uint64_t left_in_line = Cache::kLineBytes - offset % Cache::kLineBytes;
+    const std::uint32_t bytes = std::min<std::uint64_t>(piece.bytes - done, left_in_line);
+    const Rows part{{offset, 0, bytes, 1}, row.local + done, 0};
+    if (const Status status = get_from_line(target, Piece(part), request)) return status;
+    done += bytes;
   }
   return FERRY_OK;
 }
 
-// A node that has been expelled may have missed an unsealing, so a hit counts only while this one is known not to be.
-Status Transfers::get_from_line(const Target& target, const Action& model, const Piece& piece, RequestId& request) {
-  const NodeMemory& memory = attachment_.memory();
-  const CacheKey key{model.segment, target.segment->sealing, piece.rows[0].remote.offset & ~(Cache::kLineBytes - 1),
-                     raw(owner_of(target.shard))};
-  const auto copy = [&](const std::byte* line) {
-    const sanitizer::OptimisticReads optimistic;
-    piece.copy_from(line, key.start);
-  };
-  const bool hit = cache_.read(key, copy) && Clock::now() < memory.header().member_until.load();
-  Seat& seat = memory.seat(attachment_.seat());
-  (hit ? seat.cache_hits : seat.cache_misses).fetch_add(1, std::memory_order_relaxed);
-  if (hit) return FERRY_OK;
-  const bool is_part = piece.bytes < std::min(Cache::kLineBytes, target.size - key.start) / 2;
-  return fetch(target, model, piece, request, cache_.wants(key, is_part) ? &key : nullptr);
+Status Reader::get_from_line(const Target& target, const Piece& piece, RequestId& request) {
+  if (routes_.cache.get(target, piece)) return FERRY_OK;
+  return fetch(target, piece, routes_.cache.line_to_fetch(target, piece), request);
 }
 
-Status Transfers::fetch(const Target& target, const Action& model, const Piece& piece, RequestId& request,
-                        const CacheKey* line) {
-  const Rows whole{
-      {line ? line->start : 0, 0, line ? std::uint32_t(std::min(Cache::kLineBytes, target.size - line->start)) : 0, 1}};
-  const Piece asked = line ? Piece(whole) : piece;
-  const Action action = asked.describe(model);
-  const Place in_place = !line && piece.is_contiguous() ? buffers_.place_of(piece.rows[0].local, piece.bytes) : Place{};
-  Lock lock = ledger_.lock();
-  Flight* flight;
-  const std::size_t room = in_place != Place{} ? 0 : action.data_offset() + action.bytes;
-  if (const Status status = ledger_.begin(lock, target.shard, room, patience(), flight)) return status;
-  flight->rows.assign(piece.rows.begin(), piece.rows.end());
-  if (line) flight->line = *line;
-  asked.store_runs(ledger_.buffer(*flight));
-  Op& op = ledger_.op(*flight);
+Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request) {
+  const std::uint64_t sealing = target.segment->sealing;
+  const Rows whole_line{line.value_or(Run{})};
+  const Piece asked = line ? Piece(whole_line) : piece;
+  const Action action = asked.describe(
+      {.segment = target.segment->id, .verb = Verb::get, .flags = std::uint8_t(sealing != 0 ? Action::sealed : 0)});
+
+  // The agent can write straight into whole pages of a registered buffer. Other data lands in the op's own buffer.
+  Place registered{};
+  if (!line && piece.is_contiguous()) registered = buffers_.place_of(piece.rows[0].local, piece.bytes);
+  const bool in_place = registered != Place{};
+  const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
+
+  Lock lock = in_flight_.lock();
+  PendingOp* pending;
+  if (const Status status = in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending))
+    return status;
+  pending->rows.assign(piece.rows.begin(), piece.rows.end());
+  if (line) pending->handler = &routes_.cache;
+  asked.store_runs(pending->buffer);
+  Op& op = *pending->op;
   op.action = action;
-  op.landing = in_place != Place{} ? in_place : Place{raw(op.payload) + action.data_offset()};
-  op.sealing = target.segment->sealing;
-  if (request == RequestId::none) request = ledger_.open_request();
-  ledger_.send_get(*flight, has_backlog());
-  ledger_.launched(*flight, in_place != Place{} ? Flight::Use::read_in_place : Flight::Use::read, request);
+  op.landing = in_place ? registered : Place{raw(op.payload) + action.data_offset()};
+  op.sealing = sealing;
+  if (request == RequestId::none) request = in_flight_.requests().open();
+  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request);
   return FERRY_OK;
+}
+
+// Decides between the routes that need an op.
+void Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) {
+  const Action& get = pending.op->action;
+  GetFacts facts{.sealed = get.has(Action::sealed), .socket_pays = routes_.own_socket.pays(get)};
+  if (facts.socket_pays && !facts.sealed)
+    facts.behind_unfinished_write = !backlog_.is_empty() || in_flight_.has_writes(pending.slot.shard);
+  if (route_of_get(facts) == GetRoute::own_socket && routes_.own_socket.send(pending, kind, request)) return;
+  routes_.via_agent.send(pending, kind, request);
 }
 
 }  // namespace ferry

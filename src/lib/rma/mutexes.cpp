@@ -37,24 +37,23 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
 
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
-  const Status fenced = transfers_.flush(std::nullopt);
+  const Status fenced = rma_.flusher.flush(std::nullopt);
   Claim& mine = claim(key);
   const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
   if (fenced == FERRY_ERR_TIMEOUT && !under_way)
     return explain(FERRY_ERR_UNREACHABLE, "the fence that unlocking begins with timed out");
   if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
   let_go(key);  // Before the swap, after which another thread may hold it.
-  Status status;
-  do status = swap(target, offset, mine, {0, me()});
-  while (is_done(status) && mine.swap.value != 0);  // That was a lock that had timed out.
+  Status status = swap(target, offset, mine, {0, me()});
+  // That may only have finished the swap of a lock that had timed out. The unlocking swap is then still to be made.
+  if (is_done(status) && mine.swap.value != 0) status = swap(target, offset, mine, {0, me()});
   if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) {
     const bool was_mine = mine.old == me();
     forget(key);
     if (!is_done(status) || was_mine) return std::max(status, fenced);
     status = explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
   }
-  const Lock lock = ledger_.lock();
-  ledger_.note(target.shard, fenced);  // For the next fence to report.
+  rma_.flusher.report_later(target.shard, fenced);
   return status;
 }
 
@@ -63,11 +62,10 @@ Status Mutexes::swap(const Target& target, std::size_t offset, Claim& claim, Ato
     claim.swap = operands;
     const Action action{
         .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
-    const Status status = transfers_.atomic(target, action, operands, &claim.old, claim.request);
+    const Status status = rma_.writer.atomic(target, action, operands, &claim.old, claim.request);
     if (claim.request == RequestId::none) return status;
   }
-  Lock lock = ledger_.lock();
-  const Status status = ledger_.wait(lock, claim.request, Patience(attachment_.settings().timeout));
+  const Status status = rma_.requests.wait(claim.request, Timeout::usual(attachment_));
   if (status != FERRY_ERR_TIMEOUT) claim.request = RequestId::none;
   return status;
 }

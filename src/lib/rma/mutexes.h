@@ -10,8 +10,7 @@ namespace ferry {
 
 class Mutexes {
  public:
-  Mutexes(const Attachment& attachment, Ledger& ledger, Transfers& transfers)
-      : attachment_(attachment), ledger_(ledger), transfers_(transfers) {}
+  Mutexes(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
 
   Status lock(const Target& target, std::size_t offset);
   Status unlock(const Target& target, std::size_t offset);
@@ -33,8 +32,7 @@ class Mutexes {
   std::int64_t me() const { return raw(attachment_.rank()) + 1; }
 
   const Attachment& attachment_;
-  Ledger& ledger_;
-  Transfers& transfers_;
+  Rma& rma_;
   std::mutex mutex_;
   std::map<Key, Claim> claims_;
 };

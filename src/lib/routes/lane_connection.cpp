@@ -14,35 +14,35 @@ constexpr std::size_t kLookAhead = 2 * KiB;  // A header, or a whole small reply
 
 }  // namespace
 
-Shortcut::Shortcut(const Attachment& attachment, NodeId node, std::uint32_t lane)
+LaneConnection::LaneConnection(const Attachment& attachment, NodeId node, std::uint32_t lane)
     : attachment_(attachment),
       node_(node),
       lane_(lane),
-      patience_(std::min<Duration>(100ms, attachment.settings().timeout / 4)) {}
+      silence_limit_(std::min<Duration>(100ms, attachment.settings().timeout / 4)) {}
 
-void Shortcut::dial() {
+void LaneConnection::dial() {
   if (!socket_ && Clock::now() >= dial_at_ && attachment_.ask_to_dial({node_, lane_})) dial_at_ = kNever;
 }
 
-void Shortcut::connect(Fd socket) {
+void LaneConnection::connect(Fd socket) {
   socket_ = std::move(socket);
   dial_at_ = backoff_.after(Clock::now());
 }
 
-void Shortcut::hang_up() {
+void LaneConnection::hang_up() {
   for (const Get& get : std::exchange(gets_, {}))
-    if (get.op != nullptr) recall(*get.op);
-  owed_ = 0;
+    if (get.op != nullptr) pass_to_agent(*get.op);
+  awaited_bytes_ = 0;
   decoder_ = {};
   connect({});
 }
 
 // ---- Asking ----
 
-bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
+bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   const std::size_t reply_bytes = sizeof(Message) + op.action.bytes;
-  if (owed_ + reply_bytes > kGuestWindow) receive();
-  if (!socket_ || watched_ || owed_ + reply_bytes > kGuestWindow) return false;
+  if (awaited_bytes_ + reply_bytes > kGuestWindow) progress();
+  if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kGuestWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
   Message get{.kind = Kind::get,
@@ -55,15 +55,17 @@ bool Shortcut::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   get = header_for(get, runs);
   iovec parts[] = {{&get, sizeof get}, {runs.data(), runs.size()}};
   const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
-  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof get + get.payload_bytes))
-    return hang_up(), false;
+  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof get + get.payload_bytes)) {
+    hang_up();
+    return false;
+  }
   if (gets_.empty()) heard_at_ = Clock::now();
   gets_.push_back({get.index, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into});
-  owed_ += reply_bytes;
+  awaited_bytes_ += reply_bytes;
   return true;
 }
 
-bool Shortcut::withdraw(Op& op) {
+bool LaneConnection::cancel(Op& op) {
   const auto get = std::ranges::find(gets_, &op, &Get::op);
   if (get == gets_.end()) return false;
   get->op = nullptr;
@@ -72,22 +74,25 @@ bool Shortcut::withdraw(Op& op) {
 
 // ---- Receiving ----
 
-void Shortcut::receive() {
+void LaneConnection::progress() {
   if (watched_ || gets_.empty()) return;
   while (!gets_.empty() && read_some()) {
   }
-  if (!gets_.empty() && Clock::now() - heard_at_ > patience_) hang_up();
+  if (!gets_.empty() && Clock::now() - heard_at_ > silence_limit_) hang_up();
 }
 
 // Returns whether there may be more.
-bool Shortcut::read_some() {
+bool LaneConnection::read_some() {
   std::byte ahead[kLookAhead];
   const MutableBytes window = decoder_.window(*this);
   iovec parts[] = {{window.data(), window.size()}, {ahead, sizeof ahead}};
   msghdr message{.msg_iov = parts, .msg_iovlen = 2};
   const ssize_t count = recvmsg(socket_.get(), &message, MSG_DONTWAIT);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return false;
-  if (count <= 0) return hang_up(), false;
+  if (count <= 0) {
+    hang_up();
+    return false;
+  }
   heard_at_ = Clock::now();
   const std::size_t in_place = std::min<std::size_t>(count, window.size());
   const bool intact =
@@ -97,7 +102,7 @@ bool Shortcut::read_some() {
   return intact && std::size_t(count) == window.size() + sizeof ahead;
 }
 
-MutableBytes Shortcut::landing(const Message& reply) {
+MutableBytes LaneConnection::landing(const Message& reply) {
   const auto get = std::ranges::find(gets_, reply.index, &Get::tag);
   if (get == gets_.end() || get->into.size() != reply.payload_bytes) return {};
   if (get->op != nullptr) return get->into;
@@ -105,16 +110,17 @@ MutableBytes Shortcut::landing(const Message& reply) {
   return {};
 }
 
-void Shortcut::deliver(const Message& reply, Payload payload) {
+void LaneConnection::deliver(const Message& reply, Payload payload) {
   const auto found = std::ranges::find(gets_, reply.index, &Get::tag);
   if (found == gets_.end()) return;
   const auto [tag, op, into] = *found;
   gets_.erase(found);
-  owed_ -= sizeof(Message) + into.size();
+  awaited_bytes_ -= sizeof(Message) + into.size();
   if (op == nullptr) return;
 
   const Bytes data = payload.bytes();
-  if (reply.kind != Kind::data || reply.result.status != FERRY_OK || data.size() != into.size()) return recall(*op);
+  if (reply.kind != Kind::data || reply.result.status != FERRY_OK || data.size() != into.size())
+    return pass_to_agent(*op);
   if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
   if (op->finish({})) wake_all(op->state);
@@ -123,16 +129,16 @@ void Shortcut::deliver(const Message& reply, Payload payload) {
 
 // ---- Waiting ----
 
-bool Shortcut::await(std::unique_lock<std::mutex>& lock, Op& op, Duration limit) {
+bool LaneConnection::wait(Lock& lock, Op& op, Duration limit) {
   const auto is_here = [&] { return std::ranges::find(gets_, &op, &Get::op) != gets_.end(); };
-  if (watched_ && withdraw(op)) recall(op);
+  if (watched_ && cancel(op)) pass_to_agent(op);
   if (!is_here()) return false;
-  sleep(lock, std::min(limit, patience_));
-  receive();
+  sleep(lock, std::min(limit, silence_limit_));
+  progress();
   return true;
 }
 
-void Shortcut::sleep(std::unique_lock<std::mutex>& lock, Duration limit) {
+void LaneConnection::sleep(Lock& lock, Duration limit) {
   thread_local Spinner spinner;
   pollfd socket{socket_.get(), POLLIN};
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };

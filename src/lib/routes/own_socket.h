@@ -1,31 +1,32 @@
-// On a small job, a rank sends its gets straight to the lane that serves them, which saves two hand-overs and a copy.
-// This class decides which gets go that way, and keeps the connections. The ledger's mutex guards it.
+// The route for gets on a small job: the rank asks the lane that serves the shard, over a connection of its own.
+// That saves two hand-overs and a copy. InFlight's lock must be held throughout.
 #pragma once
 
 #include <map>
 
+#include "lib/completion/in_flight.h"
 #include "lib/routes/lane_connection.h"
 
 namespace ferry {
 
-class DirectGets {
+class OwnSocketRoute {
  public:
-  explicit DirectGets(const Attachment& attachment);
+  OwnSocketRoute(const Attachment& attachment, InFlight& in_flight);
 
-  // To be asked once about each get. `others` counts the gets under way.
-  bool suit(const Action& get, std::size_t others);
-  // Starts the get and gives its connection, or gives null, and then it is for the agent. This rank must have no
-  // unfinished write that the get has to see. `into` is as in Shortcut::start.
-  Shortcut* start(Op& op, MutableBytes into);
-  void receive();  // On all connections.
+  // Whether this route would be faster than the agent. It learns from what it is asked, so ask once about each get.
+  bool pays(const Action& get);
+  // Sends a reserved and filled get, and tracks it. Returns false, having done neither, if no connection is ready.
+  bool send(PendingOp& pending, PendingOp::Kind kind, RequestId request);
 
  private:
+  LaneConnection& connection_to(NodeId node, std::uint32_t lane);
   void collect_connections();
 
   const Attachment& attachment_;
-  const bool on_;
-  std::map<DialRequest, Shortcut> shortcuts_;  // Made on demand, and never removed.
-  std::size_t calm_gets_;                      // Small gets since the last that found many under way.
+  InFlight& in_flight_;
+  const bool enabled_;
+  std::map<DialRequest, LaneConnection> connections_;  // Made on demand, and never removed.
+  std::size_t lone_gets_;                              // Small gets since the last that found many others in flight.
   Instant collect_at_;
 };
 

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/spinner.h"
-#include "lib/node/attachment.h"
 #include "lib/node/meters.h"
+#include "lib/node/timeout.h"
 #include "memory/direct.h"
 
 namespace ferry {
@@ -24,13 +24,13 @@ inline bool try_lock_briefly(DirectPath& path, StripeSet stripes) {
 // Until the timeout, if a holder has claimed bytes of `range`. After a while even a waiting lane is passed, since it
 // may have been stopped. If a stalled holder only shares a stripe, this succeeds with `locked` false: the agent can
 // pass it.
-inline Status lock_patiently(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes,
-                             const ByteRange& range, bool& locked) {
+inline Status lock_or_wait(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes,
+                           const ByteRange& range, bool& locked) {
   locked = false;
-  Patience patience(attachment.settings().timeout);
+  Timeout timeout = Timeout::usual(attachment);
   for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
     if ((nap >= 2ms || !path.is_open()) && !path.gate().is_claimed(range)) return FERRY_OK;
-    const Status status = patience.check(attachment);
+    const Status status = timeout.check(attachment);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)
       return explain(FERRY_ERR_UNREACHABLE, "a stopped process holds a lock on " + attachment.describe(shard));

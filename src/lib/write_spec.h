@@ -1,4 +1,4 @@
-// What all pieces of one put or accumulate have in common.
+// What a write asks for, apart from the bytes that it moves (patch.h).
 #pragma once
 
 #include <array>
@@ -8,11 +8,12 @@
 
 namespace ferry {
 
+// What all pieces of one put or accumulate have in common.
 struct Write {
   ShardId shard;
   Action model;  // All but the range, which each piece supplies.
   std::optional<std::array<std::byte, 16>> scale;
-  ShardId owed = shard;  // Whose flush covers it: `shard`, unless it goes to a partial sum for another.
+  ShardId destination = shard;  // The shard that the caller named. It differs if the write goes to a partial sum.
 };
 
 }  // namespace ferry

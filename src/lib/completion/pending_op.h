@@ -1,0 +1,72 @@
+// The rank's private record of one op in flight: what to do when it is done, and who is waiting for it.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "lib/completion/request_table.h"
+#include "lib/node/op_pool.h"
+#include "lib/patch.h"
+
+namespace ferry {
+
+using Lock = std::unique_lock<std::mutex>;  // Of InFlight's mutex.
+
+// Something that carries ops while the rank itself drives it, unlike the agent, which needs no help.
+// Every call is made with the lock held.
+class Transport {
+ public:
+  // Does what can be done without waiting.
+  virtual void progress() = 0;
+  // Returns false at once if the op is not here any more. Otherwise waits for at most `limit`, without the lock.
+  virtual bool wait(Lock& lock, Op& op, Duration limit) = 0;
+  // Returns whether the op was here. If so, nothing will touch it or its buffers again.
+  virtual bool cancel(Op& op) = 0;
+
+ protected:
+  ~Transport() = default;
+};
+
+// Takes the data of a get that fetched something other than exactly the caller's rows.
+class GetHandler {
+ public:
+  virtual void on_data(const Op& op, Bytes data, const Piece& wanted) = 0;
+
+ protected:
+  ~GetHandler() = default;
+};
+
+struct PendingOp {
+  enum class Kind : std::uint8_t {
+    get,            // Its data is copied to `rows`.
+    get_in_place,   // The agent writes its data straight into a registered buffer.
+    relayed_write,  // The agent has it, and it may not be applied yet.
+    logged_write,   // This rank has applied it in shared memory, and it waits only for the mirror.
+    control,        // Defines, reserves or drops a segment. Only its request hears how it went.
+    collective,     // Its outcome is copied to `rows`.
+  };
+  // The value with which a logged exact sum comes back, unless it had to be applied anew on another copy.
+  static constexpr std::int64_t kAppliedHere = 1;
+
+  bool is_get() const { return kind == Kind::get || kind == Kind::get_in_place; }
+  bool is_relayed_write() const { return kind == Kind::relayed_write || kind == Kind::control; }
+  bool is_write() const { return is_relayed_write() || kind == Kind::logged_write; }
+
+  OpSlot slot;
+  Op* op;
+  std::byte* buffer;  // The op's payload.
+  Kind kind;
+  std::uint64_t serial;  // Counts up, in the order in which ops were issued.
+  RequestId request;
+  ShardId destination;  // As Write::destination. A flush of its owner covers this op.
+
+  std::vector<Rows> rows;  // Empty if nobody wants the data any more.
+  GetHandler* handler;     // Or null, for a plain copy.
+  Transport* transport;    // Or null, for the agent. It may have passed the op on to the agent since.
+  std::int64_t* old;       // For an atomic.
+  // What a logged exact sum met. It counts only if the op comes back with kAppliedHere. Otherwise this node's copy had
+  // been deposed and may have held anything, and the op's own status is the true one.
+  Status local_warning;
+};
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+// The requests that are open. Each stands for any number of ops, and its id is the program's ferry_request.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "lib/status.h"
+
+namespace ferry {
+
+// A generation in the high half, and an index plus one in the low half.
+enum class RequestId : std::uint64_t { none };
+
+struct Request {
+  std::uint32_t generation = 0;
+  std::uint32_t unfinished_ops = 0;
+  Status status = FERRY_OK;  // The worst of its finished ops.
+  bool open = false;
+  std::int64_t value = 0;       // The old value of an atomic.
+  std::int64_t* old = nullptr;  // If set, a wait stores `value` there.
+};
+
+class RequestTable {
+ public:
+  RequestId open() {
+    if (free_.empty()) {
+      requests_.emplace_back();
+      free_.push_back(requests_.size() - 1);
+    }
+    const std::uint32_t index = free_.back();
+    free_.pop_back();
+    const std::uint32_t generation = ++generations_;
+    requests_[index] = {.generation = generation, .open = true};
+    return RequestId{std::uint64_t{generation} << 32 | (index + 1)};
+  }
+  void close(RequestId id) {
+    (*this)[id].open = false;
+    free_.push_back(index_of(id));
+  }
+
+  // For any id, even one that the program made up.
+  bool is_open(RequestId id) const {
+    const std::uint32_t index = index_of(id);
+    return index < requests_.size() && requests_[index].open && requests_[index].generation == raw(id) >> 32;
+  }
+  Request& operator[](RequestId id) { return requests_[index_of(id)]; }
+
+ private:
+  static std::uint32_t index_of(RequestId id) { return std::uint32_t(raw(id)) - 1; }
+
+  // A handle may outlast its job, so this does too. A process has only one table at a time.
+  static inline std::uint32_t generations_ = 0;
+  std::vector<Request> requests_;
+  std::vector<std::uint32_t> free_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,70 @@
+#include "lib/completion/requests.h"
+
+namespace ferry {
+
+RequestId Requests::open() {
+  const Lock lock = in_flight_.lock();
+  return in_flight_.requests().open();
+}
+
+bool Requests::is_open(RequestId id) {
+  const Lock lock = in_flight_.lock();
+  return in_flight_.requests().is_open(id);
+}
+
+Status Requests::wait(RequestId id, Timeout timeout) {
+  Lock lock = in_flight_.lock();
+  RequestTable& table = in_flight_.requests();
+  if (table[id].unfinished_ops > 0) {
+    const Status status =
+        in_flight_.wait(lock, timeout, [id](const PendingOp& pending) { return pending.request == id; });
+    if (status == FERRY_ERR_EXPELLED) abandon(lock, id);
+    if (status != FERRY_OK) return status;
+  }
+  const Request finished = table[id];
+  table.close(id);
+  if (finished.old != nullptr && is_done(finished.status)) *finished.old = finished.value;
+  return finished.status;
+}
+
+bool Requests::is_complete(RequestId id) {
+  const Lock lock = in_flight_.lock();
+  const Request& request = in_flight_.requests()[id];
+  if (request.unfinished_ops > 0) in_flight_.poll();
+  return request.unfinished_ops == 0;
+}
+
+void Requests::withhold_old(RequestId id) {
+  const Lock lock = in_flight_.lock();
+  for (PendingOp* pending : in_flight_.ops())
+    if (pending->request == id) in_flight_.requests()[id].old = std::exchange(pending->old, nullptr);
+}
+
+void Requests::abandon(RequestId id) {
+  const Lock lock = in_flight_.lock();
+  if (in_flight_.requests().is_open(id)) abandon(lock, id);
+}
+
+void Requests::abandon(const Lock&, RequestId id) {
+  for (PendingOp* pending : in_flight_.ops()) {
+    if (pending->request != id) continue;
+    Op& op = *pending->op;
+    // The agent has never heard of an op that a transport still had, so nobody else would finish it.
+    if (pending->transport != nullptr && pending->transport->cancel(op)) op.state = Op::done;
+    if (pending->kind == PendingOp::Kind::get_in_place && !op.is_done())
+      buffers_.withdraw(pending->rows[0].local, pending->rows[0].remote.bytes);
+    pending->request = RequestId::none;
+    pending->old = nullptr;
+    pending->rows.clear();
+  }
+  in_flight_.requests().close(id);
+}
+
+Status Requests::wait_for_gets(SegmentId segment, Timeout timeout) {
+  Lock lock = in_flight_.lock();
+  return in_flight_.wait(lock, timeout, [segment](const PendingOp& pending) {
+    return pending.is_get() && pending.request != RequestId::none && pending.op->action.segment == segment;
+  });
+}
+
+}  // namespace ferry

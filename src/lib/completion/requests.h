@@ -1,0 +1,35 @@
+// Waiting for, testing and giving up requests. Thread-safe, but a request belongs to one thread at a time.
+#pragma once
+
+#include "lib/completion/in_flight.h"
+#include "lib/node/buffers.h"
+
+namespace ferry {
+
+class Requests {
+ public:
+  Requests(InFlight& in_flight, Buffers& buffers) : in_flight_(in_flight), buffers_(buffers) {}
+
+  RequestId open();
+  bool is_open(RequestId id);
+
+  // These three need an open request.
+  // Unless it times out, this closes the request and gives the worst status of its ops.
+  Status wait(RequestId id, Timeout timeout);
+  bool is_complete(RequestId id);
+  // From now on only `wait` stores the old value of this atomic, so a caller that never waits may free that memory.
+  void withhold_old(RequestId id);
+
+  // Closes the request if it is open. Its ops go on, but touch none of the caller's memory.
+  void abandon(RequestId id);
+  // Waits for the gets from that segment whose data somebody still wants. Their requests stay open.
+  Status wait_for_gets(SegmentId segment, Timeout timeout);
+
+ private:
+  void abandon(const Lock& held, RequestId id);
+
+  InFlight& in_flight_;
+  Buffers& buffers_;
+};
+
+}  // namespace ferry

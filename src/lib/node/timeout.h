@@ -1,0 +1,35 @@
+// Counts how long a wait has gone without progress. Time for which this process was itself stopped does not count.
+#pragma once
+
+#include "lib/node/attachment.h"
+
+namespace ferry {
+
+class Timeout {
+ public:
+  static constexpr Duration kSlice = 50ms;  // No sleep is longer, so a far longer gap means that we were stopped.
+
+  explicit Timeout(Duration limit) : limit_(limit) {}
+  static Timeout usual(const Attachment& attachment) { return Timeout(attachment.settings().timeout); }
+  static Timeout never() { return Timeout(Duration::max()); }
+
+  void restart() { waited_ = {}; }
+  Duration limit() const { return limit_; }
+  Duration waited() const { return waited_; }
+  Duration slice() const { return std::min(kSlice, limit_ - waited_); }
+  // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
+  Status check(const Attachment& attachment);
+
+ private:
+  Duration limit_, waited_{};
+  Duration since_agent_seen_{};
+  Instant last_check_ = kNever;
+};
+
+// For a wait before acceptance, or for a blocking get. Nothing is left under way when those time out.
+inline Status refuse_if_timed_out(Status status, const Attachment& attachment, ShardId shard) {
+  if (status != FERRY_ERR_TIMEOUT) return status;
+  return explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment.describe(shard));
+}
+
+}  // namespace ferry

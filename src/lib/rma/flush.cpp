@@ -1,0 +1,43 @@
+#include "lib/rma/flush.h"
+
+namespace ferry {
+
+Status Flusher::flush(std::optional<Rank> target) {
+  Lock lock = in_flight_.lock();
+  if (!backlog_.is_empty()) {
+    // What is in flight comes first, or the time spent on one shard's backlog would not count for another's silence.
+    if (const Status status = wait_for_writes(lock, target)) return status;
+    lock.unlock();
+    const Status status = backlog_.drain(target);
+    if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
+    if (status != FERRY_OK) return status;
+    lock.lock();
+  }
+  if (const Status status = wait_for_writes(lock, target)) return status;
+  return in_flight_.write_errors().take(target, attachment_);
+}
+
+Status Flusher::flush_and_check_mirrors(std::optional<Rank> target) {
+  const Status status = flush(target);
+  if (status != FERRY_OK || !writer_.has_written_mirrored_memory()) return status;
+  const NodeMemory& memory = attachment_.memory();
+  const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
+  return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
+}
+
+void Flusher::report_later(ShardId shard, Status status) {
+  const Lock lock = in_flight_.lock();
+  in_flight_.write_errors().add(shard, status);
+}
+
+// Writes that other threads issue meanwhile are not awaited, or a flush might never end.
+Status Flusher::wait_for_writes(Lock& lock, std::optional<Rank> target) {
+  if (!in_flight_.may_have_writes()) return FERRY_OK;
+  const std::uint64_t last = in_flight_.last_serial();
+  return in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
+    const bool covered = !target || owner_of(pending.destination) == *target;
+    return pending.is_write() && covered && pending.serial <= last;
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,60 @@
+// Gets: cuts each into pieces, and sends every piece by the route that route_of_get names.
+// Thread-safe. Arguments have been checked.
+#pragma once
+
+#include "lib/completion/requests.h"
+#include "lib/rma/backlog.h"
+#include "lib/rma/route.h"
+#include "lib/routes/routes.h"
+
+namespace ferry {
+
+class Reader {
+ public:
+  Reader(const Attachment& attachment, Buffers& buffers, InFlight& in_flight, Requests& requests, Routes& routes,
+         Backlog& backlog)
+      : attachment_(attachment),
+        buffers_(buffers),
+        in_flight_(in_flight),
+        requests_(requests),
+        routes_(routes),
+        backlog_(backlog) {}
+
+  // The commonest case, in a few dozen instructions and without a lock: one run, which is in this node's memory.
+  // If this returns false, `get` starts from the beginning.
+  [[gnu::always_inline]] bool try_get(const Target& target, const Rows& rows) {
+    const Piece piece(rows);
+    DirectPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
+    const GetFacts facts{.served_here = bool(path), .behind_unapplied_write = may_have_unapplied_writes()};
+    if (route_of_get(facts) != GetRoute::shared_memory) return false;
+    if (attachment_.is_lost(target.shard) || rows.may_overlap(path.base())) return false;
+    return SharedMemoryRoute::try_get(path, *target.segment, piece);
+  }
+
+  // If `request` is null, this waits. Otherwise it is set to what remains to be waited for, if anything.
+  Status get(const Target& target, const Patch& patch, RequestId* request);
+
+  // The path to the target's first `reach` bytes, if a get of them would go through shared memory.
+  std::optional<DirectPath> path_for_access(const Target& target, std::uint64_t reach);
+
+ private:
+  bool may_have_unapplied_writes() const { return !backlog_.is_empty() || in_flight_.may_have_relayed_writes(); }
+  GetFacts local_facts(const Target& target, const DirectPath& path);
+
+  // These open `request` when they first leave something in flight.
+  Status get_piece(const Target& target, const Piece& piece, RequestId& request);
+  Status get_by_lines(const Target& target, const Piece& piece, RequestId& request);
+  Status get_from_line(const Target& target, const Piece& piece, RequestId& request);
+  // Sends an op for the piece, or for all of `line` if there is one.
+  Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request);
+  void send(PendingOp& pending, PendingOp::Kind kind, RequestId request);
+
+  const Attachment& attachment_;
+  Buffers& buffers_;
+  InFlight& in_flight_;
+  Requests& requests_;
+  Routes& routes_;
+  Backlog& backlog_;
+};
+
+}  // namespace ferry

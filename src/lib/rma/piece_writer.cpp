@@ -1,0 +1,121 @@
+#include "lib/rma/piece_writer.h"
+
+#include "base/checksum.h"
+#include "memory/arithmetic.h"
+
+namespace ferry {
+namespace {
+
+// From here on the caller's buffer is not needed, and the scale is part of the data.
+void fill_payload(std::byte* payload, const Action& action, const Write& write, const Piece& piece) {
+  piece.store_runs(payload);
+  std::byte* data = payload + action.data_offset();
+  piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
+    if (write.scale)
+      scale_elements(ferry_type(action.type), write.scale->data(), data, from, bytes);
+    else
+      std::memcpy(data, from, bytes);
+    data += bytes;
+  });
+}
+
+}  // namespace
+
+Status PieceWriter::write(const Write& write, const Piece& piece) {
+  const Action action = piece.describe(write.model);
+  Lock lock = in_flight_.lock();
+  if (const Status status = wait_for_other_shard(lock, write.shard)) return status;
+  DirectPath path = routes_.shared_memory.path_to(write.shard, action.segment, piece.reach());
+  // Programs load unmirrored memory of their own node through pointers, right after writing to it. So such a write is
+  // applied before this returns, even when the agent has to make it because a stalled rank holds its stripe.
+  const bool at_once = path && !path.is_logged();
+  if (at_once) {
+    if (const Status status = wait_for_writes(lock, write.shard)) return status;
+  }
+  if (needs_no_op(path, write.shard, action)) {
+    lock.unlock();
+    if (const auto status = routes_.shared_memory.write(path, write, piece)) return *status;
+    lock.lock();
+  }
+
+  PendingOp* pending;
+  const Timeout timeout = Timeout::usual(attachment_);
+  if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
+    return status;
+  pending->destination = write.destination;
+  pending->op->action = action;
+  fill_payload(pending->buffer, action, write, piece);
+  pending->op->checksum = checksum_of({pending->buffer, action.payload_bytes()});
+  send(*pending, RequestId::none);
+  try {
+    if (at_once) (void)wait_for_writes(lock, write.shard);
+  } catch (const std::bad_alloc&) {
+    // The piece is accepted, so no trouble here may look like a refusal. A delay is for a flush to report.
+  }
+  return FERRY_OK;
+}
+
+Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old,
+                           RequestId& request) {
+  Lock lock = in_flight_.lock();
+  if (const Status status = wait_for_other_shard(lock, shard)) return status;
+  DirectPath path = routes_.shared_memory.path_to(shard, action.segment, action.offset + action.bytes);
+  if (needs_no_op(path, shard, action)) {
+    lock.unlock();
+    if (const auto status = routes_.shared_memory.atomic(path, shard, action, operands, old)) return *status;
+    lock.lock();
+  }
+
+  PendingOp* pending;
+  if (const Status status = in_flight_.reserve(lock, shard, sizeof operands, Timeout::usual(attachment_), pending))
+    return status;
+  pending->old = old;
+  pending->op->action = action;
+  std::memcpy(pending->buffer, &operands, sizeof operands);
+  request = in_flight_.requests().open();
+  send(*pending, request);
+  return FERRY_OK;
+}
+
+// Writes to one target apply in the order issued. But a target has two shards, mirrored and unmirrored, and the agent
+// keeps order only within a shard. So a write to one waits until the earlier writes to the other are finished.
+Status PieceWriter::wait_for_other_shard(Lock& lock, ShardId shard) {
+  return wait_for_writes(lock, shard_of(owner_of(shard), !is_pinned(shard)));
+}
+
+Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
+  if (!in_flight_.has_writes(shard)) return FERRY_OK;
+  const std::uint64_t last = in_flight_.last_serial();
+  const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
+    return pending.is_write() && pending.slot.shard == shard && pending.serial <= last;
+  });
+  return refuse_if_timed_out(status, attachment_, shard);
+}
+
+WriteRoute PieceWriter::route(const DirectPath& path, ShardId shard, const Action& action) {
+  if (!path) return route_of_write({.served_here = false});
+  return route_of_write({
+      .served_here = true,
+      .logged = path.is_logged(),
+      .log_open = !path.gate().log.is_closed(),
+      .behind_unapplied_write = in_flight_.has_relayed_writes(shard),
+      .repeats_last_write = action.has(Action::mergeable) && in_flight_.last_write_is(shard, action),
+  });
+}
+
+// A logged write always needs an op, and finding one may take long. Its route is therefore asked for only afterwards.
+bool PieceWriter::needs_no_op(const DirectPath& path, ShardId shard, const Action& action) {
+  return !path.is_logged() && route(path, shard, action) == WriteRoute::shared_memory;
+}
+
+void PieceWriter::send(PendingOp& pending, RequestId request) {
+  const ShardId shard = pending.slot.shard;
+  const Action& action = pending.op->action;
+  const std::uint64_t reach = reach_of(action, {pending.buffer, action.payload_bytes()});
+  DirectPath path = routes_.shared_memory.path_to(shard, action.segment, reach);
+  const bool apply_here = route(path, shard, action) == WriteRoute::shared_memory_logged;
+  if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
+  routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
+}
+
+}  // namespace ferry

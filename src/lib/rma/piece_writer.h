@@ -1,0 +1,33 @@
+// Sends one piece of a write, or one atomic, by the route that route_of_write names. Thread-safe.
+//
+// A piece is accepted whole or not at all. Any status but FERRY_OK means that nothing of it was, or will be, applied.
+#pragma once
+
+#include "lib/rma/route.h"
+#include "lib/routes/routes.h"
+
+namespace ferry {
+
+class PieceWriter {
+ public:
+  PieceWriter(const Attachment& attachment, InFlight& in_flight, Routes& routes)
+      : attachment_(attachment), in_flight_(in_flight), routes_(routes) {}
+
+  Status write(const Write& write, const Piece& piece);
+  // Sets `request` if the old value is still to come.
+  Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request);
+
+ private:
+  // These need InFlight's lock.
+  Status wait_for_other_shard(Lock& lock, ShardId shard);
+  Status wait_for_writes(Lock& lock, ShardId shard);
+  WriteRoute route(const DirectPath& path, ShardId shard, const Action& action);
+  bool needs_no_op(const DirectPath& path, ShardId shard, const Action& action);
+  void send(PendingOp& pending, RequestId request);
+
+  const Attachment& attachment_;
+  InFlight& in_flight_;
+  Routes& routes_;
+};
+
+}  // namespace ferry

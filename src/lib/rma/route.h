@@ -1,0 +1,51 @@
+// The one place that decides how an operation travels. Facts go in and a route comes out; the simulator asks too.
+// Each route has a file of its name in lib/routes, and docs/architecture.md has them as a table.
+//
+// Every default is the cautious value, so a caller may leave out a fact that would be dear to learn. A route can still
+// fail to take the operation, as when a gate closes or the cache misses. The caller then asks again without the fact
+// that opened that route. The agent takes everything.
+#pragma once
+
+namespace ferry {
+
+enum class GetRoute { shared_memory, cache, own_socket, via_agent };
+
+struct GetFacts {
+  bool sealed = false;
+  bool served_here = false;  // This node is the shard's primary, and its gate is open.
+  bool cacheable = false;    // It can be cut into parts that each lie within one line of the cache.
+  bool socket_pays = false;  // The job is small, and this is not one of a window of small gets.
+  // About this rank's own earlier writes to the shard, which the get must see.
+  bool behind_unapplied_write = true;   // One is with the agent, or in the backlog.
+  bool behind_unfinished_write = true;  // That, or one is applied and waits for the mirror.
+};
+
+// Sealing begins with a fence and bars further writes, so a sealed get has none to see.
+// Otherwise only the agent can keep a get behind a write, since only it knows how far the write has come.
+constexpr GetRoute route_of_get(const GetFacts& get) {
+  if (get.served_here && (get.sealed || !get.behind_unapplied_write)) return GetRoute::shared_memory;
+  if (get.sealed && get.cacheable) return GetRoute::cache;
+  if (get.socket_pays && (get.sealed || !get.behind_unfinished_write)) return GetRoute::own_socket;
+  return GetRoute::via_agent;
+}
+
+enum class WriteRoute { shared_memory, shared_memory_logged, via_agent };
+
+// For puts, accumulates and atomics.
+struct WriteFacts {
+  bool served_here = false;
+  bool logged = true;     // The shard has a mirror or is waiting for one, so each write must be in its log.
+  bool log_open = false;  // The lane closes it while any rank of this node has a relayed write that is not applied.
+  bool behind_unapplied_write = true;  // An earlier write of this rank to the shard is with the agent.
+  bool repeats_last_write = false;     // A mergeable accumulate, just like this rank's last, which is still in flight.
+};
+
+constexpr WriteRoute route_of_write(const WriteFacts& write) {
+  if (!write.served_here || write.behind_unapplied_write) return WriteRoute::via_agent;
+  if (!write.logged) return WriteRoute::shared_memory;
+  // The agent adds repeated sums together, and the mirror then hears of them once.
+  if (!write.log_open || write.repeats_last_write) return WriteRoute::via_agent;
+  return WriteRoute::shared_memory_logged;
+}
+
+}  // namespace ferry

@@ -1,0 +1,58 @@
+// Puts, accumulates and atomics, as whole calls. Thread-safe. Arguments have been checked.
+#pragma once
+
+#include "lib/rma/backlog.h"
+#include "lib/rma/piece_writer.h"
+
+namespace ferry {
+
+Write describe_put(const Target& target);
+Write describe_accumulate(const Target& target, ferry_type type, const void* scale, const Settings& settings);
+
+class Writer {
+ public:
+  Writer(const Attachment& attachment, PieceWriter& pieces, Backlog& backlog)
+      : attachment_(attachment), pieces_(pieces), backlog_(backlog) {}
+
+  // Both return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is in the backlog.
+  Status write(const Write& write, const Patch& patch);
+  Status put(const Target& target, const Patch& patch) { return write(describe_put(target), patch); }
+  // Never waits for the old value: that is the caller's to do, if `request` is set.
+  Status atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
+                RequestId& request);
+
+  bool has_written_mirrored_memory() const { return has_written_mirrored_memory_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class PiecewiseWrite;
+  Status admit(ShardId shard);
+
+  const Attachment& attachment_;
+  PieceWriter& pieces_;
+  Backlog& backlog_;
+  std::atomic<bool> has_written_mirrored_memory_ = false;
+};
+
+// Makes one write out of many pieces: once the first is accepted all are, if need be into the backlog.
+// A stage above may cut the patch's pieces further, and change where each goes.
+class PiecewiseWrite {
+ public:
+  PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch);  // Throws std::bad_alloc.
+
+  // Returns false once the write is refused or has failed. Further pieces are then of no use.
+  bool add(const Write& write, const Piece& piece);
+  Status status() const;
+
+  // A call may wait for one timeout in all. After that no piece waits, and a stage above must not either.
+  bool may_wait() const { return status_ == FERRY_OK; }
+  void time_out(const char* reason) { status_ = explain(FERRY_ERR_UNREACHABLE, reason); }
+
+ private:
+  Writer& writer_;
+  const ShardId destination_;
+  Status status_;  // Of the first piece that could not be issued. No later one is tried.
+  bool any_accepted_ = false, any_deferred_ = false;
+  std::optional<Backlog::Reservation> reservation_;
+};
+
+}  // namespace ferry

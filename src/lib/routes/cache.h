@@ -1,0 +1,31 @@
+// The route for sealed memory on other nodes: the node's cache (memory/cache.h). Thread-safe.
+//
+// A miss takes another route. If the cache wants the line, that get asks for all of it and names this as its handler.
+#pragma once
+
+#include "lib/completion/pending_op.h"
+#include "lib/node/attachment.h"
+#include "lib/node/segment.h"
+#include "memory/cache.h"
+
+namespace ferry {
+
+class CacheRoute final : public GetHandler {
+ public:
+  CacheRoute(const Attachment& attachment, const SegmentTable& segments);
+
+  void grow() { cache_.grow(); }
+
+  // These two are for a piece that lies within one line. After a miss, the caller's rows may hold anything.
+  bool get(const Target& target, const Piece& piece);
+  // The range of the piece's line, if the cache would keep it.
+  std::optional<Run> line_to_fetch(const Target& target, const Piece& piece) const;
+
+ private:
+  void on_data(const Op& op, Bytes line, const Piece& wanted) override;
+
+  const Attachment& attachment_;
+  Cache cache_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,96 @@
+#include "lib/routes/shared_memory.h"
+
+#include "lib/routes/stripe_locks.h"
+#include "memory/arithmetic.h"
+
+namespace ferry {
+namespace {
+
+// Returns false if an exact sum left its range.
+bool add_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes) {
+  if (!write.scale) return add_elements(write.model, to, from, bytes);
+  alignas(64) std::byte scaled[4 * KiB];
+  bool in_range = true;
+  for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
+    const std::size_t part = std::min(bytes - at, sizeof scaled);
+    scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, from + at, part);
+    in_range &= add_elements(write.model, to + at, scaled, part);
+  }
+  return in_range;
+}
+
+}  // namespace
+
+std::optional<Status> SharedMemoryRoute::get(DirectPath& path, const Target& target, const Piece& piece) const {
+  const Segment& segment = *target.segment;
+  if (try_get(path, segment, piece)) return FERRY_OK;
+  // With a log, only the agent knows when the bytes are durable. Without, they need only be found at rest.
+  if (path.is_logged()) return std::nullopt;
+  bool locked;
+  if (const Status status =
+          lock_or_wait(attachment_, path, target.shard, piece.stripes(segment.id), piece.range(segment.id), locked))
+    return status;
+  if (!locked) return std::nullopt;
+  const bool read = try_get(path, segment, piece);
+  path.unlock();
+  if (!read) return std::nullopt;
+  return FERRY_OK;
+}
+
+std::optional<Status> SharedMemoryRoute::write(DirectPath& path, const Write& write, const Piece& piece) const {
+  const SegmentId segment = write.model.segment;
+  const ByteRange range = piece.range(segment);
+  bool locked;
+  if (const Status status = lock_or_wait(attachment_, path, write.shard, piece.stripes(segment), range, locked))
+    return status;
+  if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
+
+  bool in_range = true;
+  piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
+    std::byte* to = path.base() + offset;
+    if (write.model.verb == Verb::accumulate)
+      in_range &= add_row(write, to, from, bytes);
+    else if (to != from)  // They are equal at the end of an access in place.
+      std::memmove(to, from, bytes);
+  });
+  path.end_write();
+
+  if (!in_range) {
+    const Lock lock = in_flight_.lock();
+    in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
+  }
+  return FERRY_OK;
+}
+
+std::optional<Status> SharedMemoryRoute::atomic(DirectPath& path, ShardId shard, const Action& action,
+                                                AtomicOperands operands, std::int64_t* old) const {
+  const ByteRange range = range_of(action, {});
+  bool locked;
+  if (const Status status = lock_or_wait(attachment_, path, shard, stripes_of(action, {}), range, locked))
+    return status;
+  if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
+  const Result result = apply(action, bytes_of(operands), path.base());
+  path.end_write();
+  if (old != nullptr) *old = result.value;
+  return FERRY_OK;
+}
+
+// This does not wait for stripes, since the agent can do that while the rank goes on.
+bool SharedMemoryRoute::write_logged(DirectPath& path, PendingOp& pending, RequestId request) const {
+  Op& op = *pending.op;
+  const Action action = op.action;
+  const Bytes payload(pending.buffer, action.payload_bytes());
+  if (!try_lock_briefly(path, stripes_of(action, payload))) return false;
+  // The op is the agent's once it is in the log, so its result must be there before.
+  if (is_atomic(action.verb)) op.result.value = old_value(action, path.base());
+  if (action.has(Action::exact)) op.result.value = PendingOp::kAppliedHere;
+  if (!path.begin_logged_write(op)) return false;
+  const Result result = apply(action, payload, path.base());
+  path.end_write();
+  attachment_.ring(attachment_.channel_of(pending.slot.shard));
+  pending.local_warning = Status(result.status);
+  in_flight_.track(pending, PendingOp::Kind::logged_write, request);
+  return true;
+}
+
+}  // namespace ferry

@@ -1,0 +1,47 @@
+// The route for a shard that this node serves: the rank loads and stores by itself, by the rules of memory/direct.h.
+//
+// Any attempt may find that the gate has closed or that somebody is in the way. It has then changed nothing in the
+// shard, and says so with false or an empty status. The caller takes another route.
+#pragma once
+
+#include "lib/completion/in_flight.h"
+#include "lib/node/segment.h"
+#include "lib/write_spec.h"
+#include "memory/direct.h"
+
+namespace ferry {
+
+class SharedMemoryRoute {
+ public:
+  SharedMemoryRoute(const Attachment& attachment, InFlight& in_flight)
+      : attachment_(attachment), in_flight_(in_flight) {}
+
+  // Empty unless this node serves the shard.
+  DirectPath path_to(ShardId shard, SegmentId segment, std::uint64_t reach) const {
+    return DirectPath(attachment_.memory(), shard, segment, reach, attachment_.seat());
+  }
+
+  // One attempt, without any lock. If it fails, the caller's rows may hold anything.
+  static bool try_get(DirectPath& path, const Segment& segment, const Piece& piece) {
+    if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
+    const sanitizer::OptimisticReads optimistic;
+    piece.copy_from(path.base(), 0);
+    return path.end_read() && path.may_trust(Clock::now);
+  }
+
+  // These three may wait for stripes, so InFlight's lock must not be held. The writes are for a shard without a log:
+  // they need no op, and are complete when they return.
+  std::optional<Status> get(DirectPath& path, const Target& target, const Piece& piece) const;
+  std::optional<Status> write(DirectPath& path, const Write& write, const Piece& piece) const;
+  std::optional<Status> atomic(DirectPath& path, ShardId shard, const Action& action, AtomicOperands operands,
+                               std::int64_t* old) const;
+
+  // Applies a reserved and filled op, puts it into the shard's log, and tracks it. The lock must be held.
+  bool write_logged(DirectPath& path, PendingOp& pending, RequestId request) const;
+
+ private:
+  const Attachment& attachment_;
+  InFlight& in_flight_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+#include "lib/routes/via_agent.h"
+
+namespace ferry {
+
+void AgentRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const {
+  attachment_.submit(*pending.op, attachment_.channel_of(pending.slot.shard));
+  in_flight_.track(pending, kind, request);
+}
+
+Status AgentRoute::send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout) const {
+  Lock lock = in_flight_.lock();
+  PendingOp* pending;
+  if (const Status status = in_flight_.reserve(lock, shard, 0, timeout, pending)) return status;
+  pending->op->action = action;
+  send(*pending, PendingOp::Kind::control, request);
+  return FERRY_OK;
+}
+
+Status AgentRoute::send_collective(std::initializer_list<MutableBytes> parts, RequestId& request) const {
+  std::size_t bytes = 0;
+  for (const MutableBytes part : parts) bytes += part.size();
+
+  Lock lock = in_flight_.lock();
+  PendingOp* pending;
+  const ShardId own = shard_of(attachment_.rank(), true);  // Only to say whose share of the pool it takes.
+  if (const Status status = in_flight_.reserve(lock, own, bytes, Timeout::never(), pending)) return status;
+  std::byte* payload = pending->buffer;
+  for (const MutableBytes part : parts) {
+    if (part.empty()) continue;
+    payload = std::ranges::copy(part, payload).out;
+    pending->rows.push_back({{0, 0, std::uint32_t(part.size()), 1}, part.data(), 0});
+  }
+  Op& op = *pending->op;
+  op.action = {.bytes = std::uint32_t(bytes)};
+  op.landing = op.payload;
+  request = in_flight_.requests().open();
+  attachment_.submit(op, NodeHeader::kConductor);
+  in_flight_.track(*pending, PendingOp::Kind::collective, request);
+  return FERRY_OK;
+}
+
+}  // namespace ferry

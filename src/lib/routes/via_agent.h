@@ -1,0 +1,31 @@
+// The route that is always open: the op goes into an inbox of this node's agent, which sees it through.
+//
+// One rank's ops for one shard all go to the same lane, which keeps their order. The agent retries, follows a shard
+// that moves, and waits for stripes and mirrors, so every other route falls back on this one.
+#pragma once
+
+#include <initializer_list>
+
+#include "lib/completion/in_flight.h"
+
+namespace ferry {
+
+class AgentRoute {
+ public:
+  AgentRoute(const Attachment& attachment, InFlight& in_flight) : attachment_(attachment), in_flight_(in_flight) {}
+
+  // Hands over a reserved and filled op, and tracks it. InFlight's lock must be held.
+  void send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const;
+
+  // These two take the lock themselves.
+  // Defines, reserves or drops a segment. The timeout is for finding a free op.
+  Status send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout = Timeout::never()) const;
+  // Sends `parts`, joined, to the conductor. When the new request completes, they hold the outcome of the round.
+  Status send_collective(std::initializer_list<MutableBytes> parts, RequestId& request) const;
+
+ private:
+  const Attachment& attachment_;
+  InFlight& in_flight_;
+};
+
+}  // namespace ferry
