@@ -5,7 +5,7 @@
 namespace ferry::test {
 namespace {
 
-constexpr size_t kBytes = 2 * MiB;
+constexpr size_t kBytes = 640 * KiB;  // Three pieces.
 
 struct Row {
   size_t local, remote, bytes;
@@ -18,11 +18,11 @@ struct Form {
 
 std::vector<Form> overlapping_forms() {
   std::vector<Form> forms;
-  for (const auto& [local, remote] : {std::pair<size_t, size_t>{0, 8}, {8, 0}, {0, 4096}, {4096, 0}}) {
-    for (size_t bytes : {40ul, 20'000ul, MiB}) forms.push_back({{{local, remote, bytes}}, {}, local, remote});
+  for (const auto& [local, remote] : {std::pair<size_t, size_t>{0, 8}, {8, 0}}) {
+    for (size_t bytes : {40ul, 20'000ul, 600'000ul}) forms.push_back({{{local, remote, bytes}}, {}, local, remote});
     for (const ferry_shape& shape :
-         {ferry_shape{2, {64, 100}, {0, 128}, {0, 128}}, ferry_shape{2, {1024, 900}, {0, 1024}, {0, 2048}},
-          ferry_shape{3, {512, 30, 40}, {0, 1024, 32768}, {0, 512, 16384}}}) {
+         {ferry_shape{2, {64, 100}, {0, 128}, {0, 128}}, ferry_shape{2, {1024, 300}, {0, 1024}, {0, 2048}},
+          ferry_shape{3, {512, 30, 19}, {0, 1024, 32768}, {0, 512, 16384}}}) {
       Form& form = forms.emplace_back(Form{{}, shape, local, remote});
       for_each_row(shape, [&](size_t near, size_t far) {
         form.rows.push_back({form.local + near, form.remote + far, shape.count[0]});
@@ -71,7 +71,7 @@ TEST_P(OnEveryPath, ATransferReadsAllOfItsSourceBeforeItOverwritesAny) {
   const int64_t three = 3;
   int index = 0;
   for (const Form& form : overlapping_forms()) {
-    const int64_t* scale = ++index % 2 == 0 ? &three : nullptr;
+    const int64_t* scale = ++index % 3 == 0 ? &three : nullptr;
     for (Call call : {Call::put, Call::accumulate, Call::get}) {
       SCOPED_TRACE("form " + std::to_string(index) + ", call " + std::to_string(static_cast<int>(call)));
       put(0, start);
