@@ -5,7 +5,7 @@ target_link_libraries(resets PRIVATE ${CMAKE_DL_LIBS})
 
 add_executable(faults_test cluster.cpp job.cpp load.cpp steps.cpp connections.cpp crashes.cpp halcyon.cpp
                direct_gets.cpp groups.cpp overlaps.cpp phases.cpp returns.cpp room.cpp stopped_holders.cpp timeouts.cpp unlaunched.cpp
-               writes_without_memory.cpp)
+               writes_without_memory.cpp unprotected_unlock.cpp)
 target_sources(faults_test PRIVATE damage.cpp)
 target_include_directories(faults_test PRIVATE ..)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"

@@ -37,7 +37,7 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
 
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
-  const Status fenced = rma_.flusher.flush(std::nullopt);
+  const Status fenced = rma_.flusher.flush_and_check_mirrors(std::nullopt);
   Claim& mine = claim(key);
   const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
   if (fenced == FERRY_ERR_TIMEOUT && !under_way)
