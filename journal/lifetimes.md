@@ -15,7 +15,7 @@ group as the proof. `timeout 60 ./program` makes a group of its own, and such a 
 | A pipe that every rank holds | A daemon that closes its descriptors drops the pipe, and keeps the mapping |
 | **A lock on the memory file itself** | Chosen: a descriptor and a mapping both keep it, so it is held exactly while the memory can be read |
 
-The library needed no change (`memory/witness.h`). From killing a plain node to the end of a fence on its memory took
+The library needed no change (`memory/node/witness.h`). From killing a plain node to the end of a fence on its memory took
 5.1 ms (3.0 to 5.7), and 4.1 ms (2.7 to 8.8) before: medians of 15 alternating runs, three nodes on four cores of a busy
 machine. The launcher now closes the file last, so it does that on a thread of its own.
 

@@ -23,7 +23,7 @@ Halcyon on a quiet 32-core EPYC, Zipf, 32 MiB a rank, 2 s; thousands of operatio
 
 The last four rows are `4b5b833` with `sendfile` switched off for the other kinds.
 
-**The rule** (`memory/loan.h`). Only the first sending of a write or a log entry is lent. An acknowledgement then proves that
+**The rule** (`memory/node/loan.h`). Only the first sending of a write or a log entry is lent. An acknowledgement then proves that
 the kernel is done with it, since the receiver had no other way to get it, and that repays the loan. Any other end of a loan
 forfeits the buffer's page: a resend, a new epoch, a lost shard, or simply its destructor. The page's owner hands out no more
 of its buffers, and discards the page once none is in use. The kernel keeps the old page for as long as it has a reader.

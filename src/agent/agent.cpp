@@ -6,7 +6,7 @@
 #include <set>
 
 #include "agent/notices.h"
-#include "memory/witness.h"
+#include "memory/node/witness.h"
 #include "net/descriptor_refusals.h"
 #include "store/embedded.h"
 

@@ -3,7 +3,7 @@
 // `ferry-agent` takes no arguments. Settings come from its environment, and it inherits:
 //   descriptor 3, the lifeline: a stream socket that carries one JSON object a line.
 //       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
-//       from the agent: if it is supervised, an empty line with a descriptor for memory/witness.h. Otherwise
+//       from the agent: if it is supervised, an empty line with a descriptor for memory/node/witness.h. Otherwise
 //                       {"store": {"address": A, "port": P}} once it has joined, since nobody would miss it before.
 //   descriptor 4: a listening SOCK_SEQPACKET Unix socket with an abstract name, on which its ranks arrive.
 // A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "agent/worker.h"
-#include "core/lane.h"
-#include "net/guests.h"
+#include "core/lane/lane.h"
+#include "net/rank_connections.h"
 
 namespace ferry {
 

@@ -9,7 +9,7 @@
 #include <new>
 
 #include "agent/agent.h"
-#include "memory/process_limits.h"
+#include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {

@@ -1,8 +1,8 @@
-// What the agent writes into the node's memory for observers alone (memory/telemetry.h).
+// What the agent writes into the node's memory for observers alone (memory/telemetry/telemetry.h).
 #pragma once
 
-#include "core/view.h"
-#include "memory/node_memory.h"
+#include "core/view/view.h"
+#include "memory/node/node_memory.h"
 #include "net/secret.h"
 
 namespace ferry {

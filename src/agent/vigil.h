@@ -8,7 +8,7 @@
 #include <map>
 
 #include "core/outbox.h"
-#include "core/view.h"
+#include "core/view/view.h"
 #include "net/probe.h"
 
 namespace ferry {

@@ -8,7 +8,7 @@
 
 #include "base/futex.h"
 #include "core/outbox.h"
-#include "memory/node_memory.h"
+#include "memory/node/node_memory.h"
 #include "net/links.h"
 #include "store/event_log.h"
 

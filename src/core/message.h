@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/payload.h"
-#include "memory/action.h"
+#include "memory/ops/action.h"
 
 namespace ferry {
 

@@ -1,9 +1,9 @@
 // All that the protocol core can do to the world. The agent implements it with sockets, and the simulator without.
 #pragma once
 
-#include "core/event.h"
 #include "core/message.h"
-#include "memory/op.h"
+#include "core/view/event.h"
+#include "memory/ops/op.h"
 
 namespace ferry {
 

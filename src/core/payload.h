@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "memory/spool.h"
+#include "memory/node/receive_pool.h"
 
 namespace ferry {
 

@@ -1,7 +1,7 @@
 // The part of Replica that deals with local ranks which stall or die inside it.
 #include <utility>
 
-#include "core/replica.h"
+#include "core/replication/replica.h"
 
 namespace ferry {
 

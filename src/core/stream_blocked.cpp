@@ -1,7 +1,7 @@
 // The part of Stream that deals with requests which a primary has put off.
 #include <utility>
 
-#include "core/stream.h"
+#include "core/lane/stream.h"
 
 namespace ferry {
 

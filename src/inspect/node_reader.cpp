@@ -2,7 +2,7 @@
 
 #include "base/programs.h"
 #include "inspect/processes.h"
-#include "memory/collective_call.h"
+#include "memory/ops/collective_call.h"
 
 namespace ferry::inspect {
 namespace {

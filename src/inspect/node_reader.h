@@ -3,7 +3,7 @@
 #pragma once
 
 #include "inspect/snapshot.h"
-#include "memory/node_memory.h"
+#include "memory/node/node_memory.h"
 
 namespace ferry::inspect {
 

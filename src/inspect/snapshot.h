@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "core/view.h"
-#include "memory/telemetry.h"
+#include "core/view/view.h"
+#include "memory/telemetry/telemetry.h"
 
 namespace ferry::inspect {
 

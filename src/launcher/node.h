@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "agent/config.h"
-#include "core/event.h"
+#include "core/view/event.h"
 #include "launcher/janitor.h"
 #include "launcher/process.h"
-#include "memory/witness.h"
+#include "memory/node/witness.h"
 
 namespace ferry {
 

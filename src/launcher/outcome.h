@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "core/view.h"
+#include "core/view/view.h"
 #include "launcher/launcher.h"
 #include "launcher/process.h"
 

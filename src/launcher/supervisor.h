@@ -3,7 +3,7 @@
 #include <list>
 #include <unordered_map>
 
-#include "core/view.h"
+#include "core/view/view.h"
 #include "launcher/job_store.h"
 #include "launcher/node.h"
 #include "launcher/outcome.h"

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "lib/status.h"
-#include "memory/action.h"
+#include "memory/ops/action.h"
 
 namespace ferry {
 

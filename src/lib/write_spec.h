@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "memory/action.h"
+#include "memory/ops/action.h"
 
 namespace ferry {
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "core/message.h"
-#include "core/view.h"
+#include "core/view/view.h"
 #include "net/handshake.h"
 #include "net/poller.h"
 

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "base/ids.h"
-#include "memory/welcome.h"
+#include "memory/node/welcome.h"
 #include "net/secret.h"
 
 namespace ferry {

@@ -10,8 +10,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "core/view.h"
-#include "memory/node_file.h"
+#include "core/view/view.h"
+#include "memory/node/node_file.h"
 #include "net/decoder.h"
 #include "net/frame.h"
 #include "net/handshake.h"

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "memory/node_file.h"
+#include "memory/node/node_file.h"
 
 namespace ferry {
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/clock.h"
-#include "core/event.h"
+#include "core/view/event.h"
 
 namespace ferry {
 

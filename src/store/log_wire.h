@@ -12,7 +12,7 @@
 
 #include "base/checksum.h"
 #include "base/fd.h"
-#include "core/event.h"
+#include "core/view/event.h"
 #include "net/secret.h"
 
 namespace ferry::log_wire {

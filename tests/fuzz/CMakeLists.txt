@@ -19,7 +19,7 @@ add_compile_options(-O1 -gline-tables-only -fsanitize=address,undefined,fuzzer-n
 add_link_options(-fsanitize=address,undefined,fuzzer)
 include_directories(${root}/src ${root}/include ${root}/tests)
 
-file(GLOB shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp)
+file(GLOB_RECURSE shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp)
 list(FILTER shipped EXCLUDE REGEX "/pages.cpp$")
 add_library(core OBJECT ${shipped} ${root}/src/base/checksum.cpp ${root}/src/net/decoder.cpp input.cpp)
 add_library(victim OBJECT ../sim/pages.cpp victim.cpp)
@@ -42,6 +42,6 @@ endforeach()
 
 # These have a real file as the node's memory.
 foreach(target links lifeline)
-  add_executable(${target} ${target}.cpp ${root}/src/memory/pages.cpp)
+  add_executable(${target} ${target}.cpp ${root}/src/memory/pages/pages.cpp)
   target_link_libraries(${target} PRIVATE core shell)
 endforeach()

@@ -1,5 +1,5 @@
 // What a lane reads from ranks of other nodes on their own connections, which they may leave unread or hang up.
-#include "net/guests.h"
+#include "net/rank_connections.h"
 
 #include <sys/socket.h>
 

@@ -1,6 +1,6 @@
 // What an agent reads on its ranks' socket: greetings, requests to dial, stray bytes and descriptors.
 // A seat is given out once and left once, and only its holder may ask for anything.
-#include "agent/reception.h"
+#include "agent/rank_listener.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/un.h>

@@ -4,8 +4,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "core/conductor.h"
-#include "core/lane.h"
+#include "core/conductor/conductor.h"
+#include "core/lane/lane.h"
 #include "sim/pages.h"
 
 namespace ferry::fuzz {

@@ -7,7 +7,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
-#include "memory/spool.h"
+#include "memory/node/receive_pool.h"
 #include "net/send_queue.h"
 #include "net/socket.h"
 

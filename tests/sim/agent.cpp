@@ -1,6 +1,6 @@
 #include "sim/agent.h"
 
-#include "memory/cache.h"
+#include "memory/node/cache.h"
 #include "sim/describe.h"
 
 namespace ferry::sim {

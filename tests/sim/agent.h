@@ -1,8 +1,8 @@
 // One life of one node's agent: the shipped Conductor and Lanes, in a shell that has no sockets, threads or clock.
 #pragma once
 
-#include "core/conductor.h"
-#include "core/lane.h"
+#include "core/conductor/conductor.h"
+#include "core/lane/lane.h"
 #include "sim/network.h"
 #include "sim/pages.h"
 #include "sim/store.h"

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "core/lane_context.h"
+#include "core/lane/lane_context.h"
 
 namespace ferry::sim {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "core/message.h"
-#include "core/view.h"
+#include "core/view/view.h"
 
 namespace ferry::sim {
 

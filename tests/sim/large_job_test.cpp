@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "core/liveness.h"
+#include "core/conductor/liveness.h"
 
 namespace ferry {
 namespace {

@@ -1,10 +1,11 @@
-// The simulator links its own memory/pages.h in place of the kernel's: private memory, and no calls to reserve it.
+// The simulator links its own memory/pages/pages.h in place of the kernel's: private memory, and no calls to reserve
+// it.
 #pragma once
 
 #include <functional>
 
 #include "base/bytes.h"
-#include "memory/pages.h"
+#include "memory/pages/pages.h"
 
 namespace ferry {
 

@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "memory/cache.h"
-#include "memory/direct.h"
+#include "memory/node/cache.h"
+#include "memory/shard/local_path.h"
 #include "sim/agent.h"
 #include "sim/order.h"
 #include "sim/task.h"

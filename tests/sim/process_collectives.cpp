@@ -1,5 +1,5 @@
 // A rank's collectives, and the allocation of segments through them.
-#include "memory/collective_call.h"
+#include "memory/ops/collective_call.h"
 #include "sim/process.h"
 
 namespace ferry::sim {

@@ -1,7 +1,7 @@
 // A rank's puts, gets, accumulates, atomics and direct accesses, on both paths.
 #include "base/checksum.h"
 #include "lib/rma/route.h"
-#include "memory/arithmetic.h"
+#include "memory/ops/arithmetic.h"
 #include "sim/process.h"
 
 namespace ferry::sim {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "core/view.h"
+#include "core/view/view.h"
 #include "sim/config.h"
 #include "sim/world.h"
 

@@ -6,7 +6,7 @@
 #include "base/other_launchers.h"
 #include "base/programs.h"
 #include "lib/api/collective.h"
-#include "memory/process_limits.h"
+#include "memory/pages/process_limits.h"
 
 namespace ferry {
 

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "memory/process_limits.h"
+#include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {

@@ -8,9 +8,9 @@
 #include "base/settings.h"
 #include "lib/startup/bootstrap.h"
 #include "lib/status.h"
-#include "memory/node_memory.h"
-#include "memory/pages.h"
-#include "memory/welcome.h"
+#include "memory/node/node_memory.h"
+#include "memory/node/welcome.h"
+#include "memory/pages/pages.h"
 
 namespace ferry {
 

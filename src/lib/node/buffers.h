@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "lib/node/attachment.h"
-#include "memory/range_set.h"
+#include "memory/pages/range_set.h"
 
 namespace ferry {
 

@@ -1,9 +1,9 @@
-// How a rank tells observers what it does (memory/telemetry.h). Every call is counted, a few are timed, and a wait is
-// written down only when its thread is about to sleep.
+// How a rank tells observers what it does (memory/telemetry/telemetry.h). Every call is counted, a few are timed, and a
+// wait is written down only when its thread is about to sleep.
 #pragma once
 
 #include "lib/status.h"
-#include "memory/node_memory.h"
+#include "memory/node/node_memory.h"
 
 namespace ferry {
 

@@ -1,6 +1,6 @@
 #include "lib/node/op_pool.h"
 
-#include "memory/pages.h"
+#include "memory/pages/pages.h"
 
 namespace ferry {
 namespace {

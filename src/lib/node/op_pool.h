@@ -10,7 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "memory/node_memory.h"
+#include "memory/node/node_memory.h"
 
 namespace ferry {
 

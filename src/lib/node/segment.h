@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "memory/collective_call.h"
+#include "memory/ops/collective_call.h"
 
 namespace ferry {
 

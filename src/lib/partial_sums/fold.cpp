@@ -1,6 +1,6 @@
 #include "lib/partial_sums/fold.h"
 
-#include "memory/arithmetic.h"
+#include "memory/ops/arithmetic.h"
 
 namespace ferry {
 namespace {

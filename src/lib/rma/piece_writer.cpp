@@ -1,7 +1,7 @@
 #include "lib/rma/piece_writer.h"
 
 #include "base/checksum.h"
-#include "memory/arithmetic.h"
+#include "memory/ops/arithmetic.h"
 
 namespace ferry {
 namespace {

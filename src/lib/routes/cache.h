@@ -1,4 +1,4 @@
-// The route for sealed memory on other nodes: the node's cache (memory/cache.h). Thread-safe.
+// The route for sealed memory on other nodes: the node's cache (memory/node/cache.h). Thread-safe.
 //
 // A miss takes another route. If the cache wants the line, that get asks for all of it and names this as its handler.
 #pragma once
@@ -6,7 +6,7 @@
 #include "lib/completion/pending_op.h"
 #include "lib/node/attachment.h"
 #include "lib/node/segment.h"
-#include "memory/cache.h"
+#include "memory/node/cache.h"
 
 namespace ferry {
 

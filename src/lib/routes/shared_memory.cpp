@@ -1,7 +1,7 @@
 #include "lib/routes/shared_memory.h"
 
 #include "lib/routes/stripe_locks.h"
-#include "memory/arithmetic.h"
+#include "memory/ops/arithmetic.h"
 
 namespace ferry {
 namespace {

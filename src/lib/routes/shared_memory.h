@@ -1,4 +1,5 @@
-// The route for a shard that this node serves: the rank loads and stores by itself, by the rules of memory/direct.h.
+// The route for a shard that this node serves: the rank loads and stores by itself, by the rules of
+// memory/shard/local_path.h.
 //
 // Any attempt may find that the gate has closed or that somebody is in the way. It has then changed nothing in the
 // shard, and says so with false or an empty status. The caller takes another route.
@@ -7,7 +8,7 @@
 #include "lib/completion/in_flight.h"
 #include "lib/node/segment.h"
 #include "lib/write_spec.h"
-#include "memory/direct.h"
+#include "memory/shard/local_path.h"
 
 namespace ferry {
 

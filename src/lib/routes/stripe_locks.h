@@ -6,7 +6,7 @@
 #include "base/spinner.h"
 #include "lib/node/meters.h"
 #include "lib/node/timeout.h"
-#include "memory/direct.h"
+#include "memory/shard/local_path.h"
 
 namespace ferry {
 

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "lib/startup/spawn.h"
-#include "memory/welcome.h"
+#include "memory/node/welcome.h"
 #include "net/local.h"
 #include "net/socket.h"
 

@@ -1,0 +1,59 @@
+// Lets this node's ranks in, and notices when they have gone.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "memory/node/node_memory.h"
+#include "memory/node/welcome.h"
+#include "net/poller.h"
+
+namespace ferry {
+
+class Reception {
+ public:
+  Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
+            std::function<void(std::uint32_t seat)> on_exit, std::function<void(Rank, DialRequest)> on_dial);
+
+  // Ranks wait until this is called, with the descriptors that Welcome lists.
+  void open(std::vector<int> descriptors);
+  // The launcher's word, which counts only for a rank that never came.
+  void report_exit(Rank rank);
+  void answer(Rank rank, DialRequest request, const Fd& connection) const;
+  // Every rank that will ever come has sent its greeting. The others count as having exited.
+  void expect_no_more() { closing_ = true; }
+  void tidy(Instant now);  // Not from a handler, and again by next_poll.
+  Instant next_poll() const { return resume_at_; }
+
+ private:
+  struct Guest {
+    Fd socket, process;  // A pidfd, where there are any: a child of the rank may keep the socket open.
+    std::int64_t seat = -1;
+    Poller::Handler on_socket, on_process;
+  };
+  bool admit();
+  void wait_for_descriptors();
+  void close_doors();
+  void greet(Guest& guest);
+  void welcome(const Guest& guest) const;
+  void see_off(Guest& guest);
+  bool is_local(std::uint64_t rank) const {
+    return rank < layout_.ranks() && layout_.home(Rank(rank)) == memory_.shape().node;
+  }
+
+  Poller& poller_;
+  Fd listener_;
+  NodeMemory memory_;
+  const Layout& layout_;
+  std::function<void(std::uint32_t)> on_exit_;
+  std::function<void(Rank, DialRequest)> on_dial_;
+  Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
+  std::list<Guest> guests_;
+  std::vector<bool> taken_;  // By seat. A rank is let in only once.
+  bool closing_ = false;
+  Instant resume_at_ = kNever;  // Until then the listener is not watched.
+  std::uint32_t failed_tries_ = 0;
+  std::vector<int> descriptors_;
+};
+
+}  // namespace ferry

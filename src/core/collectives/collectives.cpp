@@ -1,0 +1,251 @@
+#include "core/collectives/collectives.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::size_t kFanOut = 8;
+constexpr std::size_t kLargeFrom = 256;  // With less, a message fits the smallest packet that IP must carry.
+
+std::vector<RankRun> read_runs(Bytes bytes) {
+  std::vector<RankRun> runs;
+  for (std::size_t at = 0; at + sizeof(RankRun) <= bytes.size(); at += sizeof(RankRun))
+    runs.push_back(load<RankRun>(&bytes[at]));
+  return runs;
+}
+
+std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
+  std::uint32_t ranks = 0;
+  for (const RankRun& run : runs) ranks += run.count;
+  return ranks;
+}
+
+}  // namespace
+
+void Collectives::enter(Op& op) {
+  const MutableBytes payload = memory_.checked_bytes(op.payload, op.action.bytes);
+  const auto call = payload.size() >= sizeof(CollectiveCall) ? load<CollectiveCall>(payload.data()) : CollectiveCall{};
+  const std::size_t values_at = sizeof call + std::size_t{call.runs} * sizeof(RankRun);
+  if (call.runs == 0 || values_at > payload.size()) {
+    if (op.finish({0, FERRY_ERR_ARGUMENT})) outbox_.wake(op);
+    return;
+  }
+  std::vector<RankRun> members = read_runs(payload.subspan(sizeof call, values_at - sizeof call));
+  const Series id{count_ranks(members) == view_.layout().ranks() ? 0 : era_, call.team};
+  Team& team = teams_[id];
+  if (id.era == 0) whole_job_ = &team;
+  if (team.members.empty()) team.members = std::move(members);
+  team.entered[memory_.seat_of(op)] = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
+  open_.insert(id);
+}
+
+void Collectives::on_message(NodeId from, const Message& message, Bytes payload) {
+  const Series id{message.acked, message.index};
+  if (id.era != 0 && id.era != era_ && id.era != era_ + 1) return;  // No survivor's node is further ahead.
+  Team& team = teams_[id];
+  const std::uint64_t round = message.sequence;
+  const std::uint64_t finished_there = message.kind == Kind::outcome ? round : round - 1;
+  if (team.withheld && finished_there >= team.finished) release_all(id, team);
+  if (message.kind != Kind::outcome && round == team.finished && round > 0)
+    return send(from, Kind::outcome, id, round, team.outcome.encode());
+  if (message.kind == Kind::query && round == team.finished + 1) return on_query(id, team, payload);
+  auto contribution = Contribution::decode(payload);
+  if (!contribution || round <= team.finished) return;
+  if (message.kind == Kind::arrive) team.arrivals[from] = {round, message.failures, std::move(*contribution)};
+  // A node that has dropped out of the tree may hold an outcome that the others have since decided afresh.
+  const Tree& tree = team.tree;
+  const bool from_tree = message.failures == view_.failures() && tree.failures == view_.failures() &&
+                         (from == tree.parent || std::ranges::count(tree.children, from) > 0);
+  if (message.kind == Kind::outcome && from_tree && round == team.finished + 1 && open_.contains(id))
+    finish(id, team, std::move(*contribution), from);
+}
+
+// Somebody has waited long for a group. If its members here have gone on, none of them will open the round.
+void Collectives::on_query(Series id, Team& team, Bytes members) {
+  if (id.era != era_ || members.size() < sizeof(RankRun) || whole_job_ == nullptr || whole_job_->entered.empty())
+    return;
+  if (team.members.empty()) team.members = read_runs(members);
+  open_.insert(id);
+}
+
+bool Collectives::is_ending_era(std::uint32_t seat) const {
+  return whole_job_ != nullptr && !whole_job_->withheld && whole_job_->entered.contains(seat);
+}
+
+void Collectives::forget_past_eras() {
+  for (auto at = teams_.lower_bound({1, 0}); at != teams_.end() && at->first.era < era_; at = teams_.erase(at)) {
+    const auto& [id, team] = *at;
+    const std::uint32_t survivors = survivors_before(id, team);
+    if (survivors < count_ranks(team.members)) survivors_[id.team] = survivors;
+    open_.erase(id);
+  }
+}
+
+// As of the team's last round.
+std::uint32_t Collectives::survivors_before(Series id, const Team& team) const {
+  if (team.finished > 0) return team.outcome.tally.survivors;
+  const auto known = survivors_.find(id.team);
+  return known != survivors_.end() ? known->second : count_ranks(team.members);
+}
+
+void Collectives::poll(Instant now, bool settled) {
+  forget_past_eras();
+  for (auto at = open_.begin(); at != open_.end();) {
+    const Series id = *at++;
+    if (id.era == 0 || id.era == era_) advance(id, teams_[id], now, settled);
+  }
+}
+
+void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
+  if (team.tree.failures != view_.failures()) {
+    plant_tree(team);
+    team.arrived = false;
+    if (team.ask_at != kNever) team.ask_at = now;
+  }
+  const Tree& tree = team.tree;
+  if (team.withheld && tree.children.empty()) return release_all(id, team);
+  if (tree.seats.empty()) return void(open_.erase(id));
+
+  // Any message may be lost, so whoever has waited for a while says again what it has, and asks around.
+  const std::uint64_t round = team.finished + 1;
+  const bool overdue = now >= team.ask_at;
+  if (overdue || team.ask_at == kNever) team.ask_at = now + view_.rules().lease / 8;
+  if (team.withheld) {
+    if (overdue)
+      for (NodeId child : tree.children) send(child, Kind::query, id, team.finished);
+    return;
+  }
+  auto sum = settled && (overdue || !team.arrived) ? collect(id, team) : std::nullopt;
+  if (sum && tree.parent == kNoNode) {
+    if (sum->tally.survivors < survivors_before(id, team))
+      sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
+    sum->tally.failures = view_.failures();
+    return finish(id, team, std::move(*sum), kNoNode);
+  }
+  if (sum) {
+    team.arrived = true;
+    send(tree.parent, Kind::arrive, id, round, sum->encode());
+  }
+  if (!overdue) return;
+  const Bytes members = id.era == 0 ? Bytes() : std::as_bytes(std::span(team.members));
+  if ((!sum || id.era != 0) && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round, members);
+  for (NodeId child : tree.children) send(child, Kind::query, id, round, members);
+}
+
+void Collectives::plant_tree(Team& team) const {
+  const Layout& layout = view_.layout();
+  const NodeId self = memory_.shape().node;
+  team.tree = {.failures = view_.failures()};
+  std::set<NodeId> homes;
+  for (const RankRun& run : team.members)
+    for (std::uint32_t i = run.first; i < layout.ranks() && i - run.first < run.count; ++i) {
+      if (view_.failed_at(Rank{i}) != 0) continue;
+      homes.insert(layout.home(Rank{i}));
+      if (layout.home(Rank{i}) == self) team.tree.seats.push_back(layout.seat(Rank{i}));
+    }
+  if (!homes.contains(self)) return;
+  const std::vector<NodeId> nodes(homes.begin(), homes.end());
+  const std::size_t me = std::ranges::find(nodes, self) - nodes.begin();
+  team.tree.root = nodes[0];
+  if (me > 0) team.tree.parent = nodes[(me - 1) / kFanOut];
+  for (std::size_t child = me * kFanOut + 1; child <= (me + 1) * kFanOut && child < nodes.size(); ++child)
+    team.tree.children.push_back(nodes[child]);
+}
+
+// The order is fixed by the tree, so floating-point sums repeat from run to run.
+std::optional<Contribution> Collectives::collect(Series id, const Team& team) const {
+  const auto has_entered = [&](std::uint32_t seat) {
+    return team.entered.contains(seat) || (id.era != 0 && is_ending_era(seat));
+  };
+  const auto has_arrived = [&](NodeId child) {
+    const auto found = team.arrivals.find(child);
+    return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
+           found->second.failures == view_.failures();
+  };
+  if (!std::ranges::all_of(team.tree.seats, has_entered) || !std::ranges::all_of(team.tree.children, has_arrived))
+    return std::nullopt;
+  Contribution sum;
+  for (std::uint32_t seat : team.tree.seats) {
+    if (!team.entered.contains(seat)) {
+      sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1}});
+      continue;
+    }
+    const Entry& entry = team.entered.at(seat);
+    Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
+    one.tally.survivors = 1;
+    if (one.tally.combine == Combine::sizes) one.values.resize(2 * sizeof(SizeStep));
+    sum.add(one);
+  }
+  for (NodeId child : team.tree.children) sum.add(team.arrivals.at(child).contribution);
+  return sum;
+}
+
+void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId source) {
+  team.outcome = std::move(outcome);
+  ++team.finished;
+  if (id.era == 0) ++era_;
+  const std::vector<std::byte> encoded = team.outcome.encode();
+  for (NodeId child : team.tree.children)
+    if (child != source) send(child, Kind::outcome, id, team.finished, encoded);
+  // Asking about the next round tells the root that this one has arrived.
+  if (source == team.tree.root) send(source, Kind::query, id, team.finished + 1);
+  team.withheld = source == kNoNode && !team.tree.children.empty();
+  if (!team.withheld) release_all(id, team);
+}
+
+void Collectives::release_all(Series id, Team& team) {
+  for (const auto& [seat, entry] : team.entered) release(id, entry, team);
+  team.entered.clear();
+  team.arrived = team.withheld = false;
+  team.ask_at = kNever;
+  open_.erase(id);
+}
+
+void Collectives::release(Series id, const Entry& entry, const Team& team) {
+  CollectiveCall call = entry.call;
+  const Bytes values = team.outcome.values;
+  const bool agreed = team.outcome.tally.signature == call.tally.signature;
+  const bool is_table = agreed && call.tally.combine == Combine::sizes;
+  if (is_table) call.steps = values.size() / sizeof(SizeStep);
+  if (is_table && values.size() > entry.values.size())
+    keep_table(call, values);
+  else if (agreed && values.size() <= entry.values.size())
+    std::ranges::copy(values, entry.values.begin());
+  if (agreed && !is_table)
+    if (const auto table = tables_.extract(call.segment))
+      heap_.release_books(table.mapped().place, table.mapped().bytes);
+  call.tally = team.outcome.tally;
+  call.round = (id.era << 32) + team.finished;
+  std::ranges::copy(bytes_of(call), entry.header.begin());
+  if (entry.op->finish({})) outbox_.wake(*entry.op);
+}
+
+void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
+  const auto [kept, is_new] = tables_.try_emplace(call.segment);
+  Table& table = kept->second;
+  if (is_new) {
+    const std::vector<DenseSize> dense = densify(steps);
+    const Bytes bytes = dense.empty() ? steps : std::as_bytes(std::span(dense));
+    table = {heap_.allocate_books(bytes.size()), bytes.size(), !dense.empty()};
+    std::ranges::copy(bytes, memory_.at(table.place));
+  }
+  call.table = table.place;
+  call.dense = table.dense;
+  call.steps = table.bytes / (table.dense ? sizeof(DenseSize) : sizeof(SizeStep));
+}
+
+void Collectives::send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload) {
+  if (payload.size() >= kLargeFrom) large_receivers_.insert(to);
+  outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .acked = id.era, .index = id.team},
+               payload);
+}
+
+// A cut between neighbours in a tree would hold the round up for ever, unless they watch each other.
+void Collectives::add_partners(std::set<NodeId>& partners) const {
+  for (Series id : open_) {
+    const Tree& tree = teams_.at(id).tree;
+    partners.insert(tree.parent);
+    partners.insert(tree.children.begin(), tree.children.end());
+  }
+}
+
+}  // namespace ferry

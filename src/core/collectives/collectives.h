@@ -1,0 +1,106 @@
+// Collectives that all survivors finish alike, whoever fails meanwhile.
+//
+// The nodes of a team's surviving ranks form a tree. Contributions go up, and the root's outcome comes down. Each
+// failure makes a new tree, and messages count only between nodes that have seen the same failures. So in any one
+// tree, either some node finished the round earlier, and then never arrives, and its outcome spreads to those who ask;
+// or none did, and the root decides afresh. Never both.
+//
+// The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
+// a rank has acted on, even if that rank has failed since.
+//
+// A rank is in one collective at a time, so when a round of the whole job finishes, no survivor is in a group's round.
+// Those rounds therefore divide time into eras. A group's series begins anew in each, and the last is forgotten. And a
+// member that is in the round that ends an era can never join its group in that era, so it counts as refusing.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "core/collectives/contribution.h"
+#include "core/outbox.h"
+#include "core/view/view.h"
+#include "memory/node/heap.h"
+
+namespace ferry {
+
+class Collectives {
+ public:
+  Collectives(const NodeMemory& memory, Heap& heap, const View& view, Outbox& outbox)
+      : memory_(memory), heap_(heap), view_(view), outbox_(outbox) {}
+
+  void enter(Op& op);
+  void on_message(NodeId from, const Message& message, Bytes payload);
+  // This node arrives only once the view's failures are `settled`: nothing that the failed do can matter here any more.
+  void poll(Instant now, bool settled);
+  void add_partners(std::set<NodeId>& partners) const;
+  // Those that have been sent more than a small packet holds, since the last call.
+  std::set<NodeId> take_large_receivers() { return std::exchange(large_receivers_, {}); }
+
+ private:
+  struct Series {
+    std::uint64_t era;  // 0 for the whole job's.
+    std::uint64_t team;
+    auto operator<=>(const Series&) const = default;
+  };
+  struct Entry {
+    Op* op;
+    CollectiveCall call;
+    MutableBytes header, values;
+  };
+  struct Arrival {
+    std::uint64_t round;
+    std::uint32_t failures;
+    Contribution contribution;
+  };
+  struct Table {  // Of sizes, in the heap.
+    Place place;
+    std::size_t bytes;
+    bool dense;
+  };
+  struct Tree {
+    std::uint32_t failures = UINT32_MAX;
+    NodeId root = kNoNode, parent = kNoNode;
+    std::vector<NodeId> children;
+    std::vector<std::uint32_t> seats;  // Of this node's surviving members.
+  };
+  struct Team {
+    std::vector<RankRun> members;  // Empty until a local rank enters, or is found to be elsewhere.
+    Tree tree;
+    std::uint64_t finished = 0;  // Rounds. Nobody is ever more than one ahead of a survivor.
+    Contribution outcome;        // Of the last of them.
+    std::map<std::uint32_t, Entry> entered;
+    std::map<NodeId, Arrival> arrivals;
+    bool arrived = false;   // In this tree.
+    bool withheld = false;  // Those who have entered are of the finished round.
+    Instant ask_at = kNever;
+  };
+
+  void on_query(Series id, Team& team, Bytes members);
+  void forget_past_eras();
+  std::uint32_t survivors_before(Series id, const Team& team) const;
+  bool is_ending_era(std::uint32_t seat) const;
+  void plant_tree(Team& team) const;
+  void advance(Series id, Team& team, Instant now, bool settled);
+  std::optional<Contribution> collect(Series id, const Team& team) const;
+  void finish(Series id, Team& team, Contribution outcome, NodeId source);
+  void release_all(Series id, Team& team);
+  void release(Series id, const Entry& entry, const Team& team);
+  void keep_table(CollectiveCall& call, Bytes steps);
+  void send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload = {});
+
+  NodeMemory memory_;
+  Heap& heap_;
+  const View& view_;
+  Outbox& outbox_;
+  std::map<Series, Team> teams_;
+  std::set<Series> open_;  // Those with a round that this node takes part in.
+  std::uint64_t era_ = 1;
+  const Team* whole_job_ = nullptr;
+  // By team, the survivors of groups that have reported a failure, so that no later era reports it again.
+  std::map<std::uint64_t, std::uint32_t> survivors_;
+  std::map<SegmentId, Table> tables_;
+  std::set<NodeId> large_receivers_;
+};
+
+}  // namespace ferry

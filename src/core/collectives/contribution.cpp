@@ -1,0 +1,82 @@
+#include "core/collectives/contribution.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "memory/ops/arithmetic.h"
+
+namespace ferry {
+namespace {
+
+// The sum of two step functions, without steps that change nothing.
+std::vector<std::byte> add_sizes(Bytes a, Bytes b) {
+  std::map<std::uint32_t, std::uint64_t> changes;
+  for (Bytes steps : {a, b}) {
+    std::uint64_t level = 0;
+    for (std::size_t at = 0; at + sizeof(SizeStep) <= steps.size(); at += sizeof(SizeStep)) {
+      const auto step = load<SizeStep>(&steps[at]);
+      changes[step.rank] += step.bytes - level;
+      level = step.bytes;
+    }
+  }
+  std::vector<std::byte> sum;
+  std::uint64_t level = 0;
+  for (const auto& [rank, change] : changes) {
+    const SizeStep step{level += change, rank};
+    if (change != 0) sum.insert(sum.end(), bytes_of(step).begin(), bytes_of(step).end());
+  }
+  return sum;
+}
+
+}  // namespace
+
+std::vector<DenseSize> densify(Bytes steps) {
+  std::vector<DenseSize> sizes;
+  DenseSize level = 0;
+  for (std::size_t at = 0; at + sizeof(SizeStep) <= steps.size(); at += sizeof(SizeStep)) {
+    const auto step = load<SizeStep>(&steps[at]);
+    if (step.bytes > std::numeric_limits<DenseSize>::max() || step.rank * sizeof(DenseSize) >= steps.size()) return {};
+    sizes.resize(step.rank, level);
+    level = step.bytes;
+  }
+  return sizes;
+}
+
+void Contribution::add(const Contribution& other) {
+  if (tally.survivors == 0) return void(*this = other);
+  tally.survivors += other.tally.survivors;
+  tally.flags |= other.tally.flags;
+  tally.warning = std::max(tally.warning, other.tally.warning);
+  tally.refusal = std::max(tally.refusal, other.tally.refusal);
+
+  const auto type = static_cast<ferry_type>(std::min<std::uint32_t>(tally.type, FERRY_COMPLEX_DOUBLE));
+  const bool same_call = tally.signature == other.tally.signature && tally.combine == other.tally.combine;
+  const bool same_form = same_call && values.size() == other.values.size();
+  if (same_call && tally.combine == Combine::sizes) {
+    values = add_sizes(values, other.values);
+  } else if (!same_form && tally.refusal != FERRY_OK && tally.signature == other.tally.signature) {
+    values.clear();  // A rank that refuses need not have brought any.
+  } else if (!same_form || values.size() % size_of(type) != 0) {
+    tally.refusal = std::max<std::uint32_t>(tally.refusal, FERRY_ERR_ARGUMENT);
+    tally.signature = 0;
+  } else if (tally.combine == Combine::bitwise_or) {
+    std::ranges::transform(values, other.values, values.begin(), std::bit_or{});
+  } else if (tally.combine >= Combine::sum && tally.combine <= Combine::max) {
+    const auto reduction = static_cast<ferry_reduction>(raw(tally.combine) - raw(Combine::sum));
+    reduce_elements(type, reduction, values.data(), other.values.data(), values.size());
+  }
+}
+
+std::vector<std::byte> Contribution::encode() const {
+  std::vector<std::byte> bytes(sizeof tally + values.size());
+  std::ranges::copy(values, std::ranges::copy(bytes_of(tally), bytes.begin()).out);
+  return bytes;
+}
+
+std::optional<Contribution> Contribution::decode(Bytes bytes) {
+  if (bytes.size() < sizeof(Tally)) return std::nullopt;
+  return Contribution{load<Tally>(bytes.data()), {bytes.begin() + sizeof(Tally), bytes.end()}};
+}
+
+}  // namespace ferry

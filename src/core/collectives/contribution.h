@@ -1,0 +1,25 @@
+// What one rank, or a subtree of nodes, brings to a collective; at the root, its outcome.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "memory/ops/collective_call.h"
+
+namespace ferry {
+
+struct Contribution {
+  Tally tally;  // With no survivors, this is the contribution of nobody.
+  std::vector<std::byte> values;
+
+  // Contributions that do not match give a refusal.
+  void add(const Contribution& other);
+
+  std::vector<std::byte> encode() const;
+  static std::optional<Contribution> decode(Bytes bytes);
+};
+
+// The same sizes, up to the last rank that has any. Empty if one is too large, or if that would not be shorter.
+std::vector<DenseSize> densify(Bytes steps);
+
+}  // namespace ferry

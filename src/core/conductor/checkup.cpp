@@ -1,0 +1,29 @@
+#include "core/conductor/checkup.h"
+
+namespace ferry {
+
+void Checkup::poll(Instant now, Duration elapsed) {
+  const NodeHeader& header = memory_.header();
+  for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane) {
+    const std::uint32_t answer = header.inboxes[lane].answered_call;
+    const bool has_run = std::exchange(answered_[lane], answer) != answer || answer == header.roll_call;
+    absent_for_[lane] = has_run ? Duration{} : absent_for_[lane] + elapsed;
+  }
+  const bool needs_connections = view_.layout().nodes() > 1;
+  const bool refused_lately = refused_at_ != kNever && now - refused_at_ < view_.rules().lease;
+  short_for_ = needs_connections && refused_lately ? short_for_ + elapsed : Duration{};
+  if (now >= call_at_) call_roll(now);
+}
+
+void Checkup::call_roll(Instant now) {
+  ++memory_.header().roll_call;
+  call_at_ = now + 2 * view_.rules().lease;
+  called_ = true;
+}
+
+Ailment Checkup::ailment() const {
+  if (!is_unfit()) return Ailment::none;
+  return short_for_ > absent_for_[slowest_lane()] ? Ailment::no_descriptors : Ailment::stuck_lane;
+}
+
+}  // namespace ferry

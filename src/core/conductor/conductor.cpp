@@ -1,0 +1,184 @@
+#include "core/conductor/conductor.h"
+
+#include <utility>
+
+namespace ferry {
+
+Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View view, const Event& join)
+    : memory_(memory),
+      outbox_(outbox),
+      view_(std::move(view)),
+      join_(join),
+      self_(memory.shape().node),
+      liveness_(memory, view_, outbox),
+      failover_(memory, view_, liveness_, paths_, checkup_, outbox),
+      room_offers_(memory, heap, view_, outbox),
+      collectives_(memory, heap, view_, outbox),
+      reported_(memory.shape().seats) {
+  outbox_.propose(join_);
+}
+
+void Conductor::on_events(std::span<const Event> events) {
+  const Instant now = outbox_.now();
+  for (const Event& event : events) {
+    const NodeId concerned = event.kind == EventKind::join ? event.author : event.subject;
+    const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
+    if (!view_.apply(event)) continue;
+    if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
+    if (event.kind == EventKind::decline && event.status != kOutOfTouch && event.incarnation == join_.incarnation)
+      room_offers_.on_own_decline(now);
+    joined_ |= view_.node(self_).incarnation == join_.incarnation;
+  }
+  if (joined_ && !view_.is_live(self_, join_.incarnation)) memory_.header().expelled = true;
+  if (is_member() && view_.version() != published_version_) publish_view();
+}
+
+void Conductor::on_confirmed(Instant asked) {
+  if (asked > outbox_.now()) return;  // No question of ours, and it would make this node a member for too long.
+  confirmed_at_ = std::max(confirmed_at_, asked);
+  // A restarted agent's first join was void: it did not know of its predecessors.
+  if (!joined_ && std::exchange(join_.epoch, view_.node(self_).joins) != join_.epoch) outbox_.propose(join_);
+  if (is_member()) memory_.header().member_until = confirmed_at_ + trusted_part(view_.rules().lease);
+}
+
+void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
+  if (!is_member() || !view_.is_live(from)) return;
+  if (message.kind == Kind::ping || message.kind == Kind::pong) paths_.on_ping_or_pong(from, message, outbox_.now());
+  if (message.kind == Kind::ping) on_ping(from, message);
+  if (message.kind == Kind::pong && !paths_.is_blocked(from)) liveness_.on_pong(from, message);
+  if (message.kind >= Kind::arrive && message.kind <= Kind::outcome) collectives_.on_message(from, message, payload);
+}
+
+void Conductor::on_ping(NodeId from, const Message& ping) {
+  if (!checkup_.is_unfit() && paths_.may_answer(from))
+    liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log());
+}
+
+void Conductor::on_rank_exit(std::uint32_t seat) {
+  if (!memory_.seat(seat).exited.exchange(true)) ++memory_.header().exits;
+}
+
+void Conductor::poll(Instant now) {
+  const Duration lease = is_member() ? view_.rules().lease : join_.rules.lease;
+  if (now >= confirm_at_) {
+    confirm_at_ = now + lease / 4;
+    outbox_.confirm(now);
+  }
+  const bool tick = now >= tick_at_;
+  if (tick) tick_at_ = now + lease / 16;
+  next_poll_ = tick_at_;
+  if (!is_member()) return;
+
+  const std::uint64_t lanes_at = lanes_version();
+  if (tick) {
+    watch_progress(now);
+    std::set<NodeId> partners;
+    failover_.add_partners(partners);
+    collectives_.add_partners(partners);
+    liveness_.set_partners(partners, now, paths_.on_trial());
+  }
+  liveness_.poll(now, lanes_at);
+  if (tick) failover_.poll(now, now - confirmed_at_ < lease);
+  if (tick) room_offers_.poll(now);
+  if (failover_.is_alone_for_good()) memory_.header().expelled = true;
+
+  Inbox& inbox = memory_.header().inboxes[NodeHeader::kConductor];
+  memory_.for_each_op(inbox.ops.take(), [this](Op& op) { collectives_.enter(op); });
+  const bool lanes_are_current = lanes_at >= view_.version();
+  collectives_.poll(now, lanes_are_current && settle_failures(now));
+  // Lanes do not call back, so their progress is polled while it is awaited.
+  if (!report_exits() || !lanes_are_current)
+    next_poll_ = std::min(next_poll_, now + std::min<Duration>(2ms, lease / 16));
+}
+
+void Conductor::watch_progress(Instant now) {
+  const Duration elapsed = std::min<Duration>(now - std::exchange(watched_at_, now), view_.rules().lease / 4);
+  for (NodeId node : collectives_.take_large_receivers()) paths_.on_large_message(node, now);
+  paths_.poll(now, elapsed);
+  checkup_.poll(now, elapsed);
+  if (paths_.take_new_trials()) checkup_.call_roll(now);
+
+  Nameplate& plate = memory_.header().nameplate;
+  plate.stuck_lane = checkup_.slowest_lane();
+  plate.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
+}
+
+std::uint64_t Conductor::lanes_version() const {
+  std::uint64_t version = UINT64_MAX;
+  for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
+    version = std::min(version, memory_.header().inboxes[lane].view_version.load());
+  return version;
+}
+
+// A shard that was sent home to a node that does not would serve nothing until it did.
+bool Conductor::follows_log() const {
+  return outbox_.now() - confirmed_at_ < view_.rules().lease && lanes_version() >= view_.version();
+}
+
+void Conductor::publish_view() {
+  NodeHeader& header = memory_.header();
+  if (published_version_ == 0) {
+    header.lanes = view_.rules().lanes;
+    std::uint32_t threads = 0;
+    for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
+      if (view_.node(NodeId{node}).kernel == join_.kernel)
+        threads += view_.layout().ranks_on(NodeId{node}).size() + header.lanes;
+    header.ample_cores = threads <= join_.cores ? join_.cores : 0;
+    confirm_at_ = {};
+  }
+  published_version_ = view_.version();
+  header.failures = view_.failures();
+  std::uint64_t at_risk = 0;
+  bool any_unprotected = false;
+  for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
+    const Placement shard = view_.placement(shard_of(Rank{rank}, false));
+    RankEntry& entry = memory_.entry(Rank{rank});
+    entry.primary.store(shard.primary, std::memory_order_relaxed);
+    entry.mirror.store(shard.mirror, std::memory_order_relaxed);
+    for (const bool pinned : {false, true})
+      entry.epoch[pinned].store(view_.placement(shard_of(Rank{rank}, pinned)).epoch, std::memory_order_relaxed);
+    entry.lost[false].store(shard.phase == Phase::lost, std::memory_order_relaxed);
+    entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
+    // What was written without a mirror has none until a repair has ended.
+    const bool unprotected = shard.phase == Phase::serving ? shard.mirror == kNoNode && view_.layout().nodes() > 1
+                                                           : shard.phase == Phase::repairing && entry.unprotected;
+    entry.unprotected.store(unprotected, std::memory_order_relaxed);
+    any_unprotected |= unprotected;
+    at_risk += shard.phase == Phase::repairing || shard.phase == Phase::orphaned;
+  }
+  for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
+    memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;
+  header.unprotected = any_unprotected;
+  header.shards_at_risk.set(at_risk);
+  header.failovers.set(view_.failovers());
+  failover_.on_view();
+  tick_at_ = {};
+}
+
+// Called once the lanes have cut the failed nodes off, which is when ranks may learn of them.
+bool Conductor::settle_failures(Instant now) {
+  if (std::exchange(published_failures_, view_.failures()) != published_failures_)
+    for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank)
+      memory_.entry(Rank{rank}).failed_at = view_.failed_at(Rank{rank});
+  std::erase_if(lingering_, [&](const auto& entry) { return now >= entry.second || view_.node(entry.first).gone; });
+  return lingering_.empty();
+}
+
+// Returns false while the lanes are still delivering for a rank that has exited.
+bool Conductor::report_exits() {
+  if (done_ || memory_.header().exits == 0 || !view_.node(self_).original) return true;
+  bool up_to_date = true;
+  for (std::uint32_t index = 0; index < reported_.size(); ++index) {
+    const Seat& seat = memory_.seat(index);
+    if (reported_[index] || !seat.exited) continue;
+    reported_[index] = seat.finalised || seat.lanes_cleared == view_.rules().lanes;
+    up_to_date &= reported_[index];
+    if (reported_[index] && !seat.finalised)
+      outbox_.propose({.kind = EventKind::rank_failed, .rank = view_.layout().ranks_on(self_)[index]});
+  }
+  done_ = std::ranges::count(reported_, false) == 0;
+  if (done_) outbox_.propose({.kind = EventKind::node_done});
+  return up_to_date;
+}
+
+}  // namespace ferry

@@ -1,0 +1,66 @@
+// Everything that an agent does besides moving data: it follows the event log, keeps leases, proposes failovers,
+// runs collectives and tells the node's ranks what they need to know. It has a thread and connections of its own, so
+// bulk data never delays a lease.
+#pragma once
+
+#include "core/collectives/collectives.h"
+#include "core/conductor/failover.h"
+#include "core/conductor/room.h"
+
+namespace ferry {
+
+// After any batch of calls the shell calls poll, and again by next_poll or when an op is in the conductor's inbox.
+// Whenever view().version() has changed while is_member(), it hands a copy of the view to every lane.
+// After poll it wakes every lane if take_roll_call says so.
+class Conductor {
+ public:
+  // `join` is this agent's join event.
+  Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View view, const Event& join);
+
+  void on_events(std::span<const Event> events);
+  void on_confirmed(Instant asked);
+  void on_message(NodeId from, const Message& message, Bytes payload);
+  // The process is gone. The shell then wakes every lane.
+  void on_rank_exit(std::uint32_t seat);
+  // A connection could not be made or accepted for want of a descriptor.
+  void on_descriptor_refused() { checkup_.on_descriptor_refused(outbox_.now()); }
+
+  void poll(Instant now);
+  bool take_roll_call() { return checkup_.take_roll_call(); }
+  Instant next_poll() const { return next_poll_; }
+
+  const View& view() const { return view_; }
+  bool is_member() const { return view_.started() && joined_ && !is_expelled(); }
+  bool is_expelled() const { return memory_.header().expelled; }
+
+ private:
+  std::uint64_t lanes_version() const;
+  bool follows_log() const;
+  void on_ping(NodeId from, const Message& ping);
+  void watch_progress(Instant now);
+  void publish_view();
+  bool settle_failures(Instant now);
+  bool report_exits();
+
+  NodeMemory memory_;
+  Outbox& outbox_;
+  View view_;
+  Event join_;
+  const NodeId self_;
+  Liveness liveness_;
+  Paths paths_{memory_, view_, liveness_};
+  Checkup checkup_{memory_, view_};
+  Failover failover_;
+  RoomOffers room_offers_;
+  Collectives collectives_;
+
+  bool joined_ = false, done_ = false;
+  Instant confirmed_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
+  std::uint64_t published_version_ = 0;
+  std::uint32_t published_failures_ = 0;
+  // Failed nodes whose ranks may still be reading their cache, and until when.
+  std::map<NodeId, Instant> lingering_;
+  std::vector<bool> reported_;  // By seat.
+};
+
+}  // namespace ferry

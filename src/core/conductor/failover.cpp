@@ -1,0 +1,198 @@
+#include "core/conductor/failover.h"
+
+#include <utility>
+
+namespace ferry {
+
+void Failover::on_view() {
+  shards_.clear();
+  sole_holders_.clear();
+  const auto known = std::exchange(standing_by_, {});
+  for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
+    const Placement shard = view_.placement(shard_of(Rank{rank}, false));
+    if (shard.led_by(self_) || shard.heir() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
+    if (shard.phase != Phase::lost && (shard.heir() == kNoNode || shard.phase == Phase::orphaned))
+      sole_holders_.insert(shard.phase == Phase::orphaned ? shard.previous : shard.primary);
+    if (shard.previous != self_ || shard.mirror == kNoNode || shard.mirror == self_) continue;
+    const auto found = known.find(Rank{rank});
+    const bool same = found != known.end() && found->second.epoch == shard.epoch;
+    standing_by_[Rank{rank}] = {shard.epoch, same ? found->second.since : outbox_.now()};
+  }
+  std::erase_if(proposed_, [&](const auto& entry) {
+    const auto& [rank, proposal] = entry;
+    const Placement shard = view_.placement(shard_of(rank, false));
+    const bool takeover = proposal.deposes != kNoNode;
+    if (shard.epoch == proposal.epoch && (!takeover || shard.heir() == self_)) return false;
+    if (takeover) liveness_.took_shard_from(proposal.deposes);
+    return true;
+  });
+}
+
+// Those with whom this node shares a shard, and two neighbours each way, so that every node is watched.
+void Failover::add_partners(std::set<NodeId>& partners) const {
+  for (Rank rank : shards_) {
+    const Placement shard = view_.placement(shard_of(rank, false));
+    partners.insert({shard.primary, shard.mirror, view_.layout().home(rank)});
+  }
+  const std::uint32_t nodes = view_.layout().nodes();
+  for (const std::uint32_t step : {1u, nodes - 1}) {
+    int wanted = 2;
+    for (NodeId node{(raw(self_) + step) % nodes}; node != self_ && wanted > 0;
+         node = NodeId{(raw(node) + step) % nodes})
+      if (view_.is_live(node)) partners.insert(node), --wanted;
+  }
+}
+
+bool Failover::may_grant(NodeId node) const {
+  for (const auto& [rank, proposal] : proposed_)
+    if (proposal.deposes == node) return false;
+  return std::ranges::none_of(shards_, [&](Rank rank) {
+    const Placement shard = view_.placement(shard_of(rank, false));
+    return shard.phase == Phase::orphaned && shard.primary == node;
+  });
+}
+
+void Failover::poll(Instant now, bool store_is_up) {
+  const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
+  const bool trusted = hears && !may_be_at_fault(now);
+  alone_for_good_ |= checkup_.is_hopeless();
+  if (alone_for_good_) return expel(self_);
+  for (Rank rank : shards_)
+    if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
+  if (!hears || paths_.are_mending(now)) return;
+  for (NodeId node : liveness_.watched()) {
+    // Only copies are worth keeping even on a sick node, unless that sickness is why the other is silent.
+    if (is_overdue(node, now) && (trusted || (!paths_.is_blocked(node) && view_.holds_only_copy(self_)))) expel(node);
+  }
+}
+
+// Expelling a node that holds only copies would lose them, so it gets the time to expel us instead.
+bool Failover::is_overdue(NodeId node, Instant now) const {
+  const Duration silence = liveness_.silence(node, now), expel = view_.rules().expel;
+  return silence >= expel && (silence >= 2 * expel || !view_.holds_only_copy(node) || view_.serves_alone(self_));
+}
+
+// A node that hears fewer than half of its partners is more likely cut off than they are dead.
+bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
+  const JobRules& rules = view_.rules();
+  const std::vector<NodeId> partners = liveness_.partners();
+  std::size_t silent = 0, long_silent = 0;
+  for (NodeId node : partners) {
+    silent += liveness_.is_silent(node, now);
+    long_silent += liveness_.silence(node, now) >= rules.expel;
+  }
+  const bool several = partners.size() > 1;
+  alone_for_good_ |= !partners.empty() && long_silent == partners.size() && (several || !store_is_up);
+  if (several && 2 * silent > partners.size()) {
+    doubt_from_ = std::min(doubt_from_, now);
+    doubt_until_ = now + rules.lease;  // When a cut heals, partners do not all answer at once.
+  } else if (now >= doubt_until_) {
+    doubt_from_ = kNever;
+  }
+  // If most partners really are dead, nobody else will say so.
+  return doubt_from_ == kNever || (now - doubt_from_ >= rules.expel + rules.lease && silent < partners.size());
+}
+
+// Paths become blocked one after another. A node that is about to lose most of them must not blame the first.
+bool Failover::may_be_at_fault(Instant now) const {
+  const std::vector<NodeId> partners = liveness_.partners();
+  std::size_t silent = 0, stalling = 0;
+  for (NodeId node : partners) {
+    silent += liveness_.is_silent(node, now);
+    stalling += !liveness_.is_silent(node, now) && paths_.is_stalling(node);
+  }
+  return checkup_.is_ailing() || (stalling > 0 && 2 * (silent + stalling) > partners.size());
+}
+
+// A node that is cut off finds its partners silent one after another, within the time between two pings. If the
+// others are full, it could go on alone after the first, and take the only copy with it when it is expelled.
+bool Failover::may_be_going_deaf(Instant now) const {
+  const std::vector<NodeId> partners = liveness_.partners();
+  std::size_t silent = 0, fading = 0;
+  for (NodeId node : partners) {
+    silent += liveness_.is_silent(node, now);
+    fading += !liveness_.is_silent(node, now) && liveness_.silence(node, now) >= view_.rules().lease / 2;
+  }
+  return fading > 0 && 2 * (silent + fading) > partners.size();
+}
+
+void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
+  const auto propose = [&](EventKind kind, NodeId mirror) {
+    if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
+    if (mirror == kNoNode && may_be_going_deaf(now)) return;
+    const NodeId rival = shard.led_by(self_) ? shard.heir() : shard.primary;
+    // A mirror that is still being filled may be the heir by the time that this lands.
+    const bool out_of_touch = mirror == kNoNode && shard.phase != Phase::orphaned &&
+                              liveness_.is_silent(rival == kNoNode ? shard.mirror : rival, now);
+    if (out_of_touch && view_.holds_only_copy(rival)) return;
+    proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
+    outbox_.propose({.kind = kind,
+                     .subject = mirror,
+                     .rank = rank,
+                     .epoch = shard.epoch,
+                     .status = out_of_touch ? kOutOfTouch : 0});
+  };
+
+  if (!shard.led_by(self_)) {
+    if (shard.heir() != self_) {
+      // Only the new mirror can tell the previous holder that a repair has stopped.
+      if (shard.previous == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
+      proposed_[rank] = {shard.epoch, kNoNode};
+      return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
+    }
+    if (was_out_of_touch(rank, shard.primary, now)) return;
+    const NodeInfo& primary = view_.node(shard.primary);
+    const bool orphaned = shard.phase == Phase::orphaned;
+    const bool lease_is_unused = orphaned && primary.gone && primary.incarnation == primary.first_incarnation;
+    if ((orphaned || (trusted && liveness_.is_silent(shard.primary, now))) &&
+        (lease_is_unused || liveness_.grant_has_lapsed(shard.primary, now)))
+      propose(EventKind::promote, choose_mirror(rank, now));
+    return;
+  }
+
+  const NodeId home = view_.layout().home(rank);
+  if (shard.mirror == kNoNode ? shard.phase == Phase::repairing : trusted && liveness_.is_silent(shard.mirror, now))
+    return propose(EventKind::remirror, choose_mirror(rank, now));
+  if (!trusted || shard.phase != Phase::serving || shard.mirror == home) return;
+  // The way home is to become the mirror first. The two change places when that copy is whole.
+  const bool may_go_home = home != self_ && liveness_.is_steady(home, now) && has_room(home, rank);
+  if (shard.mirror == kNoNode) {
+    const NodeId mirror = may_go_home ? home : choose_mirror(rank, now);
+    if (mirror != kNoNode) propose(EventKind::remirror, mirror);
+  } else if (may_go_home && !is_room_needed(home)) {
+    invite(rank, shard.epoch, home);
+  }
+}
+
+void Failover::invite(Rank rank, std::uint32_t epoch, NodeId node) {
+  const Invitation invitation{epoch, view_.node(node).incarnation};
+  if (std::exchange(invited_[rank], invitation) != invitation)
+    outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = epoch});
+}
+
+// A primary that began a repair when we could no longer hear it was alive then, so its silence tells us nothing. If we
+// took the shard it would take it back, and no repair would ever end.
+bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
+  const auto found = standing_by_.find(rank);
+  return found != standing_by_.end() && liveness_.silence(primary, now) > now - found->second.since;
+}
+
+NodeId Failover::choose_mirror(Rank rank, Instant now) const {
+  return view_.choose_mirror(rank, self_,
+                             [&](NodeId node) { return !liveness_.is_silent(node, now) && has_room(node, rank); });
+}
+
+bool Failover::has_room(NodeId node, Rank rank) const {
+  return memory_.entry(rank).copy_bytes < view_.node(node).too_large;
+}
+
+// Going home is optional, and protection is not. So a node's room goes first to any shard that it could protect.
+bool Failover::is_room_needed(NodeId node) const { return sole_holders_.size() > sole_holders_.count(node); }
+
+void Failover::expel(NodeId node) {
+  const Incarnation incarnation = view_.node(node).incarnation;
+  if (accused_.emplace(node, incarnation).second)
+    outbox_.propose({.kind = EventKind::expel, .subject = node, .subject_incarnation = incarnation});
+}
+
+}  // namespace ferry

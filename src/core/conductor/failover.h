@@ -1,0 +1,74 @@
+// Decides which changes of the view to propose: moving shards, which is quick and harmless, and expelling nodes,
+// which is slow and final. Only one rule here is needed for safety: no takeover while a granted lease may be in use.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/conductor/checkup.h"
+
+namespace ferry {
+
+class Failover {
+ public:
+  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, const Paths& paths, const Checkup& checkup,
+           Outbox& outbox)
+      : memory_(memory),
+        self_(memory.shape().node),
+        view_(view),
+        liveness_(liveness),
+        paths_(paths),
+        checkup_(checkup),
+        outbox_(outbox) {}
+
+  void on_view();
+  void add_partners(std::set<NodeId>& partners) const;
+
+  // Nothing is proposed on the strength of silence unless the store is answering: it would land much too late.
+  void poll(Instant now, bool store_is_up);
+  bool may_grant(NodeId node) const;
+  bool is_alone_for_good() const { return alone_for_good_; }
+
+ private:
+  struct Proposal {
+    std::uint32_t epoch;
+    NodeId deposes;  // The primary, if this is a takeover.
+  };
+
+  struct Standby {
+    std::uint32_t epoch;
+    Instant since;
+  };
+
+  using Invitation = std::pair<std::uint32_t, Incarnation>;  // The epoch, and the agent that was invited in it.
+
+  bool trusts_own_hearing(Instant now, bool store_is_up);
+  bool may_be_at_fault(Instant now) const;
+  bool may_be_going_deaf(Instant now) const;
+  void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
+  void invite(Rank rank, std::uint32_t epoch, NodeId node);
+  bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
+  NodeId choose_mirror(Rank rank, Instant now) const;
+  bool has_room(NodeId node, Rank rank) const;
+  bool is_room_needed(NodeId node) const;
+  bool is_overdue(NodeId node, Instant now) const;
+  void expel(NodeId node);
+
+  NodeMemory memory_;
+  const NodeId self_;
+  const View& view_;
+  Liveness& liveness_;
+  const Paths& paths_;
+  const Checkup& checkup_;
+  Outbox& outbox_;
+  std::vector<Rank> shards_;             // Those that this node leads or is heir to.
+  std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
+  std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
+  std::map<Rank, Invitation> invited_;   // The latest for each shard.
+  std::set<std::pair<NodeId, Incarnation>> accused_;
+  std::set<NodeId> sole_holders_;  // The primaries of all shards that have no second copy.
+  Instant doubt_from_ = kNever, doubt_until_;
+  bool alone_for_good_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,93 @@
+#include "core/conductor/paths.h"
+
+namespace ferry {
+
+Paths::Path& Paths::path(NodeId node) {
+  return paths_.try_emplace(node, Path{.incarnation = view_.node(node).incarnation}).first->second;
+}
+
+void Paths::poll(Instant now, Duration elapsed) {
+  std::erase_if(paths_, [&](const auto& entry) {
+    const auto& [node, path] = entry;
+    const bool at_rest = !path.is_in_question() && now >= std::max(path.asked_at + rest(), examine_until_);
+    if (view_.is_live(node, path.incarnation) && !at_rest) return false;
+    memory_.entry(node).blocked = false;
+    liveness_.set_stalled(node, 0);
+    return true;
+  });
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+    if (memory_.entry(node).on_trial != 0 && view_.is_live(node)) path(node);
+  for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
+
+  liveness_.set_examining(now < examine_until_);
+  mostly_blocked_ = false;
+  if (now >= examine_until_) return;
+  const std::vector<NodeId> partners = liveness_.partners();
+  for (NodeId node : partners) ask_for_trials(node, now, rest());
+  const std::size_t blocked = std::ranges::count_if(partners, [this](NodeId node) { return is_blocked(node); });
+  mostly_blocked_ = partners.size() > 1 && 2 * blocked > partners.size();
+}
+
+void Paths::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
+  const Duration lease = view_.rules().lease;
+  NodeEntry& entry = memory_.entry(node);
+  const std::uint32_t open = entry.on_trial, moved = entry.moved.exchange(0);
+  // Only an echo opens a blocked path again. Otherwise shards would come home to a node that is as sick as before.
+  const std::uint32_t still = is_blocked(node) ? open : open & ~moved;
+  const Duration counted = liveness_.is_connected(node, now) ? elapsed : Duration{};
+  for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
+    path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
+  liveness_.set_stalled(node, std::ranges::max(path.stalled) / sixteenth());
+  if (now - path.reported_at >= rest()) path.reported = {};
+  path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
+  path.passed = !is_blocked(node) && (path.passed || open == 0);
+  if (path.was_blocked && !is_blocked(node)) mending_until_ = now + rest();
+  entry.blocked = path.was_blocked = is_blocked(node);
+
+  // A large message that is stuck holds up the pings behind it, and then no time is counted.
+  const bool holds_up_pings = open != 0 && now - path.open_since >= lease / 2 && now - path.large_at < lease;
+  if (stalled_for(node) >= lease || holds_up_pings) examine_self(now);
+}
+
+void Paths::on_ping_or_pong(NodeId from, const Message& message, Instant now) {
+  if (message.kind == Kind::ping && (message.acked != 0 || mostly_blocked_)) ask_for_trials(from, now, rest());
+  // A datagram may be a replay.
+  if (is_datagram(message) || (message.epoch == 0 && !paths_.contains(from))) return;
+  path(from).reported = std::min(message.epoch, 1024u) * sixteenth();
+  path(from).reported_at = now;
+}
+
+void Paths::on_large_message(NodeId to, Instant now) {
+  if (!view_.is_live(to)) return;
+  path(to).large_at = now;
+  ask_for_trials(to, now, view_.rules().lease);
+}
+
+void Paths::ask_for_trials(NodeId node, Instant now, Duration least_gap) {
+  Path& known = path(node);
+  if (known.open_since != kNever || (known.asked_at != Instant{} && now - known.asked_at < least_gap)) return;
+  known.asked_at = known.open_since = now;
+  memory_.entry(node).on_trial |= 1;  // The first lane stands for all. Checkup finds one that is stuck.
+  new_trials_ = true;
+}
+
+std::set<NodeId> Paths::on_trial() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, path] : paths_)
+    if (path.is_in_question()) nodes.insert(node);
+  return nodes;
+}
+
+Duration Paths::stalled_for(NodeId node) const {
+  const auto found = paths_.find(node);
+  return found == paths_.end() ? Duration{} : std::max(found->second.reported, std::ranges::max(found->second.stalled));
+}
+
+// Whoever chose this node as a mirror just now must not have to wait out a stall of its own.
+bool Paths::may_answer(NodeId node) const {
+  if (!mostly_blocked_) return !is_blocked(node);
+  const auto found = paths_.find(node);
+  return found != paths_.end() && found->second.passed;
+}
+
+}  // namespace ferry

@@ -1,0 +1,274 @@
+#include "core/lane/lane.h"
+
+#include <set>
+
+#include "base/check.h"
+
+namespace ferry {
+
+Lane::Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t index, const LaneLimits& limits)
+    : context_(memory, heap, outbox, index, limits), exits_(memory.shape().seats) {}
+
+// Ranks may outlive the lane, so the gates close and the memory stays.
+Lane::~Lane() {
+  for (auto& [shard, holding] : holdings_) {
+    holding.primary.reset();
+    if (holding.replica) holding.replica->abandon();
+  }
+  for (auto& replica : retired_) replica->abandon();
+}
+
+// ---- Views ----
+
+void Lane::on_view(std::shared_ptr<const View> view) {
+  const bool first_view = !context_.view;
+  context_.view = std::move(view);
+  const std::uint32_t lanes = context_.view->rules().lanes;
+  for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)
+    for (const bool pinned : {false, true}) {
+      const ShardId shard = shard_of(Rank{rank}, pinned);
+      take_part(shard, context_.view->placement(shard), first_view);
+    }
+  // Deposed primaries have handed their local writes to the streams by now.
+  for (auto& [shard, stream] : streams_) stream.on_view();
+  trials_.on_view();
+  context_.inbox.view_version = context_.view->version();
+}
+
+void Lane::take_part(ShardId shard, const Placement& placement, bool first_view) {
+  const NodeId self = context_.self;
+  const bool leads = placement.led_by(self), mirrors = placement.mirror == self;
+  const bool counts = leads || placement.heir() == self;  // The view relies on this node having a whole copy.
+  if (!counts && !mirrors && !holdings_.contains(shard)) return;
+
+  Holding& holding = holdings_[shard];
+  const bool new_epoch = std::exchange(holding.placement, placement).epoch != placement.epoch;
+  if (!new_epoch) {
+    if (holding.primary) holding.primary->on_view();
+    if (counts || mirrors) return;
+  }
+  holding.primary.reset();
+  holding.mirror.reset();
+  if (!counts) retire(std::move(holding.replica));
+  if (counts && !holding.replica) {
+    // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
+    FERRY_CHECK(first_view && context_.view->node(self).original);
+    holding.replica = take_in(std::make_unique<Replica>(context_.memory, context_.heap, shard));
+  }
+  if (leads) holding.primary = std::make_unique<Primary>(context_, shard, placement, *holding.replica, stream(shard));
+  if (mirrors)
+    holding.mirror = std::make_unique<Mirror>(context_, shard, placement,
+                                              placement.phase == Phase::serving ? holding.replica.get() : nullptr);
+  if (!counts && !mirrors) holdings_.erase(shard);
+}
+
+// A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.
+std::unique_ptr<Replica> Lane::take_in(std::unique_ptr<Replica> replica) {
+  for (std::uint32_t seat = 0; seat < exits_.size(); ++seat)
+    if (exits_[seat] != Exit::none) replica->evict(seat);
+  replica->accept_damage();  // It found the gate closed, and stored nothing.
+  return replica;
+}
+
+void Lane::retire(std::unique_ptr<Replica> replica) {
+  if (!replica || !replica->is_occupied()) return;
+  replica->shrink();
+  retired_.push_back(std::move(replica));
+}
+
+Stream& Lane::stream(ShardId shard) { return streams_.try_emplace(shard, context_, shard).first->second; }
+
+Lane::Holding* Lane::holding(ShardId shard) {
+  const auto found = holdings_.find(shard);
+  return found == holdings_.end() ? nullptr : &found->second;
+}
+
+const Replica* Lane::copy_of(ShardId shard) const {
+  const auto found = holdings_.find(shard);
+  return found == holdings_.end() ? nullptr : found->second.replica.get();
+}
+
+// ---- Messages ----
+
+void Lane::on_message(NodeId from, const Message& message, Payload payload) {
+  if (!context_.view->is_live(from)) return;
+  if (message.kind == Kind::probe || message.kind == Kind::echo)
+    return trials_.on_message(from, message, payload.bytes());
+  if (!context_.owns(message.shard)) return;
+  const auto ask_again = [&](Kind kind) { context_.send(from, reply_to(message, kind)); };
+  Holding* mine = holding(message.shard);
+  if (mine && mine->placement.epoch != message.epoch) mine = nullptr;
+
+  switch (message.kind) {
+    case Kind::write:
+    case Kind::get:
+      if ((message.action.verb == Verb::get) != (message.kind == Kind::get)) return;
+      if (!is_well_formed(message.action, payload.bytes())) return;
+      // An origin that knows of a failure is served only once this lane, too, has cut the failed node off.
+      if (!mine || !mine->primary || message.failures > context_.view->failures()) return ask_again(Kind::retry);
+      return mine->primary->on_request({from, message, std::move(payload)});
+    case Kind::log_write:
+    case Kind::log_begin:
+    case Kind::log_filter:
+    case Kind::log_end:
+      if (!mine || !mine->mirror || from != mine->placement.primary) return ask_again(Kind::log_retry);
+      if (auto whole = mine->mirror->on_entry(message, payload.bytes()))
+        retire(std::exchange(mine->replica, take_in(std::move(whole))));
+      return;
+    case Kind::logged:
+    case Kind::log_retry:
+      if (mine && mine->primary) mine->primary->on_log_reply(from, message, payload.bytes());
+      return;
+    case Kind::data:
+    case Kind::durable:
+    case Kind::retry:
+      if (const auto found = streams_.find(message.shard); found != streams_.end())
+        found->second.on_reply(from, message, payload.bytes());
+      return;
+    default:
+      return;
+  }
+}
+
+MutableBytes Lane::landing(NodeId from, const Message& message) {
+  const auto found = streams_.find(message.shard);
+  return found == streams_.end() ? MutableBytes() : found->second.landing(from, message);
+}
+
+void Lane::on_reset(NodeId node) {
+  trials_.on_reset(node);
+  for (auto& [shard, stream] : streams_) stream.on_reset(node);
+  for (auto& [shard, holding] : holdings_)
+    if (holding.primary) holding.primary->log().on_reset(node);
+}
+
+// ---- Polling ----
+
+bool Lane::poll(Instant now) {
+  trials_.answer_roll_call();
+  on_timers(now);
+  bool worked = drain_inbox();
+  clear_exited_ranks();
+  worked |= drain_loopback();
+  for (auto& [shard, holding] : holdings_) {
+    if (holding.primary) worked |= holding.primary->poll();
+    if (holding.mirror) holding.mirror->acknowledge();
+    if (holding.mirror && holding.replica) holding.replica->drop_finished_shadows();
+    if (holding.replica && !is_pinned(shard)) publish_size(owner_of(shard), holding.replica->bytes());
+  }
+  worked |= drain_loopback();
+  worked |= context_.heap.sweep();
+  if (next_round_ == kNever && (awaits_peers() || trials_.any_open() || !retired_.empty()))
+    next_round_ = now + context_.view->rules().lease / 4;
+  return worked || has_work();
+}
+
+// Ranks read the same cache line all the time, so it is written only when the size changes.
+void Lane::publish_size(Rank rank, std::uint64_t bytes) {
+  std::atomic<std::uint64_t>& published = context_.memory.entry(rank).copy_bytes;
+  if (published.load(std::memory_order_relaxed) != bytes) published = bytes;
+}
+
+bool Lane::drain_inbox() {
+  const Place newest = context_.inbox.ops.take();
+  context_.memory.for_each_op(newest, [this](Op& op) { submit(op); });
+  return newest != Place{};
+}
+
+void Lane::submit(Op& op) {
+  const auto work = context_.accept(op);
+  if (!work) return;
+  // Even a get must come after the local writes so far, in case it is sent again to another primary.
+  if (Holding* mine = holding(work->shard); mine && mine->primary)
+    work->action.verb == Verb::get ? mine->primary->drain_local_log() : mine->primary->close_local_log();
+  stream(work->shard).submit(*work);
+}
+
+bool Lane::drain_loopback() {
+  const std::size_t count = context_.loopback.size();
+  for (std::size_t i = 0; i < count; ++i) {
+    Envelope envelope = std::move(context_.loopback.front());
+    context_.loopback.pop_front();
+    on_message(envelope.from, envelope.message, std::move(envelope.payload));
+  }
+  return count > 0;
+}
+
+// A rank is reported as failed only when every write that it had handed over has been delivered, or never will be.
+void Lane::clear_exited_ranks() {
+  const std::uint32_t exits = context_.memory.header().exits;
+  exits_seen_ = exits;  // Even if it is no news: a seat is marked before it is counted, and may be cleared in between.
+  if (exits == exits_cleared_) return;
+  for (std::uint32_t seat = 0; seat < exits_.size(); ++seat) {
+    if (exits_[seat] == Exit::none && context_.memory.seat(seat).exited) {
+      exits_[seat] = Exit::delivering;
+      drain_inbox();
+      for (auto& replica : retired_) replica->evict(seat);
+      for (auto& [shard, holding] : holdings_) {
+        if (holding.primary && holding.replica->gate().held_by(holder_in(seat)) != 0) holding.primary->bar_gate();
+        if (holding.replica) holding.replica->evict(seat);
+        if (holding.primary) holding.primary->poll();
+      }
+    }
+    if (exits_[seat] == Exit::delivering)
+      for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(seat);
+    if (exits_[seat] == Exit::delivering && !context_.has_unfinished_writes(seat)) {
+      exits_[seat] = Exit::cleared;
+      ++exits_cleared_;
+      ++context_.memory.seat(seat).lanes_cleared;
+    }
+  }
+}
+
+void Lane::on_timers(Instant now) {
+  if (now >= context_.alarm) {
+    context_.alarm = kNever;
+    for (auto& [shard, stream] : streams_) stream.on_alarm(now);
+    for (auto& [shard, holding] : holdings_)
+      if (holding.primary) holding.primary->log().on_alarm(now);
+  }
+  if (now < next_round_) return;
+  next_round_ = kNever;
+  std::erase_if(retired_, [](const auto& replica) { return !replica->is_occupied(); });
+  std::set<NodeId> silent;
+  for (auto& [shard, stream] : streams_) silent.insert(stream.take_silent_node());
+  for (auto& [shard, holding] : holdings_)
+    if (holding.primary) silent.insert(holding.primary->log().take_silent_node());
+  for (NodeId node : silent)
+    if (node != kNoNode && node != context_.self) context_.send(node, {.kind = Kind::probe});
+  trials_.on_round(std::bind_front(&Lane::survey, this));
+}
+
+std::map<NodeId, Backlog> Lane::survey(const std::function<std::uint64_t(NodeId)>& before) const {
+  std::map<NodeId, Backlog> backlogs;
+  const auto add = [&](const auto& sender) {
+    const NodeId node = sender.awaited_node();
+    if (node != kNoNode && node != context_.self) sender.add_backlog(before(node), backlogs[node]);
+  };
+  for (const auto& [shard, stream] : streams_) add(stream);
+  for (const auto& [shard, holding] : holdings_)
+    if (holding.primary) add(holding.primary->log());
+  return backlogs;
+}
+
+bool Lane::awaits_peers() const {
+  return context_.has_unfinished() || std::ranges::any_of(holdings_, [](const auto& entry) {
+           return entry.second.primary && entry.second.primary->log().weight() > 0;
+         });
+}
+
+bool Lane::has_work() const {
+  if (context_.inbox.ops.has_ops() || !context_.loopback.empty()) return true;
+  return context_.memory.header().exits != exits_seen_ || std::ranges::any_of(holdings_, [](const auto& entry) {
+           return entry.second.primary && entry.second.primary->has_local_writes();
+         });
+}
+
+Instant Lane::next_poll() const {
+  Instant next = std::min(context_.alarm, next_round_);
+  for (const auto& [shard, holding] : holdings_)
+    if (holding.primary) next = std::min(next, holding.primary->next_poll());
+  return next;
+}
+
+}  // namespace ferry

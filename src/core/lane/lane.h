@@ -1,0 +1,69 @@
+// One share of a node's data traffic. A shard belongs to the same lane on every node, and lanes share nothing but the
+// heap. This class gives each message and op to the stream, primary or mirror that it concerns.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "core/lane/trials.h"
+#include "core/replication/mirror.h"
+#include "core/replication/primary.h"
+
+namespace ferry {
+
+// The shell calls on_view first, with a view in which the job has started and this agent is live. After any batch of
+// other calls it calls poll; and it may sleep only when poll has returned false, until next_poll or has_work.
+class Lane {
+ public:
+  Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t index, const LaneLimits& limits = {});
+  ~Lane();
+
+  void on_view(std::shared_ptr<const View> view);
+  // Messages may hold anything. Those of an agent that is not the live one of its node must not be delivered.
+  void on_message(NodeId from, const Message& message, Payload payload);
+  void on_reset(NodeId node);
+  // Where the payload of a `data` message may be received in place. Ask again before each part: it can be withdrawn.
+  MutableBytes landing(NodeId from, const Message& message);
+
+  bool poll(Instant now);
+  bool has_work() const;
+  Instant next_poll() const;
+
+  const Replica* copy_of(ShardId shard) const;  // Null unless this node holds a whole one.
+
+ private:
+  // This node's part in one shard.
+  struct Holding {
+    Placement placement;
+    std::unique_ptr<Replica> replica;  // Whole, though it may lack writes that are not durable.
+    std::unique_ptr<Primary> primary;
+    std::unique_ptr<Mirror> mirror;
+  };
+
+  void take_part(ShardId shard, const Placement& placement, bool first_view);
+  std::unique_ptr<Replica> take_in(std::unique_ptr<Replica> replica);
+  void retire(std::unique_ptr<Replica> replica);
+  Stream& stream(ShardId shard);
+  Holding* holding(ShardId shard);
+  void submit(Op& op);
+  void publish_size(Rank rank, std::uint64_t bytes);
+  bool drain_inbox();
+  bool drain_loopback();
+  void clear_exited_ranks();
+  void on_timers(Instant now);
+  bool awaits_peers() const;
+  std::map<NodeId, Backlog> survey(const std::function<std::uint64_t(NodeId)>& before) const;
+
+  LaneContext context_;
+  Trials trials_{context_};
+  std::unordered_map<ShardId, Stream> streams_;
+  std::map<ShardId, Holding> holdings_;
+  std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.
+
+  enum class Exit : std::uint8_t { none, delivering, cleared };
+  std::vector<Exit> exits_;  // By seat.
+  std::uint32_t exits_seen_ = 0, exits_cleared_ = 0;
+  Instant next_round_ = kNever;  // Of probing silent peers and freeing retired copies.
+};
+
+}  // namespace ferry

@@ -1,0 +1,35 @@
+#include "core/lane/lane_context.h"
+
+#include "base/check.h"
+
+namespace ferry {
+
+std::optional<Work> LaneContext::accept(Op& op) {
+  Work work{.op = &op, .shard = op.shard, .action = op.action, .seat = memory.seat_of(op), .checksum = op.checksum};
+  const bool is_get = work.action.verb == Verb::get;
+  work.payload = memory.checked_bytes(op.payload, work.action.payload_bytes());
+  if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
+  ++unfinished_;
+  unfinished_writes_[work.seat] += !is_get;
+  if (owns(work.shard) && is_well_formed(work.action, work.payload) && !(is_get && work.landing.empty())) return work;
+  finish(work, {0, FERRY_ERR_ARGUMENT});
+  return std::nullopt;
+}
+
+Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload) {
+  FERRY_CHECK(to != self);
+  if (payload.page() == nullptr || payload.bytes().size() < limits.lend_from) {
+    outbox.send(to, message, payload.bytes());
+    return {};
+  }
+  outbox.lend(to, message, payload.bytes());
+  return Loan(*payload.page());
+}
+
+void LaneContext::finish(const Work& work, Result result) {
+  --unfinished_;
+  unfinished_writes_[work.seat] -= work.action.verb != Verb::get;
+  if (work.op->finish(result)) outbox.wake(*work.op);
+}
+
+}  // namespace ferry

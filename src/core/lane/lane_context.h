@@ -1,0 +1,110 @@
+// What the streams, primaries and mirrors of one lane share.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "core/outbox.h"
+#include "core/view/view.h"
+#include "memory/node/heap.h"
+
+namespace ferry {
+
+// Small limits let the simulator reach every full queue.
+struct LaneLimits {
+  std::size_t stream_window = 4 * MiB;  // Unconfirmed writes from this node to one shard. The rest wait, and merge.
+  std::size_t shard_quota = 32 * MiB;   // What a primary holds for one shard. Beyond it, origins are told to retry.
+  std::size_t repair_window = 4 * MiB;
+  std::size_t image_bytes = kMaxPayload;
+  std::size_t trial_bytes = 64 * KiB;  // The least in a probe that tries a path. It fills the largest packet.
+  std::size_t lend_from = kLendFrom;
+  Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
+};
+// What holding a message counts against a limit.
+constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }
+
+// An op whose description the lane has copied and checked, so that its rank can no longer change it.
+struct Work {
+  Op* op;
+  ShardId shard;
+  Action action;
+  MutableBytes payload, landing;
+  std::uint32_t seat;
+  std::uint64_t checksum;  // As Op::checksum.
+};
+
+struct Envelope {
+  NodeId from;
+  Message message;
+  Payload payload;
+};
+
+// Some of the requests that one node has yet to answer.
+struct Backlog {
+  std::size_t requests = 0, largest = 0;
+
+  void add(std::size_t bytes) {
+    ++requests;
+    largest = std::max(largest, bytes);
+  }
+};
+
+class LaneContext {
+ public:
+  LaneContext(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t lane, const LaneLimits& limits)
+      : memory(memory),
+        heap(heap),
+        outbox(outbox),
+        inbox(memory.header().inboxes[lane]),
+        self(memory.shape().node),
+        lane(lane),
+        limits(limits),
+        unfinished_writes_(memory.shape().seats) {}
+
+  const NodeMemory memory;
+  Heap& heap;
+  Outbox& outbox;
+  Inbox& inbox;
+  const NodeId self;
+  const std::uint32_t lane;
+  const LaneLimits limits;
+  std::shared_ptr<const View> view;
+  std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
+  Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
+  std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
+
+  bool owns(ShardId shard) const {
+    return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;
+  }
+
+  // If so, nobody has known for as long as a lease that this node was expelled.
+  bool is_member() const { return outbox.now() < memory.header().member_until.load(); }
+
+  void send(NodeId to, const Message& message, Payload payload = {}) {
+    if (to != self) return outbox.send(to, message, payload.bytes());
+    loopback.push_back({self, message, std::move(payload).keep()});
+  }
+  // As send, but without a copy if that pays. Only for the first sending of a message: see Loan::repay.
+  [[nodiscard]] Loan lend(NodeId to, const Message& message, const Payload& payload);
+  // A write's payload, which lasts until its op is finished.
+  Payload staged(const Work& write) const {
+    return Payload::lasting(write.payload, memory.lendable_page_of(write.payload));
+  }
+  Instant set_alarm(Instant at) {
+    alarm = std::min(alarm, at);
+    return at;
+  }
+
+  // Every op passes through accept once, and then through finish once. A malformed one is refused here.
+  std::optional<Work> accept(Op& op);
+  void finish(const Work& work, Result result);
+  bool has_unfinished() const { return unfinished_ > 0; }
+  bool has_unfinished_writes(std::uint32_t seat) const { return unfinished_writes_[seat] > 0; }
+
+ private:
+  std::size_t unfinished_ = 0;
+  std::vector<std::uint32_t> unfinished_writes_;
+};
+
+}  // namespace ferry

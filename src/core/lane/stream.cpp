@@ -1,0 +1,267 @@
+#include "core/lane/stream.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "memory/ops/arithmetic.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kLookBack = 32;  // Finding a partner is worth only a bounded search.
+
+bool can_merge(const Action& action) {
+  return action.verb == Verb::accumulate && action.has(Action::mergeable) && action.runs == 0;
+}
+
+template <class Requests>
+auto* find_recent(Requests& requests, const Action& action) {
+  int budget = kLookBack;
+  for (auto at = requests.rbegin(); at != requests.rend() && budget-- > 0; ++at)
+    if (at->work.action == action) return &*at;
+  return decltype(&requests.back()){};
+}
+
+}  // namespace
+
+bool Stream::Request::carries(std::uint32_t seat) const {
+  return work.seat == seat || std::ranges::any_of(riders, [seat](const Work& rider) { return rider.seat == seat; });
+}
+
+Stream::Stream(LaneContext& context, ShardId shard)
+    : context_(context), shard_(shard), placement_(context.view->placement(shard)) {}
+
+void Stream::submit(const Work& work) {
+  if (placement_.phase == Phase::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
+  if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
+    // Every write to a sealed segment was confirmed long ago, so this get need not queue.
+    if (!share_fetch(work)) transmit(gets_.emplace_back(Request{work}));
+    return;
+  }
+  // Whatever this rank has waiting must now go first, unless this op can join it.
+  const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.seat); });
+  if (earlier != held_.end() && earlier->work.action != work.action) ready_.splice(ready_.end(), held_, earlier);
+  if (!merge(work)) {
+    // While one sum is on its way to a range, the next one gathers here.
+    const bool hold = can_merge(work.action) && held_.size() < kLookBack && is_ahead(work.action);
+    (hold ? held_ : ready_).emplace_back(Request{work});
+  }
+  pump();
+}
+
+bool Stream::share_fetch(const Work& get) {
+  Request* fetch = get.action.runs == 0 ? find_recent(gets_, get.action) : nullptr;
+  if (fetch == nullptr || fetch->work.op->sealing != get.op->sealing) return false;
+  // A registered buffer is its rank's to spoil, say with a second get, and that must not reach another rank.
+  if (fetch->work.landing.data() >= context_.memory.at(context_.memory.buffers(0))) return false;
+  // The others may have expelled this node and unsealed the segment since that fetch was answered.
+  if (!context_.is_member()) return false;
+  fetch->riders.push_back(get);
+  return true;
+}
+
+bool Stream::merge(const Work& write) {
+  Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
+  if (sum == nullptr) return false;
+  const bool can_be_put_off = is_pinned(shard_) || context_.view->layout().nodes() == 1;
+  if (can_be_put_off && sum->riders.empty()) sum->unmerged = Payload(sum->work.payload).keep();
+  if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
+    sum->warning = FERRY_ERR_INEXACT;
+  sum->work.checksum = 0;
+  sum->riders.push_back(write);
+  context_.inbox.merges += 1;
+  return true;
+}
+
+bool Stream::is_ahead(const Action& action) const {
+  return find_recent(ready_, action) != nullptr || find_recent(writes_, action) != nullptr;
+}
+
+void Stream::release_held() {
+  for (auto at = held_.begin(); at != held_.end();) {
+    const auto held = at++;
+    if (!is_ahead(held->work.action)) ready_.splice(ready_.end(), held_, held);
+  }
+}
+
+void Stream::pump() {
+  if (is_returning()) return;
+  ready_.splice(ready_.begin(), returned_);
+  while (can_send() && !ready_.empty()) {
+    Request& next = ready_.front();
+    if (!aside_.empty() && must_wait_aside(next)) {
+      set_next_aside();
+      continue;
+    }
+    if (!writes_.empty() && writes_.back().was_blocked) return;  // It may be again, and so would be all behind it.
+    const bool is_get = next.work.action.verb == Verb::get;
+    if (!is_get && in_flight_ >= context_.limits.stream_window) return;
+    if (!is_get) in_flight_ += weight_of(next.work.payload.size());
+    next.sequence = is_get ? numbered_ : ++numbered_;
+    next.acked = acked_;
+    Requests& sent = is_get ? gets_ : writes_;
+    sent.splice(sent.end(), ready_, ready_.begin());
+    is_get ? transmit(next) : transmit_fresh(next);
+  }
+}
+
+std::uint64_t Stream::adopt(const Work& work) {
+  FERRY_CHECK(held_.empty());
+  in_flight_ += weight_of(work.payload.size());
+  writes_.push_back({.work = work, .sequence = ++numbered_, .acked = acked_});
+  return numbered_;
+}
+
+Message Stream::message_for(const Request& request) const {
+  return {.kind = request.work.action.verb == Verb::get ? Kind::get : Kind::write,
+          .shard = shard_,
+          .epoch = placement_.epoch,
+          .failures = context_.view->failures(),
+          .attempt = attempt_,
+          .sequence = request.sequence,
+          .acked = request.acked,
+          .index = request.tag,
+          .action = request.work.action};
+}
+
+// Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
+void Stream::transmit_fresh(Request& write) {
+  write.round = context_.round;
+  Message message = message_for(write);
+  message.payload_checksum = write.work.checksum;
+  if (placement_.primary != context_.self)
+    write.loan = context_.lend(placement_.primary, message, context_.staged(write.work));
+  else
+    context_.send(context_.self, message, payload_of(write.work));
+}
+
+void Stream::transmit(Request& request) {
+  request.loan.forfeit();
+  if (!can_send()) return;
+  if (request.work.action.verb == Verb::get) request.tag = ++last_tag_;
+  if (request.round == 0) request.round = context_.round;
+  context_.send(placement_.primary, message_for(request), payload_of(request.work));
+}
+
+// Our own primary may log the staged bytes themselves: it needs them only until the write is durable. Runs are copied,
+// so that their rank cannot change them once they have been checked.
+Payload Stream::payload_of(const Work& work) const {
+  return work.action.runs == 0 ? context_.staged(work) : Payload(work.payload);
+}
+
+void Stream::give_up() {
+  for (Requests* list : {&writes_, &gets_, &aside_, &returned_, &ready_, &held_})
+    while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
+  resume_at_ = kNever;
+}
+
+void Stream::suspend() {
+  if (!can_send() || (writes_.empty() && gets_.empty())) return;
+  ++attempt_;
+  resume_at_ = context_.set_alarm(backoff_.after(context_.outbox.now()));
+}
+
+void Stream::resend() {
+  resume_at_ = kNever;
+  context_.inbox.retries += !writes_.empty() || !gets_.empty();
+  for (Request& write : writes_) transmit(write);
+  for (Request& get : gets_) transmit(get);
+  pump();
+}
+
+void Stream::on_view() {
+  const Placement old = std::exchange(placement_, context_.view->placement(shard_));
+  if (placement_.phase == Phase::lost) return give_up();
+  if (placement_.epoch == old.epoch && placement_.phase == old.phase) return;
+  ++attempt_;
+  backoff_.reset();
+  resend();
+}
+
+void Stream::on_reset(NodeId node) {
+  if (node == placement_.primary) suspend();
+}
+
+void Stream::on_alarm(Instant now) {
+  if (now >= resume_at_) resend();
+  if (now >= retry_blocked_at_) retry_blocked();
+  context_.set_alarm(std::min(resume_at_, retry_blocked_at_));
+}
+
+NodeId Stream::take_silent_node() {
+  const bool waiting = can_send() && !(writes_.empty() && gets_.empty());
+  return !std::exchange(heard_, !waiting) && waiting ? placement_.primary : kNoNode;
+}
+
+void Stream::add_backlog(std::uint64_t before, Backlog& backlog) const {
+  for (const Requests* sent : {&writes_, &gets_})
+    for (const Request& request : *sent)
+      if (request.round != 0 && request.round < before)
+        backlog.add(std::max(request.work.payload.size(), request.work.landing.size()));
+}
+
+void Stream::on_reply(NodeId from, const Message& reply, Bytes payload) {
+  if (!is_current(from, reply)) return;
+  heard_ = true;
+  if (reply.kind == Kind::durable) on_durable(reply.sequence, payload);
+  if (reply.kind == Kind::data) on_data(reply, payload);
+  if (reply.kind == Kind::retry && reply.attempt == attempt_) suspend();
+}
+
+void Stream::on_durable(std::uint64_t sequence, Bytes results) {
+  if (sequence <= acked_ || sequence > numbered_) return;
+  const bool unprotected = placement_.mirror == kNoNode && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
+  while (acked_ < sequence) {
+    ++acked_;
+    Result result;
+    for (; results.size() >= sizeof(SavedResult); results = results.subspan(sizeof(SavedResult))) {
+      const auto saved = load<SavedResult>(results.data());
+      if (saved.sequence > acked_) break;
+      if (saved.sequence == acked_) result = saved.result;
+    }
+    if (result.status == FERRY_OK)
+      result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
+    in_flight_ -= weight_of(writes_.front().work.payload.size());
+    writes_.front().loan.repay();
+    if (is_put_off(result))
+      put_off(writes_, writes_.begin(), result.status);
+    else
+      finish(writes_, writes_.begin(), result);
+  }
+  backoff_.reset();
+  release_held();
+  pump();
+}
+
+MutableBytes Stream::landing(NodeId from, const Message& reply) {
+  const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
+  const bool wanted = is_current(from, reply) && get != gets_.end() && get->work.landing.size() == reply.payload_bytes;
+  return wanted ? get->work.landing : MutableBytes();
+}
+
+void Stream::on_data(const Message& reply, Bytes payload) {
+  const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
+  if (get == gets_.end()) return;
+  if (is_put_off(reply.result)) {
+    put_off(gets_, get, reply.result.status);
+    return pump();
+  }
+  if (reply.result.status == FERRY_OK) {
+    if (payload.size() != get->work.landing.size()) return;
+    for (const Work& rider : get->riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
+    if (payload.data() != get->work.landing.data())
+      std::memcpy(get->work.landing.data(), payload.data(), payload.size());
+  }
+  backoff_.reset();
+  finish(gets_, get, reply.result);
+}
+
+void Stream::finish(Requests& list, Requests::iterator request, Result result) {
+  if (request->was_blocked) blocked_backoff_.reset();
+  request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
+  for (const Work& rider : request->riders) context_.finish(rider, result);
+  context_.finish(request->work, result);
+  list.erase(request);
+}
+
+}  // namespace ferry

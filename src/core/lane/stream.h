@@ -1,0 +1,118 @@
+// The origin's end of the traffic from this node to one shard.
+//
+//   submit ─► held (merging) ─► ready ─► numbered and sent ─► durable: the ops finish
+//
+// A write keeps its number and its bytes until it is durable. After a reset, a refusal or a failover everything
+// unconfirmed is sent again, and the shard's filter drops what it has seen. So every write is applied exactly once.
+//
+// A primary puts off a request for bytes that a stalled rank has claimed. That uses up a write's number, and the write
+// is set aside with all later ones of its rank, to be numbered anew. So other ranks of this node pass it.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "core/backoff.h"
+#include "core/lane/lane_context.h"
+
+namespace ferry {
+
+class Stream {
+ public:
+  Stream(LaneContext& context, ShardId shard);
+
+  void submit(const Work& work);
+  // Numbers a write that a local rank has applied to this node's own copy. No other write may be queued.
+  std::uint64_t adopt(const Work& work);
+
+  // A rank that has died must be reported even if its writes are blocked for good, so those are dropped.
+  void drop_blocked_writes(std::uint32_t seat);
+
+  void on_view();
+  void on_reply(NodeId from, const Message& reply, Bytes payload);
+  void on_reset(NodeId node);
+  void on_alarm(Instant now);
+
+  // Where the data of this reply belongs. Empty if it is no longer wanted.
+  MutableBytes landing(NodeId from, const Message& reply);
+
+  std::uint64_t acked() const { return acked_; }
+  // Whether a copy whose filter has reached `applied` holds every write submitted so far.
+  bool is_covered_by(std::uint64_t applied) const {
+    return held_.empty() && ready_.empty() && returned_.empty() && applied == numbered_;
+  }
+  // The node that has left this stream waiting since the last call, if any.
+  NodeId take_silent_node();
+  // The node that must answer what has been sent, if any; and those requests that were first sent before a round.
+  NodeId awaited_node() const { return placement_.phase == Phase::serving ? placement_.primary : kNoNode; }
+  void add_backlog(std::uint64_t before, Backlog& backlog) const;
+
+ private:
+  // One request on the wire, and the ops that ride on it: accumulates merged into it, or gets of the same range.
+  struct Request {
+    Work work;
+    std::vector<Work> riders;
+    std::uint64_t sequence = 0;  // A write's own number, or the last that a get must see.
+    std::uint64_t tag = 0;       // Names a get; new each time it is sent, so that a late reply matches nothing.
+    std::uint64_t round = 0;     // LaneContext::round when it was first sent.
+    std::uint64_t acked = 0;     // As of when it got its `sequence`.
+    bool was_blocked = false;
+    Payload unmerged;  // The leader's own terms, once it has riders. Kept only where a write can be put off.
+    ferry_status warning = FERRY_OK;
+    Loan loan;
+
+    bool carries(std::uint32_t seat) const;
+  };
+  using Requests = std::list<Request>;
+
+  bool share_fetch(const Work& get);
+  bool merge(const Work& write);
+  bool is_ahead(const Action& action) const;
+  void release_held();
+  void pump();
+  bool must_wait_aside(const Request& request) const;
+  void set_next_aside();
+  static bool unmerge(Requests& list, Requests::iterator sum);
+  void put_off(Requests& list, Requests::iterator request, std::int64_t reason);
+  void retry_blocked();
+  void transmit(Request& request);
+  void transmit_fresh(Request& write);
+  Message message_for(const Request& request) const;
+  Payload payload_of(const Work& work) const;
+  void give_up();
+  void suspend();
+  void resend();
+  void on_durable(std::uint64_t sequence, Bytes results);
+  void on_data(const Message& reply, Bytes payload);
+  void finish(Requests& list, Requests::iterator request, Result result);
+  bool is_returning() const { return acked_ < put_off_until_; }
+  bool can_send() const { return placement_.phase == Phase::serving && resume_at_ == kNever; }
+  bool is_current(NodeId from, const Message& reply) const {
+    return from == placement_.primary && reply.epoch == placement_.epoch;
+  }
+
+  LaneContext& context_;
+  const ShardId shard_;
+  Placement placement_;
+
+  // Invariant: a held write is the latest op of every rank that it carries, so holding it reorders nothing.
+  Requests held_, ready_;
+  Requests writes_;  // Numbered acked_ + 1 to numbered_.
+  Requests gets_;
+  // For any one rank, the order of its writes is: aside_, returned_, writes_, ready_, held_.
+  Requests aside_;     // Blocked, or waiting for a request that is. No write here is merged.
+  Requests returned_;  // Writes that were put off only for being behind another.
+  // Every write up to this number is put off, once one before it has been. Nothing is sent until all are back.
+  std::uint64_t put_off_until_ = 0;
+  std::uint64_t acked_ = 0, numbered_ = 0, last_tag_ = 0;
+  std::size_t in_flight_ = 0;  // The weight of writes_.
+
+  std::uint32_t attempt_ = 0;
+  Instant resume_at_ = kNever;  // Otherwise, nothing is sent until then.
+  Instant retry_blocked_at_ = kNever;
+  Backoff blocked_backoff_ = kResendBackoff;
+  Backoff backoff_ = kResendBackoff;
+  bool heard_ = true;
+};
+
+}  // namespace ferry

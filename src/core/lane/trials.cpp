@@ -1,0 +1,100 @@
+#include "core/lane/trials.h"
+
+#include <utility>
+
+namespace ferry {
+namespace {
+
+// A lease has four rounds.
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4;
+constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
+
+// Not zeros, which a fault that clears bits would leave intact.
+Bytes filler(std::size_t bytes) {
+  static const std::vector<std::byte> all(kMaxPayload, std::byte{0xa5});
+  return Bytes(all).first(std::min(bytes, all.size()));
+}
+
+}  // namespace
+
+void Trials::answer_roll_call() {
+  const std::uint32_t call = context_.memory.header().roll_call;
+  if (call == context_.inbox.answered_call.load(std::memory_order_relaxed)) return;
+  context_.inbox.answered_call = call;
+  for (NodeId node{0}; raw(node) < context_.view->layout().nodes(); node = NodeId{raw(node) + 1})
+    if ((context_.memory.entry(node).on_trial & bit_) != 0 && !open_.contains(node)) open(node, 0);
+}
+
+void Trials::on_round(const Survey& survey) {
+  const std::uint64_t round = ++context_.round;
+  std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second; });
+  auto backlogs = survey([&](NodeId node) {
+    const auto found = open_.find(node);
+    return found != open_.end() ? found->second.round + 1 : round - std::min(round, kLateAfter - 1);
+  });
+  for (auto& [node, trial] : open_) {
+    const std::size_t ahead = backlogs[node].requests;
+    const bool answered = ahead < std::exchange(trial.ahead, ahead);
+    if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
+    trial.lost ? send_probe(node, trial) : context_.send(node, {.kind = Kind::probe});
+  }
+  for (const auto& [node, backlog] : backlogs)
+    if (backlog.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, backlog.largest);
+}
+
+// Requests that now go to another node were not answered by this one.
+void Trials::on_view() {
+  std::vector<NodeId> failed;
+  for (auto& [node, trial] : open_) {
+    trial.ahead = 0;
+    if (!context_.view->is_live(node)) failed.push_back(node);
+  }
+  for (NodeId node : failed) close(node);
+}
+
+void Trials::on_message(NodeId from, const Message& message, Bytes payload) {
+  if (payload.empty()) return;
+  if (message.kind == Kind::probe) return context_.send(from, {.kind = Kind::echo}, Payload(payload));
+  const auto found = open_.find(from);
+  if (found == open_.end() || payload.size() < found->second.bytes) return;
+  resting_[from] = context_.round + kRestAfterPassing;
+  close(from);
+}
+
+// The probe goes first on the new connection, ahead of all that is sent again. But a dial may fail at once.
+void Trials::on_reset(NodeId node) {
+  const auto found = open_.find(node);
+  if (found == open_.end()) return;
+  Trial& trial = found->second;
+  trial.lost = trial.was_reset = true;
+  if (std::exchange(trial.resent_in, context_.round) != context_.round) send_probe(node, trial);
+}
+
+void Trials::open(NodeId node, std::size_t largest_request) {
+  if (node == context_.self || !context_.view->is_live(node)) return close(node);
+  context_.memory.entry(node).on_trial |= bit_;
+  Trial& trial = open_[node];
+  trial = {context_.round, filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
+  trial.moved_bytes = context_.outbox.bytes_moved(node);
+  send_probe(node, trial);
+}
+
+bool Trials::have_bytes_moved(NodeId node, Trial& trial) {
+  const std::uint64_t bytes = trial.was_reset ? 0 : context_.outbox.bytes_moved(node);
+  if (bytes < trial.moved_bytes + kLeastMovement) return false;
+  trial.moved_bytes = bytes;
+  return true;
+}
+
+void Trials::send_probe(NodeId node, Trial& trial) {
+  trial.lost = false;
+  context_.send(node, {.kind = Kind::probe}, Payload(filler(trial.bytes)));
+}
+
+void Trials::close(NodeId node) {
+  open_.erase(node);
+  context_.memory.entry(node).moved |= bit_;
+  context_.memory.entry(node).on_trial &= ~bit_;
+}
+
+}  // namespace ferry

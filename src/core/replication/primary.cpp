@@ -1,0 +1,346 @@
+#include "core/replication/primary.h"
+
+#include "base/plant.h"
+
+namespace ferry {
+namespace {
+
+bool is_listed(std::uint64_t index, Bytes list) {
+  for (; list.size() >= sizeof index; list = list.subspan(sizeof index))
+    if (load<std::uint64_t>(list.data()) == index) return true;
+  return false;
+}
+
+}  // namespace
+
+Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own)
+    : context_(context),
+      shard_(shard),
+      placement_(placement),
+      replica_(replica),
+      gate_(replica.gate()),
+      own_(own),
+      log_(context, shard, placement),
+      failures_seen_(context.view->failures()) {}
+
+// ---- The life of an epoch ----
+
+bool Primary::poll() {
+  if (state_ == State::starting) start();
+  if (state_ == State::filling && repair_) repair_->advance();
+  if (state_ == State::serving && must_hand_over()) stop_and_propose(EventKind::hand_over);
+  if (state_ != State::serving) return false;
+
+  bool worked = has_local_writes();
+  drain_local_log();
+  if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
+  for (; !parked_.empty(); parked_.pop_front(), worked = true) {
+    const std::size_t weight = weight_of(parked_.front().payload.bytes().size());
+    if (!try_request(parked_.front())) break;
+    waiting_weight_ -= weight;
+  }
+  if (parked_.empty() && retry_lock_at_ != kNever) {
+    retry_lock_at_ = bar_at_ = kNever;
+    lock_backoff_.reset();
+    gate_.wanted = 0;
+  }
+  send_confirmations();
+  if (barred_) unbar_gate();
+  retry_drain_at_ = kNever;
+  if (should_move()) {
+    drain();
+  } else {
+    draining_ = false;
+    open_to_ranks();
+  }
+  return worked;
+}
+
+void Primary::start() {
+  state_ = State::filling;
+  if (placement_.phase == Phase::repairing && is_logged())
+    repair_.emplace(replica_, log_, context_.limits, context_.memory.entry(owner_of(shard_)).repair);
+  on_view();
+}
+
+void Primary::on_view() {
+  if (state_ == State::filling && context_.view->placement(shard_).phase == Phase::serving) serve();
+  if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
+    cut_off_index_ = log_.end();
+    gate_.cut_off = log_.durable() >= cut_off_index_;
+  }
+}
+
+// Both copies are equal now, which makes everything in them durable.
+void Primary::serve() {
+  state_ = State::serving;
+  repair_.reset();
+  log_.advance(log_.end(), [](ShardLog::Entry&) {});
+  for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
+  unbar_gate();
+  gate_.mirror = placement_.mirror;
+  gate_.unprotected = !is_logged() && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
+  gate_.cut_off = true;
+  context_.memory.gate_of(shard_) = context_.memory.place_of(&gate_);
+}
+
+void Primary::stop() {
+  state_ = State::stopped;
+  gate_.opening = 0;
+  gate_.wanted = 0;
+  retry_lock_at_ = retry_drain_at_ = kNever;
+  bar_gate();
+}
+
+// Stopping comes first, so that the successor need not wait out our lease.
+void Primary::stop_and_propose(EventKind kind) {
+  stop();
+  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch});
+}
+
+// A damaged copy gives way to the one that is not.
+bool Primary::must_hand_over() const {
+  if (!is_logged()) replica_.accept_damage();
+  return replica_.is_damaged();
+}
+
+// A shard goes home as soon as its home holds a whole copy.
+bool Primary::should_move() const {
+  const Placement now = context_.view->placement(shard_);
+  return now.invited != kNoNode || now.mirror == context_.view->layout().home(owner_of(shard_));
+}
+
+// Makes the two copies equal. The move is optional, so requests are served for as long as a local rank has a
+// write access open. The gate is closed first: once no writer has been seen, none can come.
+void Primary::drain() {
+  gate_.opening = 0;
+  if (!draining_ && replica_.has_writer()) {
+    retry_drain_at_ = drain_backoff_.after(context_.outbox.now());
+    return;
+  }
+  draining_ = true;
+  bar_gate();
+  if (parked_.empty() && log_.durable() == log_.end()) stop_and_propose(EventKind::drained);
+}
+
+// ---- The ranks of this node ----
+
+// From here on a rank can begin no write. Those that it has begun are logged and shadowed, or have a claim.
+void Primary::bar_gate() {
+  barred_ = true;
+  if (gate_.opening != 0) gate_.opening |= Gate::kBarred;
+  close_local_log();
+  replica_.shadow_unfinished_writes();
+}
+
+// A rank finishes its write before it unlocks, so once every stripe has been seen free, no shadow stays.
+void Primary::unbar_gate() {
+  const bool unlocked = gate_.is_unlocked();
+  replica_.drop_finished_shadows();
+  if (!unlocked) return;
+  barred_ = false;
+  uncounted_index_ = log_.end();
+  gate_.settle_all();
+}
+
+// A rank must never overtake a write of its own that is still being relayed.
+void Primary::open_to_ranks() {
+  const std::uint64_t opening = gate_.opening.load(std::memory_order_relaxed);
+  const bool closed = opening == 0 || (opening & Gate::kBarred) != 0;
+  if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
+  if (barred_ || log_.durable() < uncounted_index_) return;
+  if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
+  if (ranks_log_writes()) gate_.log.open();
+  if (closed) gate_.opening = context_.heap.next_opening();
+}
+
+void Primary::take_local_writes(Place newest) {
+  context_.memory.for_each_op(newest, [&](Op& op) {
+    const auto work = context_.accept(op);
+    if (!work) return;
+    if (work->shard != shard_ || work->action.verb == Verb::get) return context_.finish(*work, {0, FERRY_ERR_ARGUMENT});
+    replica_.on_logged(work->seat, op.ticket, work->action, work->payload);
+    const Message write{.sequence = own_.adopt(*work),
+                        .acked = own_.acked(),
+                        .action = work->action,
+                        .payload_checksum = work->checksum};
+    commit(context_.self, write, {op.result.value}, context_.staged(*work), stripes_of(work->action, work->payload));
+  });
+}
+
+// ---- Requests ----
+
+void Primary::on_request(Envelope request) {
+  const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
+  const bool adds_weight = request.message.kind == Kind::write || !parked_.empty() || !held_.empty();
+  // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
+  if (state_ != State::serving || draining_ || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
+  if (parked_.empty() && try_request(request)) return;
+  waiting_weight_ += weight_of(request.payload.bytes().size());
+  parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
+}
+
+void Primary::refuse(const Envelope& request) { context_.send(request.from, reply_to(request.message, Kind::retry)); }
+
+bool Primary::try_request(Envelope& request) {
+  if (!context_.view->is_live(request.from)) return true;  // It failed while this was parked.
+  return request.message.kind == Kind::write ? try_write(request) : try_get(request);
+}
+
+// With the stripes held, every earlier local write to them is in the local log, and must be logged first.
+bool Primary::lock(StripeSet stripes) {
+  if (!gate_.try_lock(stripes, Holder::lane)) {
+    gate_.wanted = stripes;
+    const Instant now = context_.outbox.now();
+    if (bar_at_ == kNever) bar_at_ = now + context_.limits.holder_patience;
+    if (retry_lock_at_ == kNever || now >= retry_lock_at_) retry_lock_at_ = lock_backoff_.after(now);
+    return false;
+  }
+  lock_backoff_.reset();
+  bar_at_ = kNever;
+  drain_local_log();
+  return true;
+}
+
+StripeSet Primary::stripes_to_lock(const Action& action, Bytes payload) const {
+  return barred_ ? 0 : stripes_of(action, payload);
+}
+
+// Writes keep their order, so once one is put off, so is all that its origin sent without knowing of that.
+// Only shards that never have a mirror have claims, so what was put off need not outlast this primary.
+std::int64_t Primary::reason_to_put_off(const Envelope& request) {
+  const Message& message = request.message;
+  if (ranks_log_writes()) return FERRY_OK;
+  if (message.sequence > 0 && message.acked < replica_.filter()[request.from].put_off) return kBehind;
+  if (barred_ && gate_.is_claimed(range_of(message.action, request.payload.bytes()))) return kBlocked;
+  return FERRY_OK;
+}
+
+bool Primary::try_write(Envelope& request) {
+  const Message& write = request.message;
+  const Progress& progress = replica_.filter()[request.from];
+  if (write.sequence <= progress.applied && !planted(Bug::no_duplicate_filter)) {
+    confirm(request.from, progress.durable);
+    return true;
+  }
+  if (write.sequence > progress.applied + 1 && !planted(Bug::repair_without_filter)) return refuse(request), true;
+
+  if (const std::int64_t reason = reason_to_put_off(request)) {
+    replica_.filter()[request.from].put_off = write.sequence;
+    commit(request.from, write, {0, reason}, {}, 0);
+    return true;
+  }
+
+  const StripeSet stripes = stripes_to_lock(write.action, request.payload.bytes());
+  if (!lock(stripes)) return false;
+  gate_.begin_write(stripes, Holder::lane);
+  const Result result = replica_.execute(write.action, request.payload.bytes());
+  gate_.end_write(stripes);
+  gate_.unlock(stripes);
+  context_.inbox.requests_served += 1;
+  commit(request.from, write, result, std::move(request.payload), stripes);
+  return true;
+}
+
+bool Primary::try_get(const Envelope& request) {
+  const Message& get = request.message;
+  const Action& action = get.action;
+  const Bytes runs = request.payload.bytes();
+  const bool overtook = get.sequence > 0 && get.sequence > replica_.filter()[request.from].applied;
+  if (overtook || context_.outbox.congested(request.from)) return refuse(request), true;
+
+  Message reply = reply_to(get, Kind::data);
+  reply.action.flags = action.flags;
+  reply.result.status = reason_to_put_off(request);
+  if (is_put_off(reply.result)) {
+    get.guest != 0 ? refuse(request) : context_.send(request.from, reply);
+    return true;
+  }
+  const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
+  if (base == nullptr) reply.result.status = FERRY_ERR_BOUNDS;
+  const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
+  const StripeSet stripes = stable ? 0 : stripes_to_lock(action, runs);
+  if (!stable && !lock(stripes)) return false;
+
+  // The bytes cannot change while we hold their stripes, so they are those of this instant.
+  if (is_logged() && context_.outbox.now() >= context_.memory.entry(placement_.mirror).lease.load()) {
+    refuse(request);
+  } else if (base == nullptr) {
+    context_.send(request.from, reply);
+  } else {
+    context_.inbox.requests_served += 1;
+    Payload data = replica_.read(action, runs);
+    if (stable || is_durable(stripes)) {
+      context_.send(request.from, reply, std::move(data));
+    } else {
+      waiting_weight_ += weight_of(action.bytes);
+      held_.push_back({log_.end(), request.from, reply, std::move(data).keep()});
+    }
+  }
+  gate_.unlock(stripes);
+  return true;
+}
+
+// ---- Durability ----
+
+bool Primary::is_durable(StripeSet stripes) const {
+  if (!is_logged()) return true;
+  if (barred_) return log_.durable() == log_.end();
+  return log_.durable() >= uncounted_index_ && gate_.is_settled(stripes);
+}
+
+void Primary::commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes) {
+  replica_.record(origin, write.sequence, write.acked, result);
+  if (state_ == State::stopped) return;  // Its stream sends it to whoever serves next.
+  if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
+  if (!is_logged()) return;
+  log_.append({{.kind = Kind::log_write,
+                .origin = origin,
+                .sequence = write.sequence,
+                .acked = write.acked,
+                .result = result,
+                .action = write.action,
+                .payload_checksum = write.payload_checksum},
+               std::move(payload),
+               stripes});
+}
+
+void Primary::on_log_reply(NodeId from, const Message& reply, Bytes payload) {
+  if (from != placement_.mirror || reply.epoch != placement_.epoch || state_ == State::stopped) return;
+  reply.kind == Kind::logged ? on_durable(reply.index, payload) : log_.on_retry(reply.attempt);
+}
+
+void Primary::on_durable(std::uint64_t index, Bytes refused) {
+  log_.advance(index, [&](const ShardLog::Entry& entry) {
+    if (state_ != State::serving) return;
+    if (is_listed(entry.message.index, refused)) replica_.undo_allocation(entry.message);
+    if (entry.message.index > uncounted_index_) gate_.settle(entry.stripes);
+    confirm(entry.message.origin, entry.message.sequence);
+  });
+  if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;
+  for (; !held_.empty() && held_.front().index <= log_.durable(); held_.pop_front()) {
+    HeldReply& reply = held_.front();
+    waiting_weight_ -= weight_of(reply.data.bytes().size());
+    context_.send(reply.to, reply.message, std::move(reply.data));
+  }
+}
+
+void Primary::confirm(NodeId origin, std::uint64_t sequence) {
+  std::uint64_t& durable = replica_.filter()[origin].durable;
+  durable = std::max(durable, sequence);
+  if (to_confirm_.empty() || to_confirm_.back() != origin) to_confirm_.push_back(origin);
+}
+
+// Each confirmation repeats every result that its origin may lack, so losing one loses nothing.
+void Primary::send_confirmations() {
+  std::ranges::sort(to_confirm_);
+  for (auto at = to_confirm_.begin(); at != to_confirm_.end(); at = std::upper_bound(at, to_confirm_.end(), *at)) {
+    const Progress& progress = replica_.filter()[*at];
+    context_.send(*at,
+                  {.kind = Kind::durable, .shard = shard_, .epoch = placement_.epoch, .sequence = progress.durable},
+                  Payload(std::as_bytes(std::span(progress.results))));
+  }
+  to_confirm_.clear();
+}
+
+}  // namespace ferry

@@ -1,0 +1,111 @@
+// The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
+//
+//   starting ─► filling the mirror ─► serving ─► stopped (drained, damaged or deposed)
+//
+// It never waits. A request that meets a locked stripe is parked, with all that follow it to this shard. If the holder
+// stalls, the primary bars the gate and serves on without locks. The holder's write is then either logged, and complete
+// in a shadow (core/replication/shadow.h), or else it has claimed its bytes, and requests for just those are put off.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/lane/stream.h"
+#include "core/replication/repair.h"
+
+namespace ferry {
+
+class Primary {
+ public:
+  // `own` is this node's stream to the shard, which numbers what local ranks write directly.
+  Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own);
+  Primary(const Primary&) = delete;
+  ~Primary() { stop(); }
+
+  void on_view();  // The epoch is unchanged.
+  void on_request(Envelope request);
+  void on_log_reply(NodeId from, const Message& reply, Bytes payload);
+  ShardLog& log() { return log_; }
+
+  // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
+  void close_local_log() { take_local_writes(gate_.log.close()); }
+  void drain_local_log() { take_local_writes(gate_.log.take()); }
+  // Makes the lane the only user of the copy, until no rank holds a stripe.
+  void bar_gate();
+
+  // Does what has become possible, and returns whether there was anything.
+  bool poll();
+  bool has_local_writes() const { return gate_.log.has_ops(); }
+  Instant next_poll() const { return std::min(retry_lock_at_, retry_drain_at_); }
+
+ private:
+  enum class State { starting, filling, serving, stopped };
+  struct HeldReply {
+    std::uint64_t index;  // Goes out once the log is durable this far.
+    NodeId to;
+    Message message;
+    Payload data;
+  };
+
+  void start();
+  void serve();
+  void stop();
+  bool must_hand_over() const;
+  bool should_move() const;
+  void drain();
+  void stop_and_propose(EventKind kind);
+  void unbar_gate();
+  void open_to_ranks();
+  void take_local_writes(Place newest);
+
+  // These return false if a stripe is locked, and otherwise have dealt with the request.
+  bool try_request(Envelope& request);
+  bool try_write(Envelope& request);
+  bool try_get(const Envelope& request);
+  bool lock(StripeSet stripes);
+  StripeSet stripes_to_lock(const Action& action, Bytes payload) const;
+  std::int64_t reason_to_put_off(const Envelope& request);
+  bool is_durable(StripeSet stripes) const;
+
+  void commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes);
+  void confirm(NodeId origin, std::uint64_t sequence);
+  void send_confirmations();
+  void on_durable(std::uint64_t index, Bytes refused);
+  void refuse(const Envelope& request);
+  bool is_logged() const { return placement_.mirror != kNoNode; }
+  bool ranks_log_writes() const { return is_logged() || gate_.unprotected; }
+
+  LaneContext& context_;
+  const ShardId shard_;
+  const Placement placement_;  // Its phase may be out of date.
+  Replica& replica_;
+  Gate& gate_;
+  Stream& own_;
+  State state_ = State::starting;
+
+  ShardLog log_;
+  std::optional<Repair> repair_;
+  std::deque<Envelope> parked_;
+  std::deque<HeldReply> held_;
+  std::size_t waiting_weight_ = 0;  // Of parked_ and held_.
+  std::vector<NodeId> to_confirm_;
+
+  // The log holds nothing from a failed node beyond cut_off_index_.
+  std::uint32_t failures_seen_;
+  std::uint64_t cut_off_index_ = 0;
+
+  // A holder may be left from an earlier epoch, so each begins barred. Stripes do not count the writes made meanwhile,
+  // which end at uncounted_index_ of the log.
+  bool barred_ = true;
+  std::uint64_t uncounted_index_ = 0;
+
+  Instant bar_at_ = kNever;  // Unless the first parked request gets its stripes by then.
+  Instant retry_lock_at_ = kNever;
+  Backoff lock_backoff_{2us, 2ms};
+
+  bool draining_ = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
+  Instant retry_drain_at_ = kNever;
+  Backoff drain_backoff_{20us, 20ms};
+};
+
+}  // namespace ferry

@@ -1,0 +1,109 @@
+#include "core/replication/replica.h"
+
+#include "memory/ops/arithmetic.h"
+
+namespace ferry {
+
+Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
+    : memory_(memory), heap_(heap), gate_(heap.allocate_gate()) {
+  gate_.shard = shard;
+  gate_.mirror = kNoNode;
+  gate_.log.close();
+}
+
+Replica::~Replica() {
+  end_claim();
+  if (abandoned_) return;
+  while (!segments_.empty()) drop(segments_.begin()->first);
+  for (const MutableBytes pages : remnants_) heap_.release(memory_.place_of(pages.data()), pages.size());
+  heap_.release(gate_);
+}
+
+std::byte* Replica::find(SegmentId segment, std::uint64_t reach) const {
+  const Extent& extent = gate_.extents[slot_of(segment)];
+  const bool found = segment != SegmentId{} && extent.segment == segment && reach <= extent.bytes;
+  return found ? memory_.at(extent.place.load()) : nullptr;
+}
+
+Payload Replica::read(const Action& get, Bytes runs) const {
+  const std::byte* base = find(get.segment, reach_of(get, runs));
+  const bool shadowed = !stalled_.empty() && is_shadowed(range_of(get, runs));
+  if (get.runs == 0 && !shadowed) return Payload({base + get.offset, get.bytes});
+  Payload data = Payload::allocate(get.bytes);
+  if (shadowed)
+    for_each_row(get, runs, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+      read_row(get.segment, base, offset, {data.storage() + packed, size});
+    });
+  else
+    gather(get, runs, base, data.storage());
+  return data;
+}
+
+Result Replica::execute(const Action& action, Bytes payload) {
+  if (action.verb == Verb::define) return {0, define(action.segment, action.offset)};
+  if (action.verb == Verb::drop) return drop(action.segment), Result{};
+  std::byte* base = find(action.segment, reach_of(action, payload));
+  if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
+  if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);
+  if (action.verb != Verb::reserve) return apply(action, payload, base);
+  return {0, reserve(action.segment, action.offset, action.bytes)};
+}
+
+ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes) {
+  std::uint64_t end = start + bytes;
+  if (!heap_.reserve(memory_.place_of(find(segment, end) + start), bytes, claimed_)) return FERRY_ERR_NO_MEMORY;
+  // Ranges that touch the new one become part of it.
+  Ranges& ranges = backed_.at(segment);
+  for (auto after = ranges.upper_bound(end); after != ranges.begin() && std::prev(after)->second >= start;) {
+    const auto touching = std::prev(after);
+    start = std::min(start, touching->first);
+    end = std::max(end, touching->second);
+    ranges.erase(touching);
+  }
+  if (start < end) ranges[start] = end;
+  return FERRY_OK;
+}
+
+ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
+  if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
+  Extent& extent = gate_.extents[slot_of(segment)];
+  const Place place = heap_.allocate(bytes, claimed_);
+  if (place == Place{}) return FERRY_ERR_NO_MEMORY;
+  drop(extent.segment);  // Left behind if whoever was to drop it failed first.
+  segments_[segment] = bytes;
+  backed_[segment] = {};
+  bytes_ += round_up(bytes, kPageBytes);
+  extent.place = place;
+  extent.bytes = bytes;
+  extent.segment = segment;
+  return FERRY_OK;
+}
+
+void Replica::drop(SegmentId segment) {
+  const auto entry = segments_.extract(segment);
+  if (!entry) return;
+  std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
+  backed_.erase(segment);
+  bytes_ -= round_up(entry.mapped(), kPageBytes);
+  Extent& extent = gate_.extents[slot_of(segment)];
+  extent.segment = SegmentId{};
+  heap_.release(extent.place, entry.mapped());
+}
+
+void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result) {
+  Progress& progress = filter_[origin];
+  progress.applied = sequence;
+  auto& results = progress.results;
+  results.erase(results.begin(), std::ranges::upper_bound(results, acked, {}, &SavedResult::sequence));
+  if (result != Result{}) results.push_back({sequence, result});
+}
+
+// Pages that were reserved stay until their segment goes. Nobody writes to them.
+void Replica::undo_allocation(const Message& entry) {
+  if (entry.action.verb == Verb::define) drop(entry.action.segment);
+  auto& results = filter_[entry.origin].results;
+  const auto later = std::ranges::upper_bound(results, entry.sequence, {}, &SavedResult::sequence);
+  results.insert(later, {entry.sequence, {0, FERRY_ERR_NO_MEMORY}});
+}
+
+}  // namespace ferry

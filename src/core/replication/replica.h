@@ -1,0 +1,112 @@
+// One copy of a shard: its segments, and the filter that says which writes they contain.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "core/message.h"
+#include "core/replication/shadow.h"
+#include "memory/node/heap.h"
+
+namespace ferry {
+
+// How far one node's stream has come.
+struct Progress {
+  std::uint64_t applied = 0;         // Every write up to here is in this copy, exactly once, and no later one is.
+  std::uint64_t durable = 0;         // Kept by a primary. Invariant: durable <= applied.
+  std::uint64_t put_off = 0;         // Kept by a primary: the last write that it gave kBlocked or kBehind.
+  std::vector<SavedResult> results;  // Those that are not zero, and that the origin may not have heard yet.
+};
+
+class Replica {
+ public:
+  Replica(const NodeMemory& memory, Heap& heap, ShardId shard);
+  Replica(const Replica&) = delete;
+  ~Replica();  // Only once nobody is inside, or after abandon, which leaves the memory as it is for ever.
+  void abandon() { abandoned_ = true; }
+
+  Gate& gate() const { return gate_; }
+  std::unordered_map<NodeId, Progress>& filter() { return filter_; }
+  const std::map<SegmentId, std::uint64_t>& segments() const { return segments_; }  // With their sizes.
+
+  // The ranges of a segment that have memory, from each start to its end. Nothing is written outside them.
+  using Ranges = std::map<std::uint64_t, std::uint64_t>;
+  const Ranges& backed(SegmentId segment) const { return backed_.at(segment); }
+  std::uint64_t bytes() const { return bytes_; }  // The room that the segments take.
+
+  // Sets room aside for segments that are about to be defined, until the claim is ended.
+  [[nodiscard]] bool claim(std::uint64_t bytes) { return heap_.claim(bytes, claimed_); }
+  void end_claim() { heap_.give_back(claimed_); }
+
+  // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
+  std::byte* find(SegmentId segment, std::uint64_t reach) const;
+  // The rows of a well-formed get that is within bounds, packed. Unless the payload owns them, they are the segment's.
+  Payload read(const Action& get, Bytes runs) const;
+  // Carries out a well-formed write. One that is refused changes nothing.
+  Result execute(const Action& action, Bytes payload);
+  void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
+  // Makes a logged define or reserve one that failed for lack of memory. Its result must not have been confirmed.
+  void undo_allocation(const Message& entry);
+  void clear_slot_of(SegmentId segment) { drop(gate_.extents[slot_of(segment)].segment); }
+
+  // ---- Local ranks ----
+
+  // The rank in `seat` has logged this write, and applies it itself.
+  void on_logged(std::uint32_t seat, std::uint64_t ticket, const Action& action, Bytes payload);
+  // Only with the local log closed and taken. Afterwards, for `read` and `execute`, every logged write is complete.
+  // The gate must not open again while a shadow is left.
+  void shadow_unfinished_writes();
+  void drop_finished_shadows();
+  bool is_shadowed(const ByteRange& range) const;
+
+  // Whether a local rank may still store into this copy, or load from it through a pointer.
+  bool is_occupied() const;
+  bool has_writer() const;  // Through a pointer. No log describes its stores yet.
+  // For a copy that has been given up: frees all memory that no local rank can still touch.
+  void shrink();
+  // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
+  // stores that the log does not describe, and the copy is damaged.
+  void evict(std::uint32_t seat);
+  bool is_damaged() const { return damaged_; }
+  void accept_damage() { damaged_ = false; }
+
+ private:
+  struct LocalWrite {
+    std::uint64_t ticket = 0;  // Even if there is none.
+    Action action;
+    Bytes payload;
+  };
+  struct StalledWrite {
+    std::uint32_t seat;
+    std::uint64_t ticket;
+    std::byte* segment;
+    Shadow shadow;
+  };
+
+  Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
+  void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
+  template <class Over>
+  void drop_shadows(Over is_over);
+  std::vector<ByteRange> accessed_ranges() const;
+  ferry_status define(SegmentId segment, std::uint64_t bytes);
+  ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
+  void drop(SegmentId segment);
+
+  NodeMemory memory_;
+  Heap& heap_;
+  Gate& gate_;
+  std::map<SegmentId, std::uint64_t> segments_;
+  std::map<SegmentId, Ranges> backed_;
+  std::uint64_t bytes_ = 0;
+  Room claimed_;
+  std::unordered_map<NodeId, Progress> filter_;
+  std::vector<LocalWrite> last_logged_;  // By seat.
+  std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
+  std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.
+  bool damaged_ = false, abandoned_ = false;
+};
+
+constexpr bool is_refusal(std::int64_t status) { return status != FERRY_OK && status < FERRY_ERR_TIMEOUT; }
+
+}  // namespace ferry

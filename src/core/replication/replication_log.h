@@ -1,0 +1,102 @@
+// The primary's end of the log of one shard in one epoch. Entries are kept until the mirror has applied them.
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "core/backoff.h"
+#include "core/replication/lag_meter.h"
+
+namespace ferry {
+
+class ShardLog {
+ public:
+  struct Entry {
+    Message message;
+    Payload payload;
+    StripeSet stripes = 0;
+    std::uint64_t round = 0;  // LaneContext::round when it was appended.
+    Loan loan;                // After the payload, so that it ends first.
+  };
+
+  ShardLog(LaneContext& context, ShardId shard, const Placement& placement)
+      : context_(context), shard_(shard), epoch_(placement.epoch), mirror_(placement.mirror) {}
+
+  std::uint64_t end() const { return durable_ + entries_.size(); }  // The index of the last entry.
+  std::uint64_t durable() const { return durable_; }
+  std::size_t weight() const { return weight_; }
+
+  void append(Entry entry) {
+    entry.round = context_.round;
+    entry.message.shard = shard_;
+    entry.message.epoch = epoch_;
+    entry.message.index = end() + 1;
+    entry.payload = std::move(entry.payload).keep();
+    weight_ += weight_of(entry.payload.bytes().size());
+    lag_.on_append(entry.message.index, entry.payload.bytes().size());
+    entry.message.attempt = attempt_;
+    if (resume_at_ == kNever) entry.loan = context_.lend(mirror_, entry.message, entry.payload);
+    entries_.push_back(std::move(entry));
+  }
+
+  // Calls settle(Entry&) for each entry up to `index`, in order, and forgets it.
+  template <class Settle>
+  void advance(std::uint64_t index, Settle settle) {
+    heard_ = true;
+    for (; durable_ < index && !entries_.empty(); ++durable_, entries_.pop_front()) {
+      weight_ -= weight_of(entries_.front().payload.bytes().size());
+      lag_.on_durable(durable_ + 1, entries_.front().payload.bytes().size());
+      entries_.front().loan.repay();
+      settle(entries_.front());
+      backoff_.reset();
+    }
+  }
+
+  void on_retry(std::uint32_t attempt) {
+    if (attempt == attempt_) on_reset(mirror_);
+  }
+  void on_reset(NodeId node) {
+    if (node != mirror_ || entries_.empty() || resume_at_ != kNever) return;
+    ++attempt_;
+    resume_at_ = context_.set_alarm(backoff_.after(context_.outbox.now()));
+  }
+  void on_alarm(Instant now) {
+    if (now >= resume_at_) {
+      resume_at_ = kNever;
+      for (Entry& entry : entries_) resend(entry);
+    }
+    context_.set_alarm(resume_at_);
+  }
+  // As Stream::take_silent_node.
+  NodeId take_silent_node() {
+    return !std::exchange(heard_, entries_.empty()) && !entries_.empty() ? mirror_ : kNoNode;
+  }
+  NodeId awaited_node() const { return mirror_; }
+  void add_backlog(std::uint64_t before, Backlog& backlog) const {
+    for (auto entry = entries_.begin(); entry != entries_.end() && entry->round < before; ++entry)
+      backlog.add(entry->payload.bytes().size());
+  }
+
+ private:
+  void resend(Entry& entry) {
+    entry.loan.forfeit();
+    entry.message.attempt = attempt_;
+    entry.message.payload_checksum = 0;
+    context_.outbox.send(mirror_, entry.message, entry.payload.bytes());
+  }
+
+  LaneContext& context_;
+  const ShardId shard_;
+  const std::uint32_t epoch_;
+  const NodeId mirror_;
+  std::deque<Entry> entries_;  // From durable_ + 1.
+  std::uint64_t durable_ = 0;
+  std::size_t weight_ = 0;
+  std::uint32_t attempt_ = 0;
+  Instant resume_at_ = kNever;
+  Backoff backoff_ = kResendBackoff;
+  bool heard_ = true;
+  LagMeter lag_{context_};
+};
+
+}  // namespace ferry

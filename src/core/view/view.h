@@ -1,0 +1,102 @@
+// Who is alive and who holds which shard: the fold of the event log. Equal logs give equal views.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/layout.h"
+#include "core/view/event.h"
+
+namespace ferry {
+
+enum class NodeState : std::uint8_t { absent, live, failed };
+
+inline constexpr std::uint64_t kNeverDeclined = UINT64_MAX;
+
+struct NodeInfo {
+  NodeState state = NodeState::absent;
+  bool original = true;  // The agent that the node's ranks were started with has not failed.
+  bool done = false, deserted = false;
+  bool gone = false;  // No process that trusted a lease of this node's original agent is left.
+  std::uint32_t joins = 0;
+  Incarnation incarnation{}, first_incarnation{};  // The second is set when the original agent fails.
+  Endpoint endpoint;
+  std::uint64_t machine = 0;
+  std::uint32_t kernel = 0, cores = 0;
+  std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
+};
+
+enum class Phase : std::uint8_t {
+  serving,    // The mirror is whole, or there is deliberately none.
+  repairing,  // The primary is choosing or filling a mirror, and serves nothing meanwhile.
+  orphaned,   // The primary has failed, and `previous` is waiting out its lease.
+  lost,
+};
+
+// Invariant: every durable write is in the primary's copy (unless orphaned) and in the heir's.
+// Every change raises the epoch, except an invitation and the change from repairing to serving.
+struct Placement {
+  std::uint32_t epoch = 0;
+  Phase phase = Phase::lost;
+  NodeId primary = kNoNode, mirror = kNoNode;
+  NodeId previous = kNoNode;  // Keeps its whole copy until the repair ends.
+  NodeId invited = kNoNode;   // While serving: it is to become the mirror, once the primary has drained its log.
+  // While repairing: the copy of `previous` equals the primary's. If the repair fails, those two serve as before.
+  bool optional = false;
+
+  // The one node that may take over.
+  NodeId heir() const { return phase == Phase::serving ? mirror : previous; }
+  bool led_by(NodeId node) const { return primary == node && (phase == Phase::serving || phase == Phase::repairing); }
+  bool operator==(const Placement&) const = default;
+};
+
+class View {
+ public:
+  explicit View(std::span<const std::uint32_t> node_of);
+
+  // Returns whether the event took effect.
+  bool apply(const Event& event);
+
+  const Layout& layout() const { return *layout_; }
+  const JobRules& rules() const { return rules_; }
+  std::uint64_t version() const { return version_; }  // Events that changed a member or a shard.
+  bool started() const { return absent_ == 0; }       // Shards have placements from here on.
+  bool over() const { return started() && busy_ == 0; }
+
+  const NodeInfo& node(NodeId id) const { return nodes_[raw(id)]; }
+  bool is_live(NodeId id) const { return raw(id) < nodes_.size() && node(id).state == NodeState::live; }
+  bool is_live(NodeId id, Incarnation incarnation) const { return is_live(id) && node(id).incarnation == incarnation; }
+  Placement placement(ShardId shard) const;
+  bool holds_only_copy(NodeId id) const;  // Of some mirrored shard, even one that it is copying to a new mirror.
+  bool serves_alone(NodeId id) const;     // It holds one, and has gone on without a mirror.
+
+  // Counts the events by which ranks failed. failed_at is the count that first included the rank, or 0.
+  std::uint32_t failures() const { return failures_; }
+  std::uint32_t failed_at(Rank rank) const { return failed_at_[raw(rank)]; }
+  std::uint64_t failovers() const { return failovers_; }
+
+  // The best mirror for the rank's shard among live nodes that are `usable`, on another machine if there is one.
+  NodeId choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const;
+
+ private:
+  bool join(const Event& event);
+  bool fail_node(NodeId id, Incarnation incarnation, bool gone);
+  bool move_shard(const Event& event);
+  void move_homeward(Rank rank);
+  void arrived();
+
+  std::shared_ptr<const Layout> layout_;
+  std::vector<NodeInfo> nodes_;
+  std::vector<Placement> placements_;  // Of each rank's mirrored shard.
+  std::vector<std::uint32_t> failed_at_;
+  JobRules rules_;
+  bool has_rules_ = false;
+  std::uint64_t version_ = 0, failovers_ = 0;
+  std::uint32_t failures_ = 0;
+  std::uint32_t absent_;
+  std::uint32_t busy_ = 0;     // Live, original nodes that are not done.
+  std::uint32_t packing_ = 1;  // Nodes this far apart are on different machines.
+};
+
+}  // namespace ferry

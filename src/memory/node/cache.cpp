@@ -1,0 +1,115 @@
+#include "memory/node/cache.h"
+
+#include <algorithm>
+
+#include "memory/pages/pages.h"
+
+namespace ferry {
+namespace {
+
+constexpr unsigned kMostCounted = 31;  // A counter that has reached this is no longer written, however hot its block.
+constexpr std::uint64_t kMissesPerAgeing = 256;
+
+template <class Set>
+auto counters_of(Set& set, std::uint64_t hash) {
+  constexpr std::size_t kHalf = sizeof set.counters / 2;
+  return std::pair{&set.counters[hash % kHalf], &set.counters[kHalf + (hash >> 16) % kHalf]};
+}
+
+}  // namespace
+
+Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
+    : memory_(memory),
+      header_(memory.header()),
+      is_current_(std::move(is_current)),
+      most_sets_(memory.shape().cache_bytes / (kWays * kLineBytes + sizeof(Set))),
+      lines_(memory.at(memory.cache())),
+      sets_(reinterpret_cast<Set*>(lines_ + most_sets_ * kWays * kLineBytes)) {}
+
+void Cache::grow() {
+  constexpr std::size_t kSetBytes = kWays * kLineBytes, kStep = kHugePageBytes / kSetBytes;
+  const std::uint64_t wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
+  std::uint64_t sets = header_.cache_sets;
+  if (sets >= wanted || spare_memory() < 2 * (wanted - sets) * kSetBytes) return;
+  // Blocks move to other sets as their number changes. Those left behind are merely not found.
+  while (sets < wanted) {
+    const std::uint64_t more = std::min(kStep - sets % kStep, wanted - sets);
+    if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) continue;
+    if (!map(sets) || !reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes)) return;
+    sets += more;
+  }
+}
+
+Cache::Set* Cache::set_of(std::uint64_t hash) const {
+  const std::uint64_t sets = header_.cache_sets.load(std::memory_order_relaxed);
+  const std::uint64_t set = (hash >> 32) * sets >> 32;
+  return sets != 0 && map(set) ? sets_ + set : nullptr;
+}
+
+// Its lines, with the rest of their huge page, and its tags.
+bool Cache::map(std::uint64_t set) const {
+  return memory_.keep(memory_.place_of(line(sets_[set], 0)), kWays * kLineBytes) &&
+         memory_.keep(memory_.place_of(sets_ + set), sizeof(Set));
+}
+
+void Cache::count(Set& set, std::uint64_t hash) {
+  const unsigned least = frequency(set, hash);
+  if (least >= kMostCounted) return;
+  const auto [first, second] = counters_of(set, hash);
+  for (auto* counter : {first, second})
+    if (counter->load(std::memory_order_relaxed) == least) counter->store(least + 1, std::memory_order_relaxed);
+}
+
+unsigned Cache::frequency(const Set& set, std::uint64_t hash) const {
+  const auto [first, second] = counters_of(set, hash);
+  return std::min(first->load(std::memory_order_relaxed), second->load(std::memory_order_relaxed));
+}
+
+// Every so many misses one set forgets half of what it has counted, so the cache follows a workload that moves on.
+void Cache::age() {
+  const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
+  if (misses % kMissesPerAgeing != 0) return;
+  const std::uint64_t set = misses / kMissesPerAgeing % header_.cache_sets;
+  if (!map(set)) return;
+  for (auto& counter : sets_[set].counters)
+    counter.store(counter.load(std::memory_order_relaxed) / 2, std::memory_order_relaxed);
+}
+
+// -1 if the block is here already, or is not clearly more popular than every line of the set.
+int Cache::victim(const Set& set, const CacheKey& key) const {
+  int choice = -1, least = int(frequency(set, hash_of(key))) - 1;
+  for (int way = 0; way < kWays; ++way) {
+    const Tag& tag = set.tags[way];
+    const CacheKey held = tag.key();
+    if (held == key) return -1;
+    if (tag.version % 2 != 0) continue;
+    const int worth = is_current_(held.segment, held.sealing) ? int(frequency(set, hash_of(held))) : -2;
+    if (worth < least) choice = way, least = worth;
+  }
+  return choice;
+}
+
+bool Cache::wants(const CacheKey& key, bool is_part) const {
+  const Set* set = set_of(hash_of(key));
+  return set != nullptr && (!is_part || frequency(*set, hash_of(key)) >= 4) && victim(*set, key) >= 0;
+}
+
+void Cache::fill(const CacheKey& key, Bytes data) {
+  Set* const found = set_of(hash_of(key));
+  if (found == nullptr) return;
+  Set& set = *found;
+  const int way = victim(set, key);
+  if (way < 0) return;
+  Tag& tag = set.tags[way];
+  std::uint64_t version = tag.version & ~std::uint64_t{1};
+  if (!tag.version.compare_exchange_strong(version, version + 1)) return;
+  tag.segment = key.segment;
+  tag.sealing = key.sealing;
+  tag.start = key.start;
+  tag.rank = key.rank;
+  set.hashes[way] = hash_of(key);
+  std::memcpy(line(set, way), data.data(), data.size());
+  tag.version.store(version + 2, std::memory_order_release);
+}
+
+}  // namespace ferry

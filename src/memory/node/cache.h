@@ -1,0 +1,96 @@
+// A node's cache of sealed segments on other nodes. Ranks read and fill it themselves, without the agent or any lock.
+//
+// A line is one aligned block of one sealing, so it can never be out of date while its reader is a member of the job.
+// A block is let in only if it has been asked for more often than the one that it would replace. That keeps the popular
+// blocks, and spares uniform traffic the copy into a line that nobody would read.
+#pragma once
+
+#include <functional>
+
+#include "memory/node/node_memory.h"
+
+namespace ferry {
+
+struct CacheKey {
+  SegmentId segment;
+  std::uint64_t sealing;
+  std::uint64_t start;  // A multiple of the line size.
+  std::uint64_t rank;
+  bool operator==(const CacheKey&) const = default;
+};
+
+class Cache {
+ public:
+  static constexpr std::size_t kLineBytes = 64 * KiB;
+  using IsCurrent = std::function<bool(SegmentId, std::uint64_t sealing)>;
+
+  Cache(const NodeMemory& memory, IsCurrent is_current);
+
+  // Up to 1/8 of what the node exposes. Ranks that call this together share the work. It never shrinks.
+  void grow();
+
+  // Counts the request and, on a hit, calls copy(const std::byte* line). Unless this returns true, what was copied is
+  // garbage.
+  template <class Copy>
+  [[nodiscard]] bool read(const CacheKey& key, Copy copy) {
+    const std::uint64_t hash = hash_of(key);
+    Set* set = set_of(hash);
+    if (set == nullptr) return false;
+    count(*set, hash);
+    for (int way = 0; way < kWays; ++way) {
+      if (set->hashes[way].load(std::memory_order_relaxed) != hash) continue;
+      Tag& tag = set->tags[way];
+      const std::uint64_t version = tag.version.load(std::memory_order_acquire);
+      if (version % 2 != 0 || tag.key() != key) continue;
+      copy(line(*set, way));
+      std::atomic_thread_fence(std::memory_order_acquire);
+      return tag.version.load(std::memory_order_relaxed) == version;
+    }
+    age();
+    return false;
+  }
+
+  // Whether `fill` would take it. Fetching a whole line for a part of it must be earned by repeated requests.
+  bool wants(const CacheKey& key, bool is_part) const;
+  void fill(const CacheKey& key, Bytes data);
+
+ private:
+  static constexpr int kWays = 8;
+  static constexpr std::size_t kCountersPerSet = 32 * kWays;
+
+  // A rank that dies while it fills a line leaves the version odd, which loses that line and nothing else.
+  struct Tag {
+    std::atomic<std::uint64_t> version;
+    std::atomic<SegmentId> segment;
+    std::atomic<std::uint64_t> sealing, start, rank;
+    CacheKey key() const { return {segment, sealing, start, rank}; }
+  };
+  struct alignas(64) Set {
+    std::atomic<std::uint64_t> hashes[kWays];  // Only hints.
+    Tag tags[kWays];
+    // Requests for the blocks that map here, as a count-min sketch. Updates may be lost.
+    std::atomic<std::uint8_t> counters[kCountersPerSet];
+  };
+
+  // A block stays as popular from one sealing to the next.
+  static std::uint64_t hash_of(const CacheKey& key) {
+    return scramble(scramble(raw(key.segment) + (key.rank << 40)) + key.start);
+  }
+  // Null if the cache is empty, or if this process cannot map the set.
+  Set* set_of(std::uint64_t hash) const;
+  bool map(std::uint64_t set) const;
+  std::byte* line(const Set& set, int way) const { return lines_ + ((&set - sets_) * kWays + way) * kLineBytes; }
+  void count(Set& set, std::uint64_t hash);
+  unsigned frequency(const Set& set, std::uint64_t hash) const;
+  void age();
+  int victim(const Set& set, const CacheKey& key) const;
+
+  NodeMemory memory_;
+  NodeHeader& header_;
+  IsCurrent is_current_;
+  std::size_t most_sets_;
+  std::byte* lines_;
+  Set* sets_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,151 @@
+#include "memory/node/heap.h"
+
+#include <cstdio>
+#include <cstdlib>
+#include <thread>
+
+#include "memory/pages/pages.h"
+#include "memory/pages/process_limits.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kSweepBytes = 4 * MiB;
+constexpr std::uint64_t kCheckEvery = 16 * MiB;  // Asking the kernel what is spare costs tens of microseconds.
+
+std::uint64_t alignment_for(std::uint64_t bytes) { return bytes >= kHugePageBytes ? kHugePageBytes : kPageBytes; }
+
+// The kernel's figure never stands still. Rounding it keeps a full node from reporting every flicker.
+std::uint64_t unpromised(std::uint64_t spare, std::uint64_t promised) {
+  spare -= spare % kCheckEvery;
+  return spare - std::min(spare, promised);
+}
+
+}  // namespace
+
+Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
+    : memory_(memory), free_(raw(memory.heap()), memory.shape().heap_bytes), allowance_(memory.header().allowance) {
+  allowance_.set(limit);
+}
+
+Place Heap::allocate(std::uint64_t bytes, Room& claimed) {
+  bytes = round_up(bytes, kPageBytes);
+  std::unique_lock lock(mutex_);
+  const std::uint64_t prepaid = std::min(bytes, claimed.allowance);
+  claimed.allowance -= prepaid;
+  allowance_ += prepaid;
+  if (bytes > allowance_.get()) return {};
+  allowance_.set(allowance_.get() - bytes);
+  lock.unlock();
+  const Place place = take(bytes);
+  lock.lock();
+  if (place == Place{}) allowance_ += bytes;
+  return place;
+}
+
+// A heap that a ulimit has made small may have to finish its sweeping first.
+Place Heap::take(std::uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  auto start = free_.take(bytes, alignment_for(bytes));
+  while (!start && unswept_ > 0) {
+    lock.unlock();
+    if (!sweep()) std::this_thread::yield();  // Another thread has the last part.
+    lock.lock();
+    start = free_.take(bytes, alignment_for(bytes));
+  }
+  if (!start) start = free_.take(bytes, kPageBytes);
+  if (!start) return {};
+  lock.unlock();
+  if (memory_.keep(Place{*start}, bytes)) return Place{*start};
+  lock.lock();
+  free_.give(*start, bytes);
+  return {};
+}
+
+bool Heap::reserve(Place place, std::uint64_t bytes, Room& claimed) {
+  const std::uint64_t prepaid = std::min(bytes, claimed.spare);
+  claimed.spare -= prepaid;
+  promised_ -= prepaid;
+  if ((unchecked_ += bytes) >= kCheckEvery) {
+    if (spare_memory() < kCheckEvery) return false;
+    unchecked_ = 0;
+  }
+  return reserve_pages(memory_.at(place), bytes);
+}
+
+void Heap::release(Place place, std::uint64_t bytes) {
+  release_books(place, bytes);
+  const std::lock_guard lock(mutex_);
+  allowance_ += round_up(bytes, kPageBytes);
+}
+
+bool Heap::claim(std::uint64_t bytes, Room& claimed) {
+  const std::uint64_t spare = spare_memory();
+  const std::lock_guard lock(mutex_);
+  if (bytes > allowance_.get() || bytes > unpromised(spare, promised_)) return false;
+  allowance_.set(allowance_.get() - bytes);
+  promised_ += bytes;
+  claimed.allowance += bytes;
+  claimed.spare += bytes;
+  return true;
+}
+
+void Heap::give_back(Room& claimed) {
+  const std::lock_guard lock(mutex_);
+  allowance_ += claimed.allowance;
+  promised_ -= claimed.spare;
+  claimed = {};
+}
+
+Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory(), promised_)}; }
+
+Place Heap::allocate_books(std::uint64_t bytes) {
+  const Place place = take(round_up(bytes, kPageBytes));
+  if (place != Place{}) return place;
+  // Without a ulimit, the heap is far larger than all that segments and books can take.
+  std::fprintf(stderr, "ferry: node %u: no room is left for the agent's own tables%s\n", raw(memory_.shape().node),
+               limits_in_force().c_str());
+  std::_Exit(1);
+}
+
+void Heap::release_books(Place place, std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  litter_.push_back({raw(place), round_up(bytes, kPageBytes)});
+  unswept_ += round_up(bytes, kPageBytes);
+  littered_ = true;
+}
+
+bool Heap::sweep() {
+  if (!littered_.load(std::memory_order_relaxed)) return false;
+  std::unique_lock lock(mutex_);
+  if (litter_.empty()) return false;
+  Block& block = litter_.back();
+  const Block part{block.start, std::min(block.bytes, kSweepBytes)};
+  block = {block.start + part.bytes, block.bytes - part.bytes};
+  if (block.bytes == 0) litter_.pop_back();
+  littered_ = !litter_.empty();
+  lock.unlock();
+  discard_pages(memory_.at(Place{part.start}), part.bytes);
+  lock.lock();
+  free_.give(part.start, part.bytes);
+  unswept_ -= part.bytes;
+  return littered_;
+}
+
+Gate& Heap::allocate_gate() {
+  std::unique_lock lock(mutex_);
+  if (spare_gates_.empty()) {
+    lock.unlock();
+    return *memory_.at<Gate>(allocate_books(sizeof(Gate)));
+  }
+  Gate& gate = *spare_gates_.back();
+  spare_gates_.pop_back();
+  return gate;
+}
+
+void Heap::release(Gate& gate) {
+  const std::lock_guard lock(mutex_);
+  spare_gates_.push_back(&gate);
+}
+
+}  // namespace ferry

@@ -1,0 +1,67 @@
+// The agent's allocator for segments, mirrors and gates. Thread-safe; its books are private to the agent.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "memory/node/node_memory.h"
+#include "memory/pages/range_set.h"
+
+namespace ferry {
+
+// What a node could still take, by each of its two limits.
+struct Room {
+  std::uint64_t allowance = 0;  // By FERRY_MEMORY. `allocate` uses it up.
+  std::uint64_t spare = 0;      // By the machine. `reserve` uses it up.
+
+  std::uint64_t least() const { return std::min(allowance, spare); }
+};
+
+class Heap {
+ public:
+  // `limit` bounds what allocate has handed out at any time.
+  Heap(const NodeMemory& memory, std::uint64_t limit);
+
+  // Zeroed address space, or nowhere. Memory is taken by `reserve`.
+  // Both draw first on what the caller has `claimed`.
+  Place allocate(std::uint64_t bytes, Room& claimed);
+  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& claimed);
+  void release(Place place, std::uint64_t bytes);
+
+  // Sets room aside, all or none, so that two copies which do not both fit cannot each get a half and fail.
+  [[nodiscard]] bool claim(std::uint64_t bytes, Room& claimed);
+  void give_back(Room& claimed);
+  Room room() const;  // What nobody has claimed. It asks the kernel.
+
+  // The same for the agent's own small tables, which do not count against the limit and cannot be refused.
+  Place allocate_books(std::uint64_t bytes);
+  void release_books(Place place, std::uint64_t bytes);
+
+  // Giving gigabytes back takes the kernel seconds, so it is done in steps. Returns whether more is left.
+  bool sweep();
+
+  // A gate is only ever reused as a gate, and is not cleared, because a paused rank may still look at it.
+  Gate& allocate_gate();
+  void release(Gate& gate);
+  std::uint64_t next_opening() { return ++openings_; }
+
+ private:
+  struct Block {
+    std::uint64_t start, bytes;
+  };
+
+  Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
+
+  NodeMemory memory_;
+  std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
+  std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all claims.
+  std::atomic<bool> littered_ = false;
+  std::mutex mutex_;  // Guards the rest, and is never held across a system call.
+  RangeSet free_;
+  Counter& allowance_;
+  std::vector<Block> litter_;
+  std::uint64_t unswept_ = 0;  // Bytes of litter, with the parts that are being swept.
+  std::vector<Gate*> spare_gates_;
+};
+
+}  // namespace ferry

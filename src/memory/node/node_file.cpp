@@ -1,0 +1,81 @@
+#include "memory/node/node_file.h"
+
+#include <sys/mman.h>
+
+#include "memory/pages/process_limits.h"
+
+namespace ferry {
+namespace {
+
+// The agent may come to map the whole file, and needs room beside it for its threads, logs and queues.
+std::uint64_t address_space_for_file() {
+  const std::uint64_t limit = limit_on(kAddressSpace);
+  if (limit == kNoLimit) return kNoLimit;
+  return limit - std::min(limit, address_space_in_use() + 96 * MiB + limit / 8);
+}
+
+std::uint64_t round_down(std::uint64_t bytes, std::uint64_t unit) { return bytes / unit * unit; }
+
+std::runtime_error too_small(std::uint32_t limits) {
+  return std::runtime_error(names_of_limits(limits) + " leaves no room for the node's memory");
+}
+
+Fd create(std::uint64_t bytes) {
+  Fd file(or_throw(memfd_create("ferry", MFD_CLOEXEC), "memfd_create"));
+  or_throw(ftruncate(file.get(), bytes), "cannot size the node's memory file");
+  return file;
+}
+
+// The agent uses the tables and every rank's bounce buffers from the start.
+std::byte* map_fixed_part(Window& window, const NodeShape& shape) {
+  if (!window.keep(0, NodeMemory::fixed_bytes(shape)))
+    throw std::runtime_error("cannot map the node's memory: " + why_mapping_failed());
+  return window.base();
+}
+
+}  // namespace
+
+// The file gets its final size at once, which costs nothing since it is sparse. So nobody ever makes it grow beyond
+// ulimit -f, which would raise SIGXFSZ, or touches a page beyond its end, which would raise SIGBUS.
+NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings& settings) {
+  const std::uint64_t by_addresses = address_space_for_file(), by_file_size = limit_on(kFileSize);
+  const std::uint64_t room = round_down(std::min(by_addresses, by_file_size), kHugePageBytes);
+  const std::uint32_t tightest = by_addresses < by_file_size ? kAddressSpace : kFileSize;
+  const std::uint64_t wanted = settings.memory == Size{} ? installed_memory() : raw(settings.memory);
+  const std::uint32_t seats = layout.ranks_on(node).size();
+
+  // Buffers and the cache only save time, so where room is short each kind gets a sixteenth of it.
+  const std::uint64_t share = room / 16;
+  // A seat's bounce buffers take whole huge pages, and one more that is lent from.
+  const std::uint64_t staging_pages = share / seats / kHugePageBytes;
+  const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : MiB;
+  NodeShape shape{.node = node,
+                  .ranks = layout.ranks(),
+                  .nodes = layout.nodes(),
+                  .seats = seats,
+                  .ops_per_seat = 1024,
+                  .staging_bytes = round_up(std::min(raw(settings.staging), most_staging), kMaxPayload),
+                  .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / seats), kHugePageBytes),
+                  .cache_bytes = std::min({raw(settings.cache), wanted / 8, share})};
+  const std::uint64_t before_heap = NodeMemory::bytes_needed(shape);
+  if (before_heap >= room) throw too_small(tightest);
+  shape.heap_bytes = std::min(2 * wanted + 4 * GiB, room - before_heap);  // With room for gaps, if it can be had.
+
+  // Gates, tables and spools share the heap with the segments, and cannot be refused.
+  const std::uint64_t books = 4 * MiB + seats * MiB + std::min<std::uint64_t>(shape.heap_bytes / 8, seats * 64 * MiB);
+  if (books >= shape.heap_bytes) throw too_small(tightest);
+  const std::uint64_t limit = std::min(wanted, shape.heap_bytes - books);
+  if (shape.heap_bytes < 2 * wanted) shape.cramped_by = tightest;
+  return {shape, limit};
+}
+
+NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
+    : plan_(plan(node, layout, settings)),
+      file_(create(NodeMemory::bytes_needed(plan_.shape))),
+      window_(file_.get(), NodeMemory::bytes_needed(plan_.shape)),
+      memory_(NodeMemory::format(map_fixed_part(window_, plan_.shape), plan_.shape, layout).through(window_)),
+      heap_(memory_, plan_.limit) {
+  memory_.header().agent_pid = getpid();
+}
+
+}  // namespace ferry

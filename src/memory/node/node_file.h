@@ -1,0 +1,39 @@
+// Makes the node's shared memory. It has no name, so it is gone with the last process that maps it.
+#pragma once
+
+#include "base/fd.h"
+#include "base/settings.h"
+#include "memory/node/heap.h"
+#include "memory/pages/pages.h"
+
+namespace ferry {
+
+class NodeFile {
+ public:
+  // Fits the file into ulimit -f and ulimit -v, or throws and names the limit.
+  NodeFile(NodeId node, const Layout& layout, const Settings& settings);
+
+  int fd() const { return file_.get(); }
+  const NodeMemory& memory() const { return memory_; }
+  Heap& heap() { return heap_; }
+  std::optional<off_t> offset_of(const std::byte* pointer) const {
+    const std::uint64_t offset =
+        reinterpret_cast<std::uintptr_t>(pointer) - reinterpret_cast<std::uintptr_t>(window_.base());
+    return offset < raw(memory_.heap()) + plan_.shape.heap_bytes ? std::optional<off_t>(offset) : std::nullopt;
+  }
+
+ private:
+  struct Plan {
+    NodeShape shape;
+    std::uint64_t limit;  // On segments and mirrors.
+  };
+  static Plan plan(NodeId node, const Layout& layout, const Settings& settings);
+
+  Plan plan_;
+  Fd file_;
+  Window window_;
+  NodeMemory memory_;
+  Heap heap_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,67 @@
+#include "memory/node/node_memory.h"
+
+#include <stdexcept>
+#include <utility>
+
+namespace ferry {
+
+NodeMemory::Regions::Regions(const NodeShape& shape) {
+  std::uint64_t end = sizeof(NodeHeader);
+  const auto next = [&](std::uint64_t bytes, std::uint64_t alignment) {
+    end = round_up(end, alignment);
+    return std::exchange(end, end + bytes);
+  };
+  ranks = next(shape.ranks * sizeof(RankEntry), 64);
+  nodes = next(shape.nodes * sizeof(NodeEntry), 64);
+  seats = next(shape.seats * sizeof(Seat), 64);
+  logbooks = next(shape.seats * sizeof(Logbook), kPageBytes);
+  ops = next(std::uint64_t{shape.seats} * shape.ops_per_seat * sizeof(Op), kPageBytes);
+  staging = next(shape.seats * staging_stride(shape), kHugePageBytes);
+  buffers = next(shape.seats * shape.buffer_bytes, kHugePageBytes);
+  cache = next(shape.cache_bytes, kHugePageBytes);
+  heap = next(shape.heap_bytes, kHugePageBytes);
+}
+
+NodeMemory NodeMemory::format(std::byte* base, const NodeShape& shape, const Layout& layout) {
+  reinterpret_cast<NodeHeader*>(base)->shape = shape;
+  NodeMemory memory(base);
+  for (std::uint32_t rank = 0; rank < shape.ranks; ++rank) memory.entry(Rank{rank}).home = layout.home(Rank{rank});
+  return memory;
+}
+
+NodeMemory NodeMemory::open(Window& window) {
+  const auto& header = *reinterpret_cast<const NodeHeader*>(window.base());
+  if (!window.keep(0, sizeof header) || !window.keep(0, table_bytes(header.shape)))
+    throw std::runtime_error("cannot map the node's memory: " + why_mapping_failed());
+  return NodeMemory(window.base()).through(window);
+}
+
+Op* NodeMemory::checked_op(Place place) const {
+  const std::uint64_t offset = raw(place) - regions_.ops;
+  const bool valid = offset % sizeof(Op) == 0 && offset / sizeof(Op) < shape().seats * shape().ops_per_seat;
+  return valid ? at<Op>(place) : nullptr;
+}
+
+MutableBytes NodeMemory::checked_bytes(Place place, std::size_t bytes) const {
+  const bool valid = raw(place) >= regions_.ops && raw(place) <= regions_.cache && bytes <= regions_.cache - raw(place);
+  return valid && keep(place, bytes) ? MutableBytes(at(place), bytes) : MutableBytes();
+}
+
+LendablePage* NodeMemory::lendable_page_of(Bytes bounce_buffer) const {
+  const std::uint64_t offset = raw(place_of(bounce_buffer.data())) - regions_.staging;
+  const std::uint64_t stride = staging_stride(shape());
+  if (offset / stride >= shape().seats || offset % stride + bounce_buffer.size() > kHugePageBytes) return nullptr;
+  return &seat(offset / stride).first_staging_page;
+}
+
+Op* NodeMemory::reverse(Place newest) const {
+  if (newest == Place{}) return nullptr;
+  sanitizer::take_from_rank();
+  Op* oldest = nullptr;
+  std::size_t budget = shape().seats * shape().ops_per_seat;  // A damaged chain may be a cycle.
+  for (Op* op; budget-- > 0 && (op = checked_op(newest)) != nullptr; oldest = op)
+    newest = std::exchange(op->next, oldest ? place_of(oldest) : Place{});
+  return oldest;
+}
+
+}  // namespace ferry

@@ -1,0 +1,205 @@
+// Everything that the processes of one node share: one sparse file, of which each maps the parts that it uses.
+//
+//   header | tables by rank and by node | seats | logbooks | ops | bounce buffers | registered buffers | cache | heap
+//
+// Tables exist once per node. All of it starts as zeros, which is a valid state of every structure here.
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "base/layout.h"
+#include "memory/node/loan.h"
+#include "memory/node/welcome.h"
+#include "memory/pages/window.h"
+#include "memory/shard/gate.h"
+#include "memory/telemetry/telemetry.h"
+
+namespace ferry {
+
+// The door to one thread of the agent.
+struct Inbox {
+  alignas(64) OpStack ops;
+  std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
+  alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
+  std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
+  Counter requests_served, bytes_sent, bytes_received, merges, retries;
+  MirrorLag mirror_lag;
+};
+
+// What lets the lane complete a logged write whose rank has stalled or died in the middle of it.
+struct LoggedWrite {
+  // Odd from before the write is logged until its last store. Meanwhile `before` and the op's payload do not change.
+  alignas(64) std::atomic<std::uint64_t> ticket;
+  alignas(64) std::byte before[kMaxPayload];  // The rows as they were, packed. Not kept for a put.
+};
+
+// What the agent must know about one local rank, even after its death.
+struct alignas(64) Seat {
+  static constexpr std::uint32_t kHolds = 64;
+  static constexpr std::uint64_t kHoldForWriting = 1;
+
+  std::atomic<bool> finalised;
+  std::atomic<bool> exited;
+  LendablePage first_staging_page;
+  std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
+  std::atomic<std::uint64_t> cache_hits, cache_misses;
+  Exposure exposure[2];                      // Indexed by is_pinned. For observers.
+  std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open direct accesses, plus kHoldForWriting.
+  SharedRange held_ranges[kHolds];           // The bytes of each of those accesses.
+  LoggedWrite logged_write;                  // A rank makes one at a time.
+
+  // After taking a hold, and before checking the gate. So a lane that has closed the gate sees the range, or else the
+  // access does not begin.
+  void describe(const std::atomic<std::uint64_t>& hold, const ByteRange& range) {
+    held_ranges[&hold - holds].store(range);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
+};
+
+struct RankEntry {
+  NodeId home;
+  std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
+  std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
+  std::atomic<std::uint8_t> phase;       // A Phase, for observers.
+  std::atomic<bool> unprotected;         // That shard was last served with no mirror, in a job of several nodes.
+  std::atomic<bool> lost[2];             // These three are indexed by is_pinned.
+  std::atomic<std::uint32_t> epoch[2];
+  std::atomic<Place> gate[2];
+  std::atomic<std::uint64_t> copy_bytes;  // The room that this node's whole copy of the mirrored shard takes.
+  RepairProgress repair;
+};
+
+struct NodeEntry {
+  std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
+  std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
+  std::atomic<bool> same_machine;
+  std::atomic<std::uint8_t> state;  // A NodeState, for observers.
+  std::atomic<bool> blocked;        // For observers: it answers pings, but no data moves between it and this node.
+  // A bit for each lane (core/lane/trials.h). The conductor and the lane both set the first, and only the lane clears
+  // it. The lane sets the second, and the conductor clears it.
+  std::atomic<std::uint32_t> on_trial, moved;
+};
+
+struct NodeShape {
+  NodeId node;
+  std::uint32_t ranks, nodes, seats, ops_per_seat;
+  std::uint64_t staging_bytes, buffer_bytes;  // For each seat.
+  std::uint64_t cache_bytes, heap_bytes;
+  std::uint32_t cramped_by = 0;  // The Ulimit that made the heap smaller than usual, if any.
+};
+
+struct NodeHeader {
+  static constexpr std::uint32_t kConductor = kMaxLanes;  // The inbox for collectives.
+
+  Nameplate nameplate;
+  alignas(64) NodeShape shape;
+  std::uint32_t lanes;
+  std::uint32_t ample_cores;  // The machine's cores, if the job has one for each of its ranks and lanes there. Else 0.
+  std::int32_t agent_pid;
+  std::atomic<bool> expelled;
+  std::atomic<bool> unprotected;         // Some RankEntry says so.
+  std::atomic<std::uint32_t> exits;      // Seats that have `exited` set.
+  std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
+  std::atomic<Instant> member_until;     // Until then, no collective will complete without this node.
+  std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
+  Counter allowance;                     // What FERRY_MEMORY still lets the node take.
+  Counter spare;                         // What the machine could still give it, when last measured.
+  Counter failovers, shards_at_risk;
+  Counter damaged_log_records;         // Between this node and the event log, either way.
+  std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.
+  std::atomic<std::uint64_t> cache_sets;
+  alignas(64) std::atomic<std::uint64_t> cache_clock;
+  alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
+  Inbox inboxes[kMaxLanes + 1];
+};
+
+// A cheap handle. It owns nothing.
+class NodeMemory {
+ public:
+  // Differs between builds that cannot read each other's memory.
+  static constexpr std::uint64_t kLayout = scramble(
+      kProtocolVersion + scramble(sizeof(NodeHeader) + scramble(sizeof(Seat) + sizeof(Desk) * sizeof(RankEntry))));
+
+  static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
+  // The part up to the bounce buffers, which every process maps, and the part that includes them.
+  static std::uint64_t table_bytes(const NodeShape& shape) { return Regions(shape).staging; }
+  static std::uint64_t fixed_bytes(const NodeShape& shape) { return Regions(shape).buffers; }
+  // `base` must be zeroed.
+  static NodeMemory format(std::byte* base, const NodeShape& shape, const Layout& layout);
+  explicit NodeMemory(std::byte* base) : base_(base), regions_(header().shape) {}
+  // The same memory for a process that does not have all of it mapped.
+  NodeMemory through(Window& window) const {
+    NodeMemory memory = *this;
+    memory.window_ = &window;
+    return memory;
+  }
+  // For a rank or an observer: maps the tables. Throws.
+  static NodeMemory open(Window& window);
+
+  // `at` is only for what this process has mapped: the tables, a rank's own bounce buffers, and in the agent all bounce
+  // buffers and all that its Heap has handed out. Anything else needs one of these first. See Window.
+  [[nodiscard]] bool keep(Place place, std::uint64_t bytes) const {
+    return !window_ || window_->keep(raw(place), bytes);
+  }
+  [[nodiscard]] bool borrow(Place place, std::uint64_t bytes, SegmentId segment, Rank owner = {}) const {
+    return !window_ || window_->borrow(raw(place), bytes, segment, owner);
+  }
+  void give_back(SegmentId segment) const {
+    if (window_) window_->give_back(segment);
+  }
+
+  template <class T = std::byte>
+  T* at(Place place) const {
+    return reinterpret_cast<T*>(base_ + raw(place));
+  }
+  Place place_of(const void* pointer) const { return Place(static_cast<const std::byte*>(pointer) - base_); }
+
+  NodeHeader& header() const { return *at<NodeHeader>(Place{}); }
+  const NodeShape& shape() const { return header().shape; }
+  RankEntry& entry(Rank rank) const { return at<RankEntry>(Place{regions_.ranks})[raw(rank)]; }
+  NodeEntry& entry(NodeId node) const { return at<NodeEntry>(Place{regions_.nodes})[raw(node)]; }
+  Seat& seat(std::uint32_t seat) const { return at<Seat>(Place{regions_.seats})[seat]; }
+  Logbook& logbook(std::uint32_t seat) const { return at<Logbook>(Place{regions_.logbooks})[seat]; }
+  Op* ops(std::uint32_t seat) const { return at<Op>(Place{regions_.ops}) + std::size_t{seat} * shape().ops_per_seat; }
+  // Bounce buffers: one LendablePage, and then `staging_bytes` that are never lent, to use while it is forfeited.
+  Place staging(std::uint32_t seat) const { return Place{regions_.staging + seat * staging_stride(shape())}; }
+  LendablePage* lendable_page_of(Bytes bounce_buffer) const;  // Null unless it lies within one.
+  Place buffers(std::uint32_t seat) const { return Place{regions_.buffers + seat * shape().buffer_bytes}; }
+  Place cache() const { return Place{regions_.cache}; }
+  Place heap() const { return Place{regions_.heap}; }
+
+  std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_pinned(shard)]; }
+  std::uint32_t seat_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_seat; }
+
+  // The agent follows no place that a rank gave it without these. They return null or nothing for a bad one.
+  Op* checked_op(Place place) const;
+  MutableBytes checked_bytes(Place place, std::size_t bytes) const;
+
+  // Visits the ops that OpStack::take or close returned, oldest first.
+  template <class Visit>
+  void for_each_op(Place newest, Visit visit) const {
+    for (Op* op = reverse(newest); op != nullptr;) {
+      Op* later = checked_op(op->next);
+      visit(*op);
+      op = later;
+    }
+  }
+
+ private:
+  static std::uint64_t staging_stride(const NodeShape& shape) {
+    return kHugePageBytes + round_up(shape.staging_bytes, kHugePageBytes);
+  }
+
+  struct Regions {
+    explicit Regions(const NodeShape& shape);
+    std::uint64_t ranks, nodes, seats, logbooks, ops, staging, buffers, cache, heap;
+  };
+  Op* reverse(Place newest) const;
+
+  std::byte* base_;
+  Window* window_ = nullptr;
+  Regions regions_;
+};
+
+}  // namespace ferry

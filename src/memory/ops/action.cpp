@@ -1,0 +1,49 @@
+#include "memory/ops/action.h"
+
+#include <algorithm>
+
+namespace ferry {
+
+bool is_well_formed(const Action& action, Bytes payload) {
+  if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
+  if (payload.size() != action.payload_bytes()) return false;
+  if (!touches_bytes(action.verb)) return action.runs == 0 && action.bytes <= kMaxReserve;
+  if (action.bytes == 0 || action.data_offset() + action.bytes > kMaxPayload) return false;
+
+  const auto type = static_cast<ferry_type>(action.type);
+  if (is_atomic(action.verb) && (type > FERRY_INT64 || action.runs != 0 || action.bytes != size_of(type))) return false;
+  const bool typed = action.verb >= Verb::accumulate;
+  const std::uint64_t size_mask = typed ? size_of(type) - 1 : 0, alignment_mask = typed ? alignment_of(type) - 1 : 0;
+  std::uint64_t total = 0;
+  bool sound = true;
+  for_each_run(action, payload, [&](const Run& run) {
+    sound &= run.count > 0 && run.count <= kMaxPayload && run.bytes > 0 && run.bytes <= kMaxPayload &&
+             run.offset <= kMaxSegmentBytes && run.stride <= kMaxSegmentBytes && (run.bytes & size_mask) == 0 &&
+             ((run.offset | run.stride) & alignment_mask) == 0;
+    total += std::uint64_t{run.bytes} * run.count;
+  });
+  return sound && total == action.bytes;
+}
+
+std::uint64_t reach_of(const Action& action, Bytes payload) {
+  std::uint64_t reach = 0;
+  for_each_run(action, payload, [&](const Run& run) { reach = std::max(reach, run.offset + run.span()); });
+  return reach;
+}
+
+ByteRange range_of(const Action& action, Bytes payload) {
+  if (!touches_bytes(action.verb)) return {};
+  ByteRange range{action.segment, UINT64_MAX, reach_of(action, payload)};
+  for_each_run(action, payload, [&](const Run& run) { range.begin = std::min(range.begin, run.offset); });
+  return range;
+}
+
+StripeSet stripes_of(const Action& action, Bytes payload) {
+  StripeSet stripes = 0;
+  if (touches_bytes(action.verb))
+    for_each_run(action, payload,
+                 [&](const Run& run) { stripes |= stripes_of(action.segment, run.offset, run.span()); });
+  return stripes;
+}
+
+}  // namespace ferry

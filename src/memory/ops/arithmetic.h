@@ -1,0 +1,28 @@
+// The only arithmetic on exposed memory. Ranks, primaries and mirrors all run it, which is why their bits agree.
+// Pointers need not be aligned, and the caller's floating-point modes do not matter.
+#pragma once
+
+#include "memory/ops/action.h"
+
+namespace ferry {
+
+// to += from, as the accumulate `action` asks. Returns false if an exact sum left its range.
+bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes);
+
+// to = scale * from. This happens once, at the origin.
+void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes);
+
+// to = reduction(to, from), for collectives.
+void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
+                     std::size_t bytes);
+
+// Carries out a well-formed put, accumulate or atomic on the segment that starts at `base`.
+Result apply(const Action& action, Bytes payload, std::byte* base);
+
+// Packs the rows of a well-formed get.
+void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to);
+
+// The value that an atomic would return.
+std::int64_t old_value(const Action& action, const std::byte* base);
+
+}  // namespace ferry

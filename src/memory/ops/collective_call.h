@@ -1,0 +1,55 @@
+// How a rank asks its agent for a collective: an op whose payload is this header, the team, and the values.
+// The op's action.bytes is the size of all three. The agent writes the outcome over the header and the values.
+#pragma once
+
+#include "memory/ops/op.h"
+
+namespace ferry {
+
+struct RankRun {
+  std::uint32_t first, count;
+};
+
+// The sizes of a segment as a step function of the rank: each step holds from its rank to the next step's.
+// Equal sizes make two steps however many ranks there are.
+struct SizeStep {
+  std::uint64_t bytes : 43, rank : 21;
+};
+inline constexpr std::size_t kInlineSteps = 32;  // Longer tables are kept once per node, in its heap.
+using DenseSize = std::uint32_t;                 // Half as long as a step, which pays where most neighbours differ.
+
+enum class Combine : std::uint32_t {
+  nothing,
+  sum,  // These three are in the order of ferry_reduction.
+  min,
+  max,
+  bitwise_or,
+  sizes,  // The values are room for kInlineSteps steps, of which the caller has filled the first two.
+};
+
+// What is reduced besides the values.
+struct Tally {
+  std::uint64_t signature = 0;  // Must be equal on all ranks.
+  Combine combine{};
+  std::uint32_t type = 0;
+  std::uint32_t refusal = FERRY_OK;  // The worst reason not to go ahead.
+  std::uint32_t warning = FERRY_OK;  // The worst that a fence met.
+  std::uint64_t flags = 0;           // Or-ed together.
+  std::uint32_t survivors = 0;
+  std::uint32_t failures = 0;  // View::failures when it was decided.
+};
+
+struct CollectiveCall {
+  Tally tally;
+  std::uint64_t team;  // A hash of the runs.
+  std::uint32_t runs;
+  std::uint32_t steps : 31;  // Out: the length of a table of sizes.
+  std::uint32_t dense : 1;   // Out: the table is of DenseSizes, one for each rank from 0.
+  SegmentId segment;         // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
+  Place table;               // Out: where a long table is.
+  // Out: the team's collectives so far, this one included. For a group, those of this era
+  // (core/collectives/collectives.h), plus the era times 2^32.
+  std::uint64_t round;
+};
+
+}  // namespace ferry

@@ -1,0 +1,78 @@
+#include "memory/pages/pages.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <string>
+
+#include "base/check.h"
+#include "memory/node/node_memory.h"
+
+namespace ferry {
+namespace {
+
+// The number that follows `key` in a file of words, or the first word if the key is empty.
+std::uint64_t number_in(const std::string& path, std::string_view key, std::uint64_t otherwise) {
+  std::ifstream file(path);
+  for (std::string word; !key.empty() && file >> word && word != key;) {
+  }
+  std::uint64_t number;
+  return file >> number ? number : otherwise;
+}
+
+std::uint64_t leaving_slack(std::uint64_t spare, std::uint64_t total) {
+  return spare - std::min(spare, total / 32 + 64 * MiB);
+}
+
+// Batch systems set their limit on some ancestor of our group, so every level counts.
+std::uint64_t spare_in_control_groups() {
+  std::uint64_t spare = UINT64_MAX;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const bool unified = line.starts_with("0::");
+    if (!unified && line.find(":memory:") == line.npos) continue;
+    for (std::string path = line.substr(line.rfind(':') + 1) + "/"; !path.empty();) {
+      path.resize(path.rfind('/'));
+      const std::string prefix = (unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory") + path + "/memory.";
+      const std::uint64_t limit = number_in(prefix + (unified ? "max" : "limit_in_bytes"), "", UINT64_MAX);
+      if (limit > installed_memory()) continue;
+      const std::uint64_t used = number_in(prefix + (unified ? "current" : "usage_in_bytes"), "", 0);
+      const std::uint64_t room = limit + number_in(prefix + "stat", "inactive_file", 0);
+      spare = std::min(spare, leaving_slack(room - std::min(room, used), limit));
+    }
+  }
+  return spare;
+}
+
+}  // namespace
+
+bool reserve_pages(std::byte* start, std::size_t bytes) {
+  // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
+  // and one page to start from; where it is refused, small pages do.
+  constexpr int kCollapse = 25;
+  for (std::size_t at = -reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes; at + kHugePageBytes <= bytes;
+       at += kHugePageBytes)
+    if (madvise(start + at, kPageBytes, MADV_POPULATE_WRITE) != 0 ||
+        madvise(start + at, kHugePageBytes, kCollapse) != 0)
+      break;
+  if (madvise(start, round_up(bytes, kPageBytes), MADV_POPULATE_WRITE) == 0) return true;
+  if (errno != EINVAL) return false;
+  for (std::size_t at = 0; at < bytes; at += kPageBytes)  // Before Linux 5.14.
+    (void)*static_cast<volatile const std::byte*>(start + at);
+  return true;
+}
+
+void discard_pages(std::byte* start, std::size_t bytes) {
+  munlock(start, bytes);  // The program may have locked all its memory.
+  FERRY_CHECK(madvise(start, bytes, MADV_REMOVE) == 0);
+}
+
+std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+
+std::uint64_t spare_memory() {
+  const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
+  return std::min(leaving_slack(available, installed_memory()), spare_in_control_groups());
+}
+
+}  // namespace ferry

@@ -1,0 +1,116 @@
+#include "memory/pages/window.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+#include "base/check.h"
+
+namespace ferry {
+namespace {
+
+// The rank carries on through its agent, which is right but so much slower that its user should know.
+void warn_once() {
+  static std::atomic<bool> warned = false;
+  if (warned.exchange(true)) return;
+  const int error = errno;
+  std::fprintf(stderr, "ferry: a rank reaches memory of its own node slowly, through the agent: %s\n",
+               why_mapping_failed().c_str());
+  errno = error;
+}
+
+}  // namespace
+
+Window::Window(int fd, std::uint64_t file_bytes, AddressRange::Access access)
+    : file_bytes_(file_bytes), range_(fd, 0, file_bytes, access), kept_(file_bytes / kHugePageBytes / 64 + 1) {
+  FERRY_CHECK(chunks_of(0, file_bytes).end < 1 << 25);
+}
+
+Window::~Window() {
+  std::vector<std::uint64_t> mapped;
+  for (const auto& [chunk, users] : users_) mapped.push_back(chunk);
+  unmap(std::move(mapped));
+}
+
+bool Window::keep_slowly(std::uint64_t offset, std::uint64_t bytes) {
+  const Chunks chunks = chunks_of(offset, bytes);
+  const std::lock_guard lock(mutex_);
+  if (!acquire(chunks)) return false;
+  for (std::uint64_t chunk = chunks.first; chunk < chunks.end; ++chunk)
+    kept_[chunk / 64] |= std::uint64_t{1} << chunk % 64;
+  return true;
+}
+
+bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
+  if (!is_in_file(offset, bytes)) return false;
+  const Loan loan{chunks_of(offset, bytes), slot_of(segment), owner};
+  const std::lock_guard lock(mutex_);
+  std::set<Loan>& borrowed = loans_[loan.slot];
+  if (!borrowed.contains(loan) && !acquire(loan.chunks)) {
+    warn_once();
+    return false;
+  }
+  borrowed.insert(loan);
+  recent_entry(loan).store(loan.word(), std::memory_order_release);
+  return true;
+}
+
+void Window::give_back(SegmentId segment) {
+  const std::lock_guard lock(mutex_);
+  const auto borrowed = loans_.extract(slot_of(segment));
+  if (!borrowed) return;
+  for (const Loan& loan : borrowed.mapped()) {
+    if (recent_entry(loan) == loan.word()) recent_entry(loan) = 0;
+    for (std::uint64_t chunk = loan.chunks.first; chunk < loan.chunks.end; ++chunk)
+      if (--users_.at(chunk) == 0) idle_.push_back(chunk);
+  }
+  unmap_idle(kIdleChunks);
+}
+
+bool Window::acquire(Chunks chunks) {
+  if (!map_missing(chunks)) {
+    unmap_idle(0);
+    if (!map_missing(chunks)) return false;
+  }
+  std::erase_if(idle_, [&](std::uint64_t chunk) { return chunk >= chunks.first && chunk < chunks.end; });
+  for (std::uint64_t chunk = chunks.first; chunk < chunks.end; ++chunk) ++users_[chunk];
+  return true;
+}
+
+// All or none. The caller enters them in `users_`.
+bool Window::map_missing(Chunks chunks) {
+  std::vector<Chunks> missing;
+  std::uint64_t next = chunks.first;
+  for (auto mapped = users_.lower_bound(next); mapped != users_.end() && mapped->first < chunks.end; ++mapped) {
+    if (next < mapped->first) missing.push_back({next, mapped->first});
+    next = mapped->first + 1;
+  }
+  if (next < chunks.end) missing.push_back({next, chunks.end});
+
+  const auto bytes_in = [](Chunks run) { return (run.end - run.first) * kHugePageBytes; };
+  for (auto run = missing.begin(); run != missing.end(); ++run) {
+    if (range_.map(run->first * kHugePageBytes, bytes_in(*run))) continue;
+    for (auto done = missing.begin(); done != run; ++done) range_.unmap(done->first * kHugePageBytes, bytes_in(*done));
+    return false;
+  }
+  return true;
+}
+
+void Window::unmap_idle(std::size_t most) {
+  if (idle_.size() <= most) return;
+  const auto first_to_stay = idle_.end() - most;
+  unmap({idle_.begin(), first_to_stay});
+  idle_.erase(idle_.begin(), first_to_stay);
+}
+
+// With one system call for each run of neighbours.
+void Window::unmap(std::vector<std::uint64_t> chunks) {
+  std::ranges::sort(chunks);
+  for (const std::uint64_t chunk : chunks) users_.erase(chunk);
+  for (std::size_t first = 0, end = 0; first < chunks.size(); first = end) {
+    while (end < chunks.size() && chunks[end] - chunks[first] == end - first) ++end;
+    range_.unmap(chunks[first] * kHugePageBytes, (end - first) * kHugePageBytes);
+  }
+}
+
+}  // namespace ferry

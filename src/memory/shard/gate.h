@@ -1,0 +1,141 @@
+// The shared-memory face of one copy of a shard: its locks, its segments, and whether ranks may use it directly.
+//
+// A rank may stall while it holds stripes. The lane then bars the gate, so that it alone uses the copy and needs no
+// locks, until every stripe is free again. A copy that is replaced gets a new gate and new memory. Its old gate, and
+// the pages that a rank may still touch, are reused only once that rank has left.
+#pragma once
+
+#include <atomic>
+#include <bit>
+
+#include "memory/ops/op.h"
+
+namespace ferry {
+
+// Who holds a stripe: nobody, the lane, or the rank in a seat of this node.
+enum class Holder : std::uint32_t { nobody = 0, lane = UINT32_MAX };
+constexpr Holder holder_in(std::uint32_t seat) { return Holder{seat + 1}; }
+
+// A ByteRange that a rank publishes. The end is stored last and loaded first.
+struct SharedRange {
+  std::atomic<SegmentId> segment;
+  std::atomic<std::uint64_t> begin, end;
+
+  void store(const ByteRange& range) {
+    segment.store(range.segment, std::memory_order_release);
+    begin.store(range.begin, std::memory_order_release);
+    end.store(range.end, std::memory_order_release);
+  }
+  ByteRange load() const {
+    const std::uint64_t last = end;
+    return {segment, begin, last};
+  }
+};
+
+struct alignas(64) Stripe {
+  std::atomic<Holder> holder;
+  std::atomic<Holder> author;          // Of all writes that are not yet durable; `lane` if several, or remote.
+  std::atomic<std::uint64_t> version;  // Twice the writes made, plus one during a write.
+  std::atomic<std::uint64_t> settled;  // Twice the writes that are durable, while the copy has a mirror.
+  SharedRange claim;                   // The bytes that its holder is changing without a log, if any.
+};
+
+// Written by the lane. The segment is set last and cleared first.
+struct Extent {
+  std::atomic<SegmentId> segment;
+  std::atomic<Place> place;
+  std::atomic<std::uint64_t> bytes;
+};
+
+struct Gate {
+  static constexpr std::uint64_t kBarred = 1ull << 63;  // In `opening`: segments can be found, but not used.
+
+  // 0 while closed. Every opening has a new value, and `shard` and `mirror` do not change during one.
+  std::atomic<std::uint64_t> opening;
+  std::atomic<ShardId> shard;
+  std::atomic<NodeId> mirror;     // Grants the lease.
+  std::atomic<bool> unprotected;  // There should be a mirror. Writes are logged if there is one, or should be.
+  std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
+
+  // Local writes, pushed while their stripes are locked, so that conflicting ones are in the order applied.
+  // Closed while this node has relayed writes to the shard that are not applied yet.
+  alignas(64) OpStack log;
+  alignas(64) std::atomic<StripeSet> wanted;  // The lane is waiting for these; ranks let it go first.
+  Stripe stripes[64];
+  Extent extents[kSegmentSlots];
+
+  template <class Visit>
+  void each(StripeSet set, Visit visit) {
+    for (; set != 0; set &= set - 1) visit(stripes[std::countr_zero(set)]);
+  }
+
+  // All or none, so nobody ever waits while holding a stripe.
+  [[nodiscard]] bool try_lock(StripeSet set, Holder who) {
+    for (StripeSet rest = set; rest != 0; rest &= rest - 1) {
+      auto& holder = stripes[std::countr_zero(rest)].holder;
+      Holder expected = Holder::nobody;
+      if (holder.load(std::memory_order_relaxed) != expected || !holder.compare_exchange_strong(expected, who)) {
+        unlock(set & ~rest);
+        return false;
+      }
+    }
+    return true;
+  }
+  void unlock(StripeSet set) {
+    each(set, [](Stripe& stripe) {
+      stripe.claim.end.store(0, std::memory_order_release);
+      stripe.holder.store(Holder::nobody, std::memory_order_release);
+    });
+  }
+  StripeSet held_by(Holder who) const {
+    StripeSet set = 0;
+    for (int i = 0; i < 64; ++i) set |= StripeSet{stripes[i].holder.load() == who} << i;
+    return set;
+  }
+  bool is_unlocked() const { return held_by(Holder::nobody) == ~StripeSet{0}; }
+
+  // A rank claims and then checks the opening; the lane bars the gate and then reads the claims. So either the lane
+  // sees the claim, or the rank writes nothing.
+  void claim(StripeSet set, const ByteRange& range) {
+    each(set, [&](Stripe& stripe) { stripe.claim.store(range); });
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
+  bool is_claimed(const ByteRange& range) {
+    bool claimed = false;
+    each(stripes_of(range.segment, range.begin, range.end - range.begin),
+         [&](Stripe& stripe) { claimed |= range.overlaps(stripe.claim.load()); });
+    return claimed;
+  }
+
+  // These two bracket a change to locked stripes, for the sake of readers that take no lock.
+  void begin_write(StripeSet set, Holder who) {
+    each(set, [who](Stripe& stripe) {
+      const std::uint64_t version = stripe.version.load(std::memory_order_relaxed);
+      const bool alone = version == stripe.settled.load() || stripe.author.load(std::memory_order_relaxed) == who;
+      stripe.version.store(version + 1, std::memory_order_relaxed);
+      stripe.author.store(alone ? who : Holder::lane, std::memory_order_release);
+    });
+    std::atomic_thread_fence(std::memory_order_release);
+  }
+  void end_write(StripeSet set) {
+    each(set, [](Stripe& stripe) {
+      stripe.version.store((stripe.version.load(std::memory_order_relaxed) + 1) & ~1ull, std::memory_order_release);
+    });
+  }
+  void settle(StripeSet set) {
+    each(set, [](Stripe& stripe) {
+      stripe.settled.store(stripe.settled.load(std::memory_order_relaxed) + 2, std::memory_order_release);
+    });
+  }
+  // Forgets which writes are not durable. No rank may be writing.
+  void settle_all() {
+    for (Stripe& stripe : stripes) stripe.settled = stripe.version.load();
+  }
+  bool is_settled(StripeSet set) {
+    bool settled = true;
+    each(set, [&](Stripe& stripe) { settled &= stripe.version.load() == stripe.settled.load(); });
+    return settled;
+  }
+};
+
+}  // namespace ferry
