@@ -40,7 +40,7 @@ bool deposes_0[3];
 byte must_have_seen[3]; /* What this node's grants demand of node 0's lane. */
 
 #define NOW view[top]
-#define HEIR(v) (v.phase == serving -> v.mirror : v.previous)
+#define SUCCESSOR(v) (v.phase == serving -> v.mirror : v.previous)
 #define LEADS(v, n) (v.primary == n && (v.phase == serving || v.phase == repairing))
 #define LIVE(n) (failed_at[n] == 0)
 #define C view[conductor[n]]
@@ -82,8 +82,8 @@ inline fail() {
   failures++;
   holders = holders & ~(1 << n);
   if
-  :: LEADS(NOW, n) && HEIR(NOW) != NOBODY -> append(NOW.epoch + 1, orphaned, n, NOBODY, HEIR(NOW))
-  :: LEADS(NOW, n) && HEIR(NOW) == NOBODY || NOW.phase == orphaned && NOW.previous == n ->
+  :: LEADS(NOW, n) && SUCCESSOR(NOW) != NOBODY -> append(NOW.epoch + 1, orphaned, n, NOBODY, SUCCESSOR(NOW))
+  :: LEADS(NOW, n) && SUCCESSOR(NOW) == NOBODY || NOW.phase == orphaned && NOW.previous == n ->
      append(NOW.epoch + 1, lost, NOBODY, NOBODY, NOBODY);
      assert(holders == 0) /* Lost only when every copy is. */
   :: NOW.mirror == n && FALLS_BACK -> serve_at_once(NOW.primary, NOW.previous)
@@ -134,7 +134,7 @@ inline restart() {
 inline follow_log() {
   conductor[n]++;
   if
-  :: takeover[n] != 0 && (C.epoch != takeover[n] || HEIR(C) != n) ->
+  :: takeover[n] != 0 && (C.epoch != takeover[n] || SUCCESSOR(C) != n) ->
      must_have_seen[n] = (deposes_0[n] -> conductor[n] : must_have_seen[n]);
      takeover[n] = 0; deposes_0[n] = 0
   :: else
@@ -142,7 +142,7 @@ inline follow_log() {
 }
 
 #define promote(m) begin_epoch(n, m, (NOW.phase == orphaned -> NOBODY : NOW.primary))
-#define MAY_PROMOTE (takeover[n] != 0 && MAY_APPEND(takeover[n]) && HEIR(NOW) == n)
+#define MAY_PROMOTE (takeover[n] != 0 && MAY_APPEND(takeover[n]) && SUCCESSOR(NOW) == n)
 #define GIVES_UP_MIRROR (LEADS(C, n) && MAY_APPEND(C.epoch) && LEADS(NOW, n))
 #define MAY_REMIRROR (GIVES_UP_MIRROR && !FALLS_BACK)
 
@@ -176,7 +176,7 @@ inline follow_conductor() {
   :: else
   fi;
   if
-  :: !LEADS(L, n) && HEIR(L) != n && !filled[n] -> times[n] = 0; filter[n] = 0
+  :: !LEADS(L, n) && SUCCESSOR(L) != n && !filled[n] -> times[n] = 0; filter[n] = 0
   :: else
   fi
 }
@@ -203,10 +203,10 @@ inline repair() {
   filled[L.mirror] = 1
 }
 
-/* Every confirmed write is exactly once in the primary's copy and in the heir's. */
+/* Every confirmed write is exactly once in the primary's copy and in the successor's. */
 #define HOLDS(m) (m == NOBODY || times[m] == 1)
 #define IS_SAFE (times[0] <= 1 && times[1] <= 1 && times[2] <= 1 && \
-                 (!confirmed || (NOW.phase == orphaned || HOLDS(NOW.primary)) && HOLDS(HEIR(NOW))))
+                 (!confirmed || (NOW.phase == orphaned || HOLDS(NOW.primary)) && HOLDS(SUCCESSOR(NOW))))
 
 proctype node(byte n) {
 end:
@@ -222,13 +222,13 @@ end:
               fi }
   :: d_step { n != 0 && !lease[n] && GRANTS && KNOWS_OF_TAKEOVERS && KNOWS_OF_RESTART -> lease[n] = 1 }
   :: d_step { lease[n] -> lease[n] = 0 }
-  :: d_step { HEIR(C) == n && takeover[n] == 0 && GRANT_HAS_LAPSED ->
+  :: d_step { SUCCESSOR(C) == n && takeover[n] == 0 && GRANT_HAS_LAPSED ->
               takeover[n] = C.epoch; deposes_0[n] = (C.primary == 0) }
   :: d_step { MAY_PROMOTE -> promote((n + 1) % 3) }
   :: d_step { MAY_PROMOTE -> promote((n + 2) % 3) }
   :: d_step { MAY_PROMOTE -> promote(NOBODY) }
-  :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 1) % 3, HEIR(NOW)) }
-  :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 2) % 3, HEIR(NOW)) }
+  :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 1) % 3, SUCCESSOR(NOW)) }
+  :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 2) % 3, SUCCESSOR(NOW)) }
   :: d_step { MAY_REMIRROR -> begin_epoch(n, NOBODY, NOBODY) }
   :: d_step { GIVES_UP_MIRROR && FALLS_BACK -> serve_at_once(n, NOW.previous) }
 

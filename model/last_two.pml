@@ -22,9 +22,9 @@ Placement newest[2];
 Node node[2];
 bool parted; /* For good. */
 
-#define HEIR(v) (v.phase == serving -> v.mirror : v.previous)
+#define SUCCESSOR(v) (v.phase == serving -> v.mirror : v.previous)
 #define IS_ALONE(v, m) (v.primary == m && v.phase == serving && v.mirror == NOBODY)
-#define IS_ONLY_COPY(v, m) (v.primary == m && HEIR(v) == NOBODY)
+#define IS_ONLY_COPY(v, m) (v.primary == m && SUCCESSOR(v) == NOBODY)
 #define SERVES_ALONE(view, m) (IS_ALONE(view[0], m) || IS_ALONE(view[1], m))
 
 #ifdef WITHOUT_COUNTING_UNFINISHED_REPAIRS
@@ -57,9 +57,9 @@ inline end_epoch() {
 #endif
 
 inline land() {
-  kept = (MINE.kind == promote -> NOW.primary : HEIR(NOW));
+  kept = (MINE.kind == promote -> NOW.primary : SUCCESSOR(NOW));
   if
-  :: MINE.kind == promote && HEIR(NOW) != n -> forget(MINE)
+  :: MINE.kind == promote && SUCCESSOR(NOW) != n -> forget(MINE)
   :: else ->
      if
      :: MINE.mirror == NOBODY && !COMES_SECOND -> set(NOW, serving, n, NOBODY, NOBODY)
@@ -72,7 +72,7 @@ inline land() {
 
 /* ---- Failover ---- */
 
-#define RIVAL (SEEN.primary == n -> HEIR(SEEN) : SEEN.primary)
+#define RIVAL (SEEN.primary == n -> SUCCESSOR(SEEN) : SEEN.primary)
 #ifdef WITHOUT_EXPECTING_A_REPAIR_TO_END
 #define OUT_OF_TOUCH (!ME.hears && RIVAL != NOBODY)
 #else
@@ -80,7 +80,7 @@ inline land() {
 #endif
 #define YIELDS (OUT_OF_TOUCH && RIVAL != NOBODY && HOLDS_ONLY_COPY(ME.view, OTHER))
 #define MAY_PROPOSE (!ME.outdated[s] && MINE.kind == 0 && !YIELDS)
-#define WANTS_TO_PROMOTE (SEEN.primary != n && HEIR(SEEN) == n && !ME.hears)
+#define WANTS_TO_PROMOTE (SEEN.primary != n && SUCCESSOR(SEEN) == n && !ME.hears)
 #define WANTS_TO_REMIRROR \
   (SEEN.primary == n && (SEEN.mirror == NOBODY -> (SEEN.phase == repairing || ME.hears) : !ME.hears))
 #define propose(what) MINE.kind = what; MINE.mirror = (ME.hears -> OTHER : NOBODY); MINE.out_of_touch = OUT_OF_TOUCH

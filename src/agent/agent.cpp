@@ -52,11 +52,11 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
       conductor_(file.memory(), file.heap(), *this, view, join_event()),
       datagrams_(poller_, secret, name_, acceptor_.endpoint(), conductor_.view(),
                  [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),
-      reception_(poller_, std::move(rank_listener), file.memory(), view.layout(),
-                 std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
+      rank_listener_(poller_, std::move(rank_listener), file.memory(), view.layout(),
+                     std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
       vigil_(name_.node, config.store, join_event().rules, conductor_.view(), *this) {
   poller_.add(lifeline_.fd(), on_lifeline_);
-  put_up_nameplate(file.memory(), config.job, secret, settings.lease);
+  publish_agent_info(file.memory(), config.job, secret, settings.lease);
   if (!datagrams_.is_open())
     spdlog::warn("cannot use UDP port {}, so a full link may cause needless failovers", acceptor_.endpoint().port);
 }
@@ -79,7 +79,7 @@ int Agent::run() {
   read_lifeline();
   for (;;) {
     const Instant now = Clock::now();
-    file_.memory().header().nameplate.heartbeat.store(now, std::memory_order_relaxed);
+    file_.memory().header().agent.heartbeat.store(now, std::memory_order_relaxed);
     if (take_descriptor_refusal()) conductor_.on_descriptor_refused();
     conductor_.poll(now);
     if (conductor_.take_roll_call())
@@ -87,13 +87,13 @@ int Agent::run() {
     links_.flush();
     acceptor_.tidy(now);
     dialler_.tidy(now);
-    reception_.tidy(now);
+    rank_listener_.tidy(now);
     if (const auto status = exit_status(now)) {
       end_lanes(*status);
       return *status;
     }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : vigil_.next_poll();
-    const Instant due = std::min({conductor_.next_poll(), reception_.next_poll(), look_at});
+    const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), look_at});
     sleep_until(due, [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
   }
 }
@@ -130,7 +130,7 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
     descriptors.push_back(lanes_.back()->doorbell());
   }
   acceptor_.start(name_.node, name_.incarnation);
-  if (view->node(name_.node).original) reception_.open(std::move(descriptors));
+  if (view->node(name_.node).original) rank_listener_.open(std::move(descriptors));
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
 }
 
@@ -150,13 +150,13 @@ void Agent::on_connection(Fd socket, const Hello& hello) {
   if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
 }
 
-void Agent::on_rank_exit(std::uint32_t seat) {
-  conductor_.on_rank_exit(seat);
+void Agent::on_rank_exit(std::uint32_t local_rank) {
+  conductor_.on_rank_exit(local_rank);
   for (const auto& lane : lanes_) lane->ring();
 }
 
 void Agent::dial_for(Rank rank, DialRequest request) {
-  const auto answer = [=, this](Fd connection) { reception_.answer(rank, request, connection); };
+  const auto answer = [=, this](Fd connection) { rank_listener_.answer(rank, request, connection); };
   if (!conductor_.view().is_live(request.node) || request.lane >= lanes_.size()) return answer({});
   const NodeInfo& node = conductor_.view().node(request.node);
   dialler_.dial(node.endpoint, {name_.node, request.lane, name_.incarnation},
@@ -166,10 +166,10 @@ void Agent::dial_for(Rank rank, DialRequest request) {
 void Agent::read_lifeline() {
   if (lifeline_.is_cut()) return;
   while (const auto line = lifeline_.read(false))
-    if (line->contains("exited")) reception_.report_exit(Rank{line->at("exited").get<std::uint32_t>()});
+    if (line->contains("exited")) rank_listener_.report_exit(Rank{line->at("exited").get<std::uint32_t>()});
   if (!lifeline_.is_cut()) return;
   poller_.remove(lifeline_.fd());
-  if (!config_.supervised) reception_.expect_no_more();
+  if (!config_.supervised) rank_listener_.expect_no_more();
 }
 
 std::optional<int> Agent::exit_status(Instant now) {
@@ -182,7 +182,7 @@ std::optional<int> Agent::exit_status(Instant now) {
     return now >= leave_at_ ? std::optional(kExpelledStatus) : std::nullopt;
   }
   if (conductor_.view().over()) return 0;
-  const bool ranks_have_gone = file_.memory().header().exits == file_.memory().shape().seats;
+  const bool ranks_have_gone = file_.memory().header().exits == file_.memory().shape().local_ranks;
   const bool abandoned = config_.supervised ? lifeline_.is_cut() : vigil_.has_job_ended(now, ranks_have_gone);
   return abandoned ? std::optional(1) : std::nullopt;
 }

@@ -29,7 +29,7 @@ class Agent final : public Worker {
   void start_lanes(const std::shared_ptr<const View>& view);
   void end_lanes(int status);
   void on_connection(Fd socket, const Hello& hello);
-  void on_rank_exit(std::uint32_t seat);
+  void on_rank_exit(std::uint32_t local_rank);
   void dial_for(Rank rank, DialRequest request);
   void read_lifeline();
   std::optional<int> exit_status(Instant now);
@@ -50,7 +50,7 @@ class Agent final : public Worker {
   std::unique_ptr<EventLog> log_;
   Conductor conductor_;
   Datagrams datagrams_;
-  Reception reception_;
+  RankListener rank_listener_;
   Vigil vigil_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;

@@ -12,10 +12,10 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       log_(log),
       spin_(spin),
       ample_cores_(file.memory().header().ample_cores),
-      guests_(poller_, file, *this),
+      rank_connections_(poller_, file, *this),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   links_.on_view(*view);
-  guests_.on_view(*view);
+  rank_connections_.on_view(*view);
   lane_.on_view(std::move(view));
   std::promise<void> end;
   ended_ = end.get_future();
@@ -38,21 +38,22 @@ bool LaneThread::stop(Duration patience) {
 void LaneThread::show(std::shared_ptr<const View> view) {
   post([this, view] {
     links_.on_view(*view);
-    guests_.on_view(*view);
+    rank_connections_.on_view(*view);
     lane_.on_view(view);
   });
 }
 
 void LaneThread::adopt(Fd socket, const Hello& hello) {
   post([this, socket = std::make_shared<Fd>(std::move(socket)), hello] {
-    hello.guest != 0 ? guests_.adopt(std::move(*socket), hello) : links_.adopt(std::move(*socket), hello);
+    hello.rank_connection != 0 ? rank_connections_.adopt(std::move(*socket), hello)
+                               : links_.adopt(std::move(*socket), hello);
   });
 }
 
 void LaneThread::send(NodeId to, const Message& message, Bytes payload) {
-  if (message.guest == 0) return Worker::send(to, message, payload);
+  if (message.rank_connection == 0) return Worker::send(to, message, payload);
   inbox_.bytes_sent += sizeof message + payload.size();
-  guests_.send(message, payload);
+  rank_connections_.send(message, payload);
 }
 
 void LaneThread::run() {
@@ -66,7 +67,7 @@ void LaneThread::run() {
     const Instant now = Clock::now();
     bool again = lane_.poll(now);
     again |= links_.flush();
-    guests_.tidy();
+    rank_connections_.tidy();
     if (again) {
       look();
       continue;

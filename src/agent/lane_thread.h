@@ -37,7 +37,7 @@ class LaneThread final : public Worker {
   EventLog& log_;
   const Duration spin_;
   const unsigned ample_cores_;
-  Guests guests_;
+  RankConnections rank_connections_;
   Lane lane_;
   bool stopping_ = false;
   std::future<void> ended_;

@@ -7,9 +7,9 @@
 
 namespace ferry {
 
-inline void put_up_nameplate(const NodeMemory& memory, const std::string& job, const Secret& secret, Duration lease) {
+inline void publish_agent_info(const NodeMemory& memory, const std::string& job, const Secret& secret, Duration lease) {
   constexpr char kPurpose[] = "a fingerprint for observers";
-  Nameplate& plate = memory.header().nameplate;
+  AgentInfo& plate = memory.header().agent;
   plate.job.set(job.c_str());
   plate.fingerprint = load<std::uint64_t>(secret.sign(bytes_of(kPurpose)).data());
   plate.lease = lease;
@@ -19,13 +19,13 @@ inline void put_up_nameplate(const NodeMemory& memory, const std::string& job, c
 
 // The rest of the view is there already, because ranks use it.
 inline void post_view(const NodeMemory& memory, const View& view) {
-  Counter& posted = memory.header().nameplate.view_version;
+  Counter& posted = memory.header().agent.view_version;
   if (posted.get() == view.version()) return;
   for (std::uint32_t node = 0; node < view.layout().nodes(); ++node)
     memory.entry(NodeId{node}).state.store(raw(view.node(NodeId{node}).state), std::memory_order_relaxed);
   for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)
     memory.entry(Rank{rank})
-        .phase.store(raw(view.placement(shard_of(Rank{rank}, false)).phase), std::memory_order_relaxed);
+        .state.store(raw(view.placement(shard_of(Rank{rank}, false)).state), std::memory_order_relaxed);
   posted.set(view.version());
 }
 

@@ -10,10 +10,10 @@
 
 namespace ferry {
 
-class Reception {
+class RankListener {
  public:
-  Reception(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
-            std::function<void(std::uint32_t seat)> on_exit, std::function<void(Rank, DialRequest)> on_dial);
+  RankListener(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
+               std::function<void(std::uint32_t local_rank)> on_exit, std::function<void(Rank, DialRequest)> on_dial);
 
   // Ranks wait until this is called, with the descriptors that Welcome lists.
   void open(std::vector<int> descriptors);
@@ -26,17 +26,17 @@ class Reception {
   Instant next_poll() const { return resume_at_; }
 
  private:
-  struct Guest {
+  struct RankProcess {
     Fd socket, process;  // A pidfd, where there are any: a child of the rank may keep the socket open.
-    std::int64_t seat = -1;
+    std::int64_t local_rank = -1;
     Poller::Handler on_socket, on_process;
   };
   bool admit();
   void wait_for_descriptors();
   void close_doors();
-  void greet(Guest& guest);
-  void welcome(const Guest& guest) const;
-  void see_off(Guest& guest);
+  void greet(RankProcess& client);
+  void welcome(const RankProcess& client) const;
+  void see_off(RankProcess& client);
   bool is_local(std::uint64_t rank) const {
     return rank < layout_.ranks() && layout_.home(Rank(rank)) == memory_.shape().node;
   }
@@ -48,8 +48,8 @@ class Reception {
   std::function<void(std::uint32_t)> on_exit_;
   std::function<void(Rank, DialRequest)> on_dial_;
   Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
-  std::list<Guest> guests_;
-  std::vector<bool> taken_;  // By seat. A rank is let in only once.
+  std::list<RankProcess> clients_;
+  std::vector<bool> taken_;  // By local rank. A rank is let in only once.
   bool closing_ = false;
   Instant resume_at_ = kNever;  // Until then the listener is not watched.
   std::uint32_t failed_tries_ = 0;

@@ -14,11 +14,11 @@ template <class Id>
 requires std::is_enum_v<Id>
 constexpr auto raw(Id id) { return static_cast<std::underlying_type_t<Id>>(id); }
 
-// A rank has two shards. Its mirrored memory moves between nodes; its unmirrored memory is pinned to its own.
+// A rank has two shards. Its mirrored memory moves between nodes; its unmirrored memory is unmirrored to its own.
 enum class ShardId : std::uint32_t {};
-constexpr ShardId shard_of(Rank rank, bool pinned) { return ShardId{raw(rank) * 2 + pinned}; }
+constexpr ShardId shard_of(Rank rank, bool unmirrored) { return ShardId{raw(rank) * 2 + unmirrored}; }
 constexpr Rank owner_of(ShardId shard) { return Rank{raw(shard) / 2}; }
-constexpr bool is_pinned(ShardId shard) { return raw(shard) % 2 != 0; }
+constexpr bool is_unmirrored(ShardId shard) { return raw(shard) % 2 != 0; }
 constexpr std::uint32_t lane_of(ShardId shard, std::uint32_t lanes) { return raw(owner_of(shard)) % lanes; }
 
 // The low bits are a slot in the segment tables. Slots are reused; the bits above them are not.

@@ -23,7 +23,7 @@ class Layout {
   NodeId home(Rank rank) const { return home_[raw(rank)]; }
   std::span<const Rank> ranks_on(NodeId node) const { return ranks_on_[raw(node)]; }
   // The rank's position among those of its node.
-  std::uint32_t seat(Rank rank) const {
+  std::uint32_t local_rank(Rank rank) const {
     const auto neighbours = ranks_on(home(rank));
     return std::ranges::lower_bound(neighbours, rank) - neighbours.begin();
   }

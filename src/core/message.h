@@ -41,7 +41,8 @@ struct Message {
   std::uint32_t failures = 0;  // View::failures at the sender. Nobody who has seen fewer may act on the message.
   std::uint32_t attempt = 0;
   NodeId origin = kNoNode;
-  std::uint32_t guest = 0;  // The shell's name for a rank's own connection, if a get came on one. Replies repeat it.
+  std::uint32_t rank_connection =
+      0;  // The shell's name for a rank's own connection, if a get came on one. Replies repeat it.
   std::uint64_t sequence = 0, acked = 0, index = 0;
   Result result;
   Action action;
@@ -75,12 +76,12 @@ inline Message reply_to(const Message& request, Kind kind) {
           .shard = request.shard,
           .epoch = request.epoch,
           .attempt = request.attempt,
-          .guest = request.guest,
+          .rank_connection = request.rank_connection,
           .index = request.index};
 }
 
 // A guest never asks for more than this many bytes of replies at a time, so a lane need never queue more for one.
-inline constexpr std::size_t kGuestWindow = 4 * MiB + 4 * KiB;
+inline constexpr std::size_t kDirectGetWindow = 4 * MiB + 4 * KiB;
 
 // Tables of sizes and lists of results can outgrow a piece of data.
 inline constexpr std::size_t kMaxListPayload = 32 * MiB;

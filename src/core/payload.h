@@ -24,11 +24,11 @@ class Payload {
     const std::byte* start = storage.get() + (-reinterpret_cast<std::uintptr_t>(storage.get()) & slack);
     return Payload(std::move(storage), {start, bytes});
   }
-  static Payload allocate(Spool& spool, std::size_t bytes) {
-    const auto buffer = spool.take(bytes);
+  static Payload allocate(ReceivePool& pool, std::size_t bytes) {
+    const auto buffer = pool.take(bytes);
     if (!buffer) return allocate(bytes);
     const auto [start, page] = *buffer;
-    Payload payload(Storage(start, {&spool, page}), {start, bytes});
+    Payload payload(Storage(start, {&pool, page}), {start, bytes});
     payload.page_ = page;
     return payload;
   }
@@ -46,9 +46,9 @@ class Payload {
 
  private:
   struct Release {
-    Spool* spool;
-    Spool::Page* page;
-    void operator()(std::byte* storage) const { spool ? spool->give_back({storage, page}) : delete[] storage; }
+    ReceivePool* pool;
+    ReceivePool::Page* page;
+    void operator()(std::byte* storage) const { pool ? pool->give_back({storage, page}) : delete[] storage; }
   };
   using Storage = std::unique_ptr<std::byte, Release>;
   Payload(Storage storage, Bytes bytes) : storage_(std::move(storage)), bytes_(bytes), lasts_(true) {}

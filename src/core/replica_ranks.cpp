@@ -5,24 +5,24 @@
 
 namespace ferry {
 
-void Replica::on_logged(std::uint32_t seat, std::uint64_t ticket, const Action& action, Bytes payload) {
-  if (last_logged_.size() <= seat) last_logged_.resize(seat + 1);
-  last_logged_[seat] = {ticket, action, payload};
+void Replica::on_logged(std::uint32_t local_rank, std::uint64_t ticket, const Action& action, Bytes payload) {
+  if (last_logged_.size() <= local_rank) last_logged_.resize(local_rank + 1);
+  last_logged_[local_rank] = {ticket, action, payload};
 }
 
 // The rank may be running. If its ticket is unchanged after the copies were taken, they are those of this write; and
 // if it has changed, the write is complete in the segment.
 void Replica::shadow_unfinished_writes() {
-  for (std::uint32_t seat = 0; seat < last_logged_.size(); ++seat) {
-    const auto& [ticket, action, staged] = last_logged_[seat];
-    const LoggedWrite& record = memory_.seat(seat).logged_write;
+  for (std::uint32_t local_rank = 0; local_rank < last_logged_.size(); ++local_rank) {
+    const auto& [ticket, action, staged] = last_logged_[local_rank];
+    const LoggedWrite& record = memory_.local_rank(local_rank).logged_write;
     if (ticket % 2 == 0 || record.ticket != ticket) continue;
     const std::vector<std::byte> payload(staged.begin(), staged.end());
     const std::vector<std::byte> before(record.before, record.before + (action.verb == Verb::put ? 0 : action.bytes));
     std::atomic_thread_fence(std::memory_order_acquire);
     if (record.ticket != ticket || !touches_bytes(action.verb) || !is_well_formed(action, payload)) continue;
     if (std::byte* segment = find(action.segment, reach_of(action, payload)))
-      stalled_.push_back({seat, ticket, segment, Shadow(action, payload, before)});
+      stalled_.push_back({local_rank, ticket, segment, Shadow(action, payload, before)});
   }
   last_logged_.clear();
 }
@@ -37,8 +37,9 @@ void Replica::drop_shadows(Over is_over) {
 }
 
 void Replica::drop_finished_shadows() {
-  drop_shadows(
-      [this](const StalledWrite& write) { return memory_.seat(write.seat).logged_write.ticket != write.ticket; });
+  drop_shadows([this](const StalledWrite& write) {
+    return memory_.local_rank(write.local_rank).logged_write.ticket != write.ticket;
+  });
 }
 
 bool Replica::is_shadowed(const ByteRange& range) const {
@@ -69,18 +70,19 @@ Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::b
 std::vector<ByteRange> Replica::accessed_ranges() const {
   const std::uint64_t place = raw(memory_.place_of(&gate_));
   std::vector<ByteRange> ranges;
-  for (std::uint32_t index = 0; index < memory_.shape().seats; ++index) {
-    const Seat& seat = memory_.seat(index);
-    for (std::uint32_t hold = 0; hold < Seat::kHolds; ++hold)
-      if ((seat.holds[hold] & ~Seat::kHoldForWriting) == place) ranges.push_back(seat.held_ranges[hold].load());
+  for (std::uint32_t index = 0; index < memory_.shape().local_ranks; ++index) {
+    const LocalRank& local_rank = memory_.local_rank(index);
+    for (std::uint32_t hold = 0; hold < LocalRank::kHolds; ++hold)
+      if ((local_rank.holds[hold] & ~LocalRank::kHoldForWriting) == place)
+        ranges.push_back(local_rank.held_ranges[hold].load());
   }
   return ranges;
 }
 
 bool Replica::has_writer() const {
-  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | Seat::kHoldForWriting;
-  for (std::uint32_t seat = 0; seat < memory_.shape().seats; ++seat)
-    for (const auto& hold : memory_.seat(seat).holds)
+  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | LocalRank::kHoldForWriting;
+  for (std::uint32_t local_rank = 0; local_rank < memory_.shape().local_ranks; ++local_rank)
+    for (const auto& hold : memory_.local_rank(local_rank).holds)
       if (hold == mark) return true;
   return false;
 }
@@ -108,17 +110,17 @@ void Replica::shrink() {
   }
 }
 
-void Replica::evict(std::uint32_t seat) {
-  drop_shadows([seat](const StalledWrite& write) { return write.seat == seat; });
+void Replica::evict(std::uint32_t local_rank) {
+  drop_shadows([local_rank](const StalledWrite& write) { return write.local_rank == local_rank; });
   const std::uint64_t place = raw(memory_.place_of(&gate_));
-  for (auto& hold : memory_.seat(seat).holds) {
-    if ((hold & ~Seat::kHoldForWriting) != place) continue;
-    damaged_ |= (hold & Seat::kHoldForWriting) != 0;
+  for (auto& hold : memory_.local_rank(local_rank).holds) {
+    if ((hold & ~LocalRank::kHoldForWriting) != place) continue;
+    damaged_ |= (hold & LocalRank::kHoldForWriting) != 0;
     hold = 0;
   }
   // Readers must not see stores that the mirror lacks. The primary hands over before it next serves.
   if (damaged_ && gate_.mirror != kNoNode) gate_.opening = 0;
-  const StripeSet stripes = gate_.held_by(holder_in(seat));
+  const StripeSet stripes = gate_.held_by(holder_in(local_rank));
   gate_.end_write(stripes);
   gate_.unlock(stripes);
 }

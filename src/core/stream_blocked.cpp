@@ -11,13 +11,13 @@ namespace ferry {
 bool Stream::must_wait_aside(const Request& request) const {
   const bool is_get = request.work.action.verb == Verb::get;
   const ByteRange range = range_of(request.work.action, request.work.payload);
-  const bool is_first = request.riders.empty() && std::ranges::none_of(writes_, [&](const Request& sent) {
-                          return sent.carries(request.work.seat);
+  const bool is_first = request.merged.empty() && std::ranges::none_of(writes_, [&](const Request& sent) {
+                          return sent.carries(request.work.local_rank);
                         });
   return std::ranges::any_of(aside_, [&](const Request& earlier) {
     const ByteRange its_range = range_of(earlier.work.action, earlier.work.payload);
     if (is_first && earlier.was_blocked && range.contains(its_range)) return true;
-    if (earlier.work.action.verb == Verb::get || !request.carries(earlier.work.seat)) return false;
+    if (earlier.work.action.verb == Verb::get || !request.carries(earlier.work.local_rank)) return false;
     return !is_get || range.overlaps(its_range);
   });
 }
@@ -31,12 +31,12 @@ void Stream::set_next_aside() {
 
 // Makes each term of a merged sum a request of its own again. Returns whether there was more than one.
 bool Stream::unmerge(Requests& list, Requests::iterator sum) {
-  if (sum->work.action.verb == Verb::get || sum->riders.empty()) return false;
+  if (sum->work.action.verb == Verb::get || sum->merged.empty()) return false;
   std::ranges::copy(sum->unmerged.bytes(), sum->work.payload.begin());
   sum->unmerged = {};
   sum->warning = FERRY_OK;
   const auto after = std::next(sum);
-  for (const Work& rider : std::exchange(sum->riders, {})) list.insert(after, Request{rider});
+  for (const Work& joined : std::exchange(sum->merged, {})) list.insert(after, Request{joined});
   return true;
 }
 
@@ -65,9 +65,9 @@ void Stream::retry_blocked() {
 }
 
 // All the rank's writes from its first blocked one on are dropped, so what it leaves behind is still in order.
-void Stream::drop_blocked_writes(std::uint32_t seat) {
-  const auto is_its_write = [seat](const Request& request) {
-    return request.work.action.verb != Verb::get && request.carries(seat);
+void Stream::drop_blocked_writes(std::uint32_t local_rank) {
+  const auto is_its_write = [local_rank](const Request& request) {
+    return request.work.action.verb != Verb::get && request.carries(local_rank);
   };
   if (is_returning() || std::ranges::none_of(aside_, is_its_write)) return;
   ready_.splice(ready_.end(), held_);  // The terms of a sum are not each the latest op of their rank.

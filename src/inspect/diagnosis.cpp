@@ -15,7 +15,7 @@ class Detective {
   explicit Detective(const Snapshot& job) : job_(job) {
     for (const auto& [id, node] : job.nodes) {
       if (health_of(job, id) == Health::failed) continue;
-      for (const RankReport& rank : node.ranks) seats_[rank.rank] = {id, rank.state};
+      for (const RankReport& rank : node.ranks) local_ranks_[rank.rank] = {id, rank.state};
       for (const HeldStripes& held : node.held_stripes) stopped_holders_[held.target].insert(held.holder);
       for (const Waiter& waiter : node.waiters) {
         calls_[waiter.rank] = waiter.call;
@@ -43,7 +43,7 @@ class Detective {
   }
 
  private:
-  struct Seat {
+  struct LocalRank {
     std::uint32_t node;
     RankReport::State state;
   };
@@ -58,8 +58,8 @@ class Detective {
 
   std::string doing(std::uint32_t rank) const {
     constexpr std::array kStates{"not yet through ferry_init", "busy", "stopped", "finalised", "exited"};
-    if (!seats_.contains(rank)) return job_.view.failed_ranks.contains(rank) ? "failed" : "not seen from here";
-    const RankReport::State state = seats_.at(rank).state;
+    if (!local_ranks_.contains(rank)) return job_.view.failed_ranks.contains(rank) ? "failed" : "not seen from here";
+    const RankReport::State state = local_ranks_.at(rank).state;
     if (state == RankReport::State::running && calls_.contains(rank)) return "waiting in " + calls_.at(rank);
     return kStates.at(raw(state));
   }
@@ -70,7 +70,7 @@ class Detective {
     for (std::uint32_t rank : ranks) {
       auto& [members, nodes] = groups[doing(rank)];
       members.insert(rank);
-      if (seats_.contains(rank)) nodes.insert(seats_.at(rank).node);
+      if (local_ranks_.contains(rank)) nodes.insert(local_ranks_.at(rank).node);
     }
     std::vector<std::string> parts;
     for (const auto& [activity, group] : groups)
@@ -92,9 +92,9 @@ class Detective {
       holdup.reason = "for a lock on its memory, held by " + introduce(holders->second);
     } else if (is_in_trouble(waiter.mirror)) {
       blame(waiter.mirror, "the mirror on ");
-    } else if (waiter.phase == Phase::repairing) {
+    } else if (waiter.state == PlacementState::repairing) {
       holdup.reason = fmt::format("for node {} to finish a repair", waiter.primary);
-    } else if (waiter.phase != Phase::serving) {
+    } else if (waiter.state != PlacementState::serving) {
       holdup.reason = "for the mirror to take over";
     } else {
       holdup.reason = fmt::format("for an answer from node {}", waiter.primary);
@@ -106,13 +106,13 @@ class Detective {
     for (const auto& [first, count] : team)
       for (std::uint32_t rank = first; rank < job_.view.ranks && rank - first < count; ++rank) {
         if (job_.view.failed_ranks.contains(rank)) continue;
-        const auto seat = seats_.find(rank);
-        if (seat == seats_.end()) {
+        const auto local_rank = local_ranks_.find(rank);
+        if (local_rank == local_ranks_.end()) {
           unseen.insert(rank);
           continue;
         }
         if (!entered_.at(team).contains(rank)) holdup.awaited_ranks.insert(rank);
-        if (is_in_trouble(seat->second.node)) holdup.awaited_nodes.insert(seat->second.node);
+        if (is_in_trouble(local_rank->second.node)) holdup.awaited_nodes.insert(local_rank->second.node);
       }
     std::vector<std::string> parts;
     if (!holdup.awaited_ranks.empty()) parts.push_back("for " + introduce(holdup.awaited_ranks) + " to enter");
@@ -125,7 +125,7 @@ class Detective {
   }
 
   const Snapshot& job_;
-  std::map<std::uint32_t, Seat> seats_;  // These two are by rank.
+  std::map<std::uint32_t, LocalRank> local_ranks_;  // These two are by rank.
   std::map<std::uint32_t, std::string> calls_;
   std::map<std::uint32_t, Ranks> stopped_holders_;  // By the rank whose memory they have locked.
   std::map<Team, Ranks> entered_;
@@ -153,15 +153,17 @@ std::string ailment_of(const NodeReport& node) {
 }
 
 ShardState state_of(const ShardReport& shard) {
-  if (shard.phase == Phase::serving) return shard.mirror == kNobody ? ShardState::unprotected : ShardState::moved;
-  if (shard.phase == Phase::repairing) return ShardState::repairing;
-  return shard.phase == Phase::orphaned ? ShardState::orphaned : ShardState::lost;
+  if (shard.state == PlacementState::serving)
+    return shard.mirror == kNobody ? ShardState::unprotected : ShardState::moved;
+  if (shard.state == PlacementState::repairing) return ShardState::repairing;
+  return shard.state == PlacementState::orphaned ? ShardState::orphaned : ShardState::lost;
 }
 
 std::optional<RepairReport> repair_of(const Snapshot& job, std::uint32_t rank) {
   const ShardReport& shard = job.view.shards.at(rank);
   const auto sender = job.nodes.find(shard.primary);
-  if (shard.phase != Phase::repairing || sender == job.nodes.end() || !sender->second.repairs.contains(rank)) return {};
+  if (shard.state != PlacementState::repairing || sender == job.nodes.end() || !sender->second.repairs.contains(rank))
+    return {};
   return sender->second.repairs.at(rank);
 }
 

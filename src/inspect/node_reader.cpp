@@ -31,8 +31,8 @@ class NodeReader {
       if (const std::uint64_t total = entry.repair.total_kib)
         report_.repairs[rank] = {entry.repair.sent_kib * KiB, total * KiB};
     }
-    report_.ranks.resize(shape_.seats);
-    for (std::uint32_t seat = 0; seat < shape_.seats; ++seat) read_seat(seat);
+    report_.ranks.resize(shape_.local_ranks);
+    for (std::uint32_t local_rank = 0; local_rank < shape_.local_ranks; ++local_rank) read_local_rank(local_rank);
     report_.hot = hottest(report_.hot, kHotPerNode);
     return std::move(report_);
   }
@@ -48,14 +48,14 @@ class NodeReader {
     using enum NodeReport::Agent;
     const NodeHeader& header = memory_.header();
     report_.pid = header.agent_pid;
-    report_.age = age_of(header.nameplate.started);
-    report_.silent = age_of(header.nameplate.heartbeat);
-    const bool is_late = report_.silent > std::max(header.nameplate.lease / 2, kLeastStall) / 1.0s;
+    report_.age = age_of(header.agent.started);
+    report_.silent = age_of(header.agent.heartbeat);
+    const bool is_late = report_.silent > std::max(header.agent.lease / 2, kLeastStall) / 1.0s;
     report_.agent = header.expelled ? expelled : is_stopped ? stopped : is_late ? stalled : running;
     report_.allowance_bytes = header.allowance.get();
     report_.spare_bytes = header.spare.get();
-    report_.ailment = header.nameplate.ailment;
-    report_.stuck_lane = header.nameplate.stuck_lane;
+    report_.ailment = header.agent.ailment;
+    report_.stuck_lane = header.agent.stuck_lane;
     for (std::uint32_t node = 0; node < shape_.nodes; ++node)
       if (memory_.entry(NodeId{node}).blocked) report_.no_data_with.insert(node);
     Counts& counts = report_.counts;
@@ -77,44 +77,45 @@ class NodeReader {
     report_.damaged_log_records = memory_.header().damaged_log_records.get();
   }
 
-  void read_seat(std::uint32_t index) {
+  void read_local_rank(std::uint32_t index) {
     using enum RankReport::State;
-    const Seat& seat = memory_.seat(index);
-    const Logbook& book = memory_.logbook(index);
+    const LocalRank& local_rank = memory_.local_rank(index);
+    const RankStats& book = memory_.rank_stats(index);
     RankReport& rank = report_.ranks[index];
     rank.pid = book.pid;
-    rank.mirrored_bytes = seat.exposure[false].bytes;
-    rank.unmirrored_bytes = seat.exposure[true].bytes;
-    rank.has_used_mirrored = seat.exposure[false].ever;
-    rank.has_used_unmirrored = seat.exposure[true].ever;
+    rank.mirrored_bytes = local_rank.exposure[false].bytes;
+    rank.unmirrored_bytes = local_rank.exposure[true].bytes;
+    rank.has_used_mirrored = local_rank.exposure[false].ever;
+    rank.has_used_unmirrored = local_rank.exposure[true].ever;
     const auto process = find_process(rank.pid);
-    rank.state = seat.finalised     ? finalised
-                 : seat.exited      ? exited
-                 : rank.pid == 0    ? starting
-                 : !process         ? exited
-                 : process->stopped ? stopped
-                                    : running;
+    rank.state = local_rank.finalised ? finalised
+                 : local_rank.exited  ? exited
+                 : rank.pid == 0      ? starting
+                 : !process           ? exited
+                 : process->stopped   ? stopped
+                                      : running;
     if (rank.state == stopped) find_held_stripes(index);
-    report_.counts.cache_hits += seat.cache_hits;
-    report_.counts.cache_misses += seat.cache_misses;
-    for (const Desk& desk : std::span(book.desks).first(std::min(book.desks_used.load(), Logbook::kDesks))) {
+    report_.counts.cache_hits += local_rank.cache_hits;
+    report_.counts.cache_misses += local_rank.cache_misses;
+    for (const ThreadStats& thread_stats :
+         std::span(book.threads).first(std::min(book.threads_used.load(), RankStats::kThreads))) {
       for (std::size_t kind = 0; kind < kCallKinds; ++kind) {
         Calls& calls = report_.counts.calls[kind];
-        calls.count += desk.calls[kind].count.get();
-        calls.bytes += desk.calls[kind].bytes.get();
-        add(calls.latency, desk.latency[kind]);
+        calls.count += thread_stats.calls[kind].count.get();
+        calls.bytes += thread_stats.calls[kind].bytes.get();
+        add(calls.latency, thread_stats.latency[kind]);
       }
-      read_touches(desk);
-      if (rank.state == running || rank.state == stopped) read_wait(rank.rank, desk.wait);
+      read_touches(thread_stats);
+      if (rank.state == running || rank.state == stopped) read_wait(rank.rank, thread_stats.wait);
     }
   }
 
   // The ring covers the time since its oldest sample, or all of kRecent if that one is older still.
-  void read_touches(const Desk& desk) {
+  void read_touches(const ThreadStats& thread_stats) {
     Instant oldest = now_ - 1ms;
-    for (const Touch& touch : desk.touches) oldest = std::min(oldest, touch.when.load());
+    for (const Touch& touch : thread_stats.touches) oldest = std::min(oldest, touch.when.load());
     oldest = std::max(oldest, now_ - kRecent);
-    for (const Touch& touch : desk.touches)
+    for (const Touch& touch : thread_stats.touches)
       if (touch.when.load() >= oldest && raw(touch.kind.load()) < kCallKinds)
         report_.hot.push_back({slot_of(touch.segment), raw(touch.rank.load()), touch.offset, touch.kind,
                                touch.weight / age_of(oldest), 1});
@@ -132,8 +133,8 @@ class NodeReader {
       waiter.holders = {holder - 1};
     } else if (wait.cause == Wait::Cause::stripes) {
       waiter.what = stripes;
-      for (std::uint32_t seat = 0; seat < shape_.seats; ++seat)
-        if ((held_by(seat, shard) & wait.stripes) != 0) waiter.holders.insert(report_.ranks[seat].rank);
+      for (std::uint32_t local_rank = 0; local_rank < shape_.local_ranks; ++local_rank)
+        if ((held_by(local_rank, shard) & wait.stripes) != 0) waiter.holders.insert(report_.ranks[local_rank].rank);
       if (waiter.holders == Ranks{rank}) return;  // It has got them since. A wait is erased only when its call ends.
     } else {
       const Op* op = memory_.checked_op(wait.op);
@@ -159,28 +160,29 @@ class NodeReader {
   void place(ShardId shard, Waiter& waiter) const {
     const RankEntry& entry = memory_.entry(owner_of(shard));
     waiter.target = raw(owner_of(shard));
-    waiter.primary = raw(is_pinned(shard) ? entry.home : entry.primary.load());
-    if (is_pinned(shard)) return;
+    waiter.primary = raw(is_unmirrored(shard) ? entry.home : entry.primary.load());
+    if (is_unmirrored(shard)) return;
     waiter.mirror = raw(entry.mirror.load());
-    waiter.phase = Phase{entry.phase.load()};
+    waiter.state = PlacementState{entry.state.load()};
   }
 
   // Only stripes with a claim, since the agent passes the holder of any other.
-  StripeSet held_by(std::uint32_t seat, ShardId shard) const {
+  StripeSet held_by(std::uint32_t local_rank, ShardId shard) const {
     const Place place = memory_.gate_of(shard);
     const bool valid = place >= memory_.heap() && memory_.keep(place, sizeof(Gate));
     if (!valid || memory_.at<Gate>(place)->shard != shard) return 0;
     const Gate& gate = *memory_.at<Gate>(place);
     StripeSet claimed = 0;
     for (int i = 0; i < 64; ++i) claimed |= StripeSet{gate.stripes[i].claim.end != 0} << i;
-    return gate.held_by(holder_in(seat)) & claimed;
+    return gate.held_by(holder_in(local_rank)) & claimed;
   }
 
-  void find_held_stripes(std::uint32_t seat) {
+  void find_held_stripes(std::uint32_t local_rank) {
     for (std::uint32_t target = 0; target < shape_.ranks; ++target) {
       std::uint32_t count = 0;
-      for (const bool pinned : {false, true}) count += std::popcount(held_by(seat, shard_of(Rank{target}, pinned)));
-      if (count > 0) report_.held_stripes.push_back({report_.ranks[seat].rank, target, count});
+      for (const bool unmirrored : {false, true})
+        count += std::popcount(held_by(local_rank, shard_of(Rank{target}, unmirrored)));
+      if (count > 0) report_.held_stripes.push_back({report_.ranks[local_rank].rank, target, count});
     }
   }
 
@@ -198,7 +200,7 @@ NodeReport read_node(const NodeMemory& memory, bool agent_is_stopped) {
 
 ViewReport read_view(const NodeMemory& memory) {
   const NodeHeader& header = memory.header();
-  ViewReport view{header.nameplate.view_version.get(), header.failovers.get(), header.shape.nodes, header.shape.ranks};
+  ViewReport view{header.agent.view_version.get(), header.failovers.get(), header.shape.nodes, header.shape.ranks};
   for (std::uint32_t node = 0; node < view.nodes; ++node) {
     const NodeState state{memory.entry(NodeId{node}).state.load()};
     if (state != NodeState::live) (state == NodeState::absent ? view.absent_nodes : view.failed_nodes).insert(node);
@@ -209,8 +211,8 @@ ViewReport read_view(const NodeMemory& memory) {
     if (entry.failed_at != 0) view.failed_ranks.insert(rank);
     if (entry.lost[true]) view.ranks_of_lost_nodes.insert(rank);
     const ShardReport shard{raw(entry.home), raw(entry.primary.load()), raw(entry.mirror.load()),
-                            Phase{entry.phase.load()}};
-    if (shard.phase != Phase::serving || shard.primary != shard.home || shard.mirror == kNobody)
+                            PlacementState{entry.state.load()}};
+    if (shard.state != PlacementState::serving || shard.primary != shard.home || shard.mirror == kNobody)
       view.shards[rank] = shard;
   }
   return view;

@@ -67,11 +67,11 @@ struct Waiter {
   For what{};
   // The shard, placed as the waiter's own node believes. A collective has none.
   std::uint32_t target = kNobody, primary = kNobody, mirror = kNobody;
-  Phase phase{};
+  PlacementState state{};
   Ranks holders;                                   // Of the stripes or the mutex.
   std::vector<std::array<std::uint32_t, 2>> team;  // Of a collective: the first rank and the length of each run.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waiter, rank, call, seconds, what, target, primary, mirror, phase, holders, team)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waiter, rank, call, seconds, what, target, primary, mirror, state, holders, team)
 
 struct RankReport {
   enum class State { starting, running, stopped, finalised, exited };
@@ -123,9 +123,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ai
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;
-  Phase phase{};
+  PlacementState state{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReport, home, primary, mirror, phase)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReport, home, primary, mirror, state)
 
 // Only what is out of the ordinary, so that it is small for a large job.
 struct ViewReport {

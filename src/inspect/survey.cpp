@@ -19,7 +19,7 @@ class ReadOnlyMapping {
   }
 
   // 0 for an agent that has only just started.
-  std::uint64_t layout() const { return window_ ? header().nameplate.layout.load() : 0; }
+  std::uint64_t layout() const { return window_ ? header().agent.layout.load() : 0; }
   bool is_readable() const {
     return layout() == NodeMemory::kLayout && NodeMemory::bytes_needed(header().shape) == bytes_;
   }
@@ -52,7 +52,7 @@ Survey survey(const Selection& selection) {
       continue;
     }
     const NodeMemory memory = mapping.memory();
-    const Nameplate& plate = memory.header().nameplate;
+    const AgentInfo& plate = memory.header().agent;
     Snapshot part{plate.job.get(), plate.fingerprint};
     if (!selection.job.empty() && part.job != selection.job.substr(0, sizeof plate.job)) continue;
     Snapshot& whole = jobs[{part.job, part.fingerprint}];

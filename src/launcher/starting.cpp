@@ -70,8 +70,8 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
 void Supervisor::start_all() {
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     Node& node = start_agent(NodeId{raw(plan_.first_node()) + i});
-    for (std::uint32_t seat = 0; seat < plan_.ranks_per_node && !plan_.rejoin; ++seat) {
-      const Rank rank{raw(plan_.first_rank(node.id())) + seat};
+    for (std::uint32_t local_rank = 0; local_rank < plan_.ranks_per_node && !plan_.rejoin; ++local_rank) {
+      const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
       const Fd input = rank == Rank{0} ? forward_standard_input() : Fd();
       Command command = rank_command_;
       command.descriptors = {{(input ? input : no_input_).get(), STDIN_FILENO}};

@@ -15,7 +15,7 @@ class Dialler {
   using Deliver = std::function<void(Fd)>;
 
   Dialler(Poller& poller, const Secret& secret) : poller_(poller), secret_(secret) {}
-  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank guest, Deliver deliver);
+  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank_connection, Deliver deliver);
   void tidy(Instant now);  // Not from a handler.
 
  private:

@@ -19,9 +19,9 @@ struct AgentName {
 struct Hello {
   std::uint64_t version = kProtocolVersion;
   AgentName from, to;
-  std::uint64_t dial;   // Counts the dialler's connections, so that an old one never replaces a newer.
-  std::uint64_t guest;  // 0, or 1 + the rank that the dialler will hand the connection to.
-  Nonce challenge;      // The acceptor's.
+  std::uint64_t dial;             // Counts the dialler's connections, so that an old one never replaces a newer.
+  std::uint64_t rank_connection;  // 0, or 1 + the rank that the dialler will hand the connection to.
+  Nonce challenge;                // The acceptor's.
   Nonce counter_challenge;
   Signature signature;  // Of all the above.
 

@@ -38,18 +38,18 @@ void let_speed_up(int socket) {
 struct Links::Connection final : Decoder::Sink {
   enum class State { shaking_hands, open, dropped };
 
-  Connection(Listener& listener, Spool& spool, NodeId node) : listener(listener), spool(spool), node(node) {}
+  Connection(Listener& listener, ReceivePool& pool, NodeId node) : listener(listener), pool(pool), node(node) {}
   MutableBytes landing(const Message& message) override { return listener.landing(node, message); }
   Payload allocate(const Message& message) override {
     const bool goes_on = message.kind == Kind::write && message.payload_bytes >= kLendFrom;
-    return goes_on ? Payload::allocate(spool, message.payload_bytes) : Sink::allocate(message);
+    return goes_on ? Payload::allocate(pool, message.payload_bytes) : Sink::allocate(message);
   }
   void deliver(const Message& message, Payload payload) override {
     if (state == State::open) listener.on_message(node, message, std::move(payload));
   }
 
   Listener& listener;
-  Spool& spool;
+  ReceivePool& pool;
   const NodeId node;
   Incarnation incarnation{};
   std::uint64_t dial = 0;
@@ -73,7 +73,7 @@ Links::Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& fil
       secret_(secret),
       self_(self),
       file_(file),
-      spool_(file.memory(), file.heap()),
+      pool_(file.memory(), file.heap()),
       listener_(listener),
       scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
 
@@ -87,7 +87,7 @@ void Links::on_view(const View& view) {
 }
 
 std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
-  auto connection = std::make_unique<Connection>(listener_, spool_, node);
+  auto connection = std::make_unique<Connection>(listener_, pool_, node);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };

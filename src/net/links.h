@@ -68,7 +68,7 @@ class Links {
   const Secret& secret_;
   const AgentName self_;
   const NodeFile& file_;
-  Spool spool_;
+  ReceivePool pool_;
   Framer framer_;
   Listener& listener_;
   const View* view_ = nullptr;

@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-struct Guests::Guest final : Decoder::Sink {
-  Guest(Guests& host, Fd socket, const Hello& hello, std::uint32_t number)
+struct RankConnections::Connection final : Decoder::Sink {
+  Connection(RankConnections& host, Fd socket, const Hello& hello, std::uint32_t number)
       : host(host), hello(hello), number(number), socket(std::move(socket)) {}
 
   MutableBytes landing(const Message&) override { return {}; }
@@ -13,11 +13,11 @@ struct Guests::Guest final : Decoder::Sink {
     if (message.kind != Kind::get) host.drop(*this);
     if (!socket) return;
     Message get = message;
-    get.guest = number;
+    get.rank_connection = number;
     host.listener_.on_message(hello.from.node, get, std::move(payload));
   }
 
-  Guests& host;
+  RankConnections& host;
   const Hello hello;
   const std::uint32_t number;
   Fd socket;  // Empty once it is dropped.
@@ -30,63 +30,64 @@ struct Guests::Guest final : Decoder::Sink {
   bool full = false;  // Waiting for the socket to take more.
 };
 
-Guests::Guests(Poller& poller, const NodeFile& file, Links::Listener& listener)
+RankConnections::RankConnections(Poller& poller, const NodeFile& file, Links::Listener& listener)
     : poller_(poller), file_(file), listener_(listener) {}
 
-Guests::~Guests() = default;
+RankConnections::~RankConnections() = default;
 
-void Guests::on_view(const View& view) {
+void RankConnections::on_view(const View& view) {
   view_ = &view;
-  for (auto& [number, guest] : guests_)
-    if (!view.is_live(guest->hello.from.node, guest->hello.from.incarnation)) drop(*guest);
+  for (auto& [number, connection] : connections_)
+    if (!view.is_live(connection->hello.from.node, connection->hello.from.incarnation)) drop(*connection);
 }
 
-void Guests::adopt(Fd socket, const Hello& hello) {
+void RankConnections::adopt(Fd socket, const Hello& hello) {
   if (!view_->is_live(hello.from.node, hello.from.incarnation)) return;
-  for (auto& [number, other] : guests_) {
-    if (other->hello.guest != hello.guest) continue;
+  for (auto& [number, other] : connections_) {
+    if (other->hello.rank_connection != hello.rank_connection) continue;
     if (other->hello.dial > hello.dial) return;
     drop(*other);
   }
   const std::uint32_t number = ++last_number_;
-  const auto& guest = guests_[number] = std::make_unique<Guest>(*this, std::move(socket), hello, number);
-  poller_.add(guest->socket.get(), guest->handler);
+  const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
+  poller_.add(connection->socket.get(), connection->handler);
 }
 
 // One read in a turn, so that the other connections get theirs.
-void Guests::receive(Guest& guest) {
+void RankConnections::receive(Connection& connection) {
   std::byte bytes[4 * KiB];
-  const ssize_t count = recv(guest.socket.get(), bytes, sizeof bytes, MSG_DONTWAIT);
+  const ssize_t count = recv(connection.socket.get(), bytes, sizeof bytes, MSG_DONTWAIT);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
-  if (count > 0 && guest.decoder.feed({bytes, std::size_t(count)}, guest)) return;
-  if (guest.decoder.found_damage()) ++file_.memory().entry(guest.hello.from.node).damaged;
-  drop(guest);
+  if (count > 0 && connection.decoder.feed({bytes, std::size_t(count)}, connection)) return;
+  if (connection.decoder.found_damage()) ++file_.memory().entry(connection.hello.from.node).damaged;
+  drop(connection);
 }
 
-void Guests::send(const Message& reply, Bytes bytes) {
-  const auto found = guests_.find(reply.guest);
-  if (found == guests_.end() || !found->second->socket) return;
-  Guest& guest = *found->second;
-  if (guest.queue.size() + sizeof reply + bytes.size() > kGuestWindow) return drop(guest);
+void RankConnections::send(const Message& reply, Bytes bytes) {
+  const auto found = connections_.find(reply.rank_connection);
+  if (found == connections_.end() || !found->second->socket) return;
+  Connection& connection = *found->second;
+  if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
   const auto [header, payload] = framer_.frame(reply, bytes);
-  guest.queue.append(bytes_of(header));
-  guest.full ? guest.queue.append(payload) : transmit(guest, payload);
+  connection.queue.append(bytes_of(header));
+  connection.full ? connection.queue.append(payload) : transmit(connection, payload);
 }
 
-void Guests::transmit(Guest& guest, Bytes tail) {
-  if (!guest.queue.flush(guest.socket.get(), tail)) return drop(guest);
-  const bool full = guest.queue.size() > 0;
-  if (std::exchange(guest.full, full) != full)
-    poller_.change(guest.socket.get(), guest.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+void RankConnections::transmit(Connection& connection, Bytes tail) {
+  if (!connection.queue.flush(connection.socket.get(), tail)) return drop(connection);
+  const bool full = connection.queue.size() > 0;
+  if (std::exchange(connection.full, full) != full)
+    poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
-void Guests::drop(Guest& guest) {
-  poller_.close(guest.socket);
+void RankConnections::drop(Connection& connection) {
+  poller_.close(connection.socket);
   untidy_ = true;
 }
 
-void Guests::tidy() {
-  if (std::exchange(untidy_, false)) std::erase_if(guests_, [](const auto& entry) { return !entry.second->socket; });
+void RankConnections::tidy() {
+  if (std::exchange(untidy_, false))
+    std::erase_if(connections_, [](const auto& entry) { return !entry.second->socket; });
 }
 
 }  // namespace ferry

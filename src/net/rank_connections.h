@@ -10,25 +10,25 @@
 
 namespace ferry {
 
-class Guests {
+class RankConnections {
  public:
   // The listener gets each request as one from the rank's node, with Message::guest set.
-  Guests(Poller& poller, const NodeFile& file, Links::Listener& listener);
-  ~Guests();
+  RankConnections(Poller& poller, const NodeFile& file, Links::Listener& listener);
+  ~RankConnections();
 
   // As in Links.
   void on_view(const View& view);
   void adopt(Fd socket, const Hello& hello);
 
-  // Never blocks. What the socket does not take is queued, up to kGuestWindow.
+  // Never blocks. What the socket does not take is queued, up to kDirectGetWindow.
   void send(const Message& reply, Bytes payload);
   void tidy();  // Not from a handler.
 
  private:
-  struct Guest;
-  void receive(Guest& guest);
-  void transmit(Guest& guest, Bytes tail = {});
-  void drop(Guest& guest);
+  struct Connection;
+  void receive(Connection& connection);
+  void transmit(Connection& connection, Bytes tail = {});
+  void drop(Connection& connection);
 
   Poller& poller_;
   const NodeFile& file_;
@@ -36,7 +36,7 @@ class Guests {
   Framer framer_;
   const View* view_ = nullptr;
   // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.
-  std::map<std::uint32_t, std::unique_ptr<Guest>> guests_;
+  std::map<std::uint32_t, std::unique_ptr<Connection>> connections_;
   std::uint32_t last_number_ = 0;
   bool untidy_ = false;
 };

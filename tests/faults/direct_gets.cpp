@@ -150,13 +150,13 @@ TEST(DirectGets, TheyFollowAShardThatMovesAwayAndBack) {
 
 TEST(DirectGets, TheyGoOnAfterTheirTargetCrashes) {
   Job job(with_direct_gets(4, 1, "500ms"));
-  const ferry_address memory = filled(job, 1, MiB), pinned = filled(job, 1, 8, {.unmirrored = true});
-  await_connection(job, 0, pinned);
+  const ferry_address memory = filled(job, 1, MiB), unmirrored = filled(job, 1, 8, {.unmirrored = true});
+  await_connection(job, 0, unmirrored);
   job.crash_node(1);
   job.on(0, [=] {
     uint64_t word;
     EXPECT_TRUE(holds_pattern(memory, MiB, 7));
-    EXPECT_STATUS(patiently([&] { return ferry_get(&word, pinned, 8, nullptr); }), FERRY_ERR_LOST);
+    EXPECT_STATUS(patiently([&] { return ferry_get(&word, unmirrored, 8, nullptr); }), FERRY_ERR_LOST);
   });
   job.expect_failures_reported();
   await_connection(job, 0, memory);

@@ -12,8 +12,8 @@ void check(const View& view) {
   FERRY_CHECK(view.rules().lanes >= 1 && view.rules().lanes <= kMaxLanes);
   for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
     const Placement shard = view.placement(shard_of(Rank{rank}, false));
-    if (shard.phase == Phase::lost) continue;
-    FERRY_CHECK(shard.phase == Phase::orphaned ? shard.previous != kNoNode : view.is_live(shard.primary));
+    if (shard.state == PlacementState::lost) continue;
+    FERRY_CHECK(shard.state == PlacementState::orphaned ? shard.previous != kNoNode : view.is_live(shard.primary));
     for (NodeId node : {shard.mirror, shard.previous})
       FERRY_CHECK(node == kNoNode || (view.is_live(node) && node != shard.primary));
   }

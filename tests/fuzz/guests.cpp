@@ -20,13 +20,13 @@ class Host : Links::Listener {
  public:
   explicit Host(Victim& victim) : victim_(victim) {
     victim.on_send = [this](const Message& message, Bytes payload) {
-      if (message.guest != 0) guests_.send(message, payload);
+      if (message.rank_connection != 0) rank_connections_.send(message, payload);
     };
   }
   ~Host() { victim_.on_send = nullptr; }
 
   void attack(Input& input) {
-    guests_.on_view(victim_.view());
+    rank_connections_.on_view(victim_.view());
     Caller& caller = callers_[input.below(3)];
     const std::uint8_t choice = input.below(8);
     if (!caller.socket || choice == 0) connect(caller, input);
@@ -44,7 +44,7 @@ class Host : Links::Listener {
     }
     caller.send(input);
     settle(poller_);
-    guests_.tidy();
+    rank_connections_.tidy();
   }
 
  private:
@@ -54,18 +54,19 @@ class Host : Links::Listener {
     const int least = 1;  // So that a few replies fill it.
     setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &least, sizeof least);
     caller = {Fd(ends[1])};
-    guests_.adopt(Fd(ends[0]), {.from = {NodeId(input.mostly(raw(input.peer()))), 0, Incarnation{input.mostly(1)}},
-                                .dial = input.number(),
-                                .guest = input.number()});
+    rank_connections_.adopt(Fd(ends[0]),
+                            {.from = {NodeId(input.mostly(raw(input.peer()))), 0, Incarnation{input.mostly(1)}},
+                             .dial = input.number(),
+                             .rank_connection = input.number()});
   }
   void on_message(NodeId from, const Message& message, Payload payload) override {
-    FERRY_CHECK(message.kind == Kind::get && message.guest != 0);
+    FERRY_CHECK(message.kind == Kind::get && message.rank_connection != 0);
     victim_.lane->on_message(from, message, std::move(payload));
   }
 
   Victim& victim_;
   Poller poller_;
-  Guests guests_{poller_, empty_file(), *this};
+  RankConnections rank_connections_{poller_, empty_file(), *this};
   Caller callers_[3];
 };
 

@@ -32,7 +32,7 @@ struct Node {
   }
 
   NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{16 * MiB}}};
-  std::byte* pattern = file.memory().at(file.heap().allocate_books(kLargest + kShifts));
+  std::byte* pattern = file.memory().at(file.heap().allocate_metadata(kLargest + kShifts));
 };
 
 // The peer's end of one connection.

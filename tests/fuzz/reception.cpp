@@ -1,5 +1,5 @@
 // What an agent reads on its ranks' socket: greetings, requests to dial, stray bytes and descriptors.
-// A seat is given out once and left once, and only its holder may ask for anything.
+// A local rank is given out once and left once, and only its holder may ask for anything.
 #include "agent/rank_listener.h"
 
 #include <spdlog/spdlog.h>
@@ -40,9 +40,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const int descriptor = token.get();
   std::array<bool, 2> left{}, welcomed{};
   std::vector<std::pair<Rank, DialRequest>> dials;
-  Reception reception(
+  RankListener reception(
       poller, std::move(listener), victim.memory, victim.view().layout(),
-      [&](std::uint32_t seat) { FERRY_CHECK(!std::exchange(left.at(seat), true)); },
+      [&](std::uint32_t local_rank) { FERRY_CHECK(!std::exchange(left.at(local_rank), true)); },
       [&](Rank rank, DialRequest request) {
         FERRY_CHECK(!left.at(raw(rank)));
         dials.emplace_back(rank, request);
@@ -70,7 +70,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         reception.answer(asker, request, input.ConsumeBool() ? token : none);
     std::vector<Fd> descriptors;
     if (const auto welcome = choice == 8 ? receive_with_descriptors<Welcome>(rank.get(), descriptors) : std::nullopt)
-      FERRY_CHECK(open && descriptors.size() == 1 && !std::exchange(welcomed.at(welcome->seat), true));
+      FERRY_CHECK(open && descriptors.size() == 1 && !std::exchange(welcomed.at(welcome->local_rank), true));
     if (input.ConsumeBool()) settle(poller);
     reception.tidy(Clock::now());
   }

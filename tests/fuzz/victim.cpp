@@ -12,8 +12,8 @@ constexpr std::uint32_t kNodeOf[] = {0, 0, 1, 2, 2};
 constexpr NodeShape kShape{.node = NodeId{0},
                            .ranks = std::size(kNodeOf),
                            .nodes = 3,
-                           .seats = 2,
-                           .ops_per_seat = Victim::kOps / 2,
+                           .local_ranks = 2,
+                           .ops_per_rank = Victim::kOps / 2,
                            .staging_bytes = Victim::kOps / 2 * Victim::kStagingPerOp,
                            .heap_bytes = 256 * MiB};
 constexpr LaneLimits kLimits{.stream_window = 1000, .shard_quota = 2000, .repair_window = 1000};
@@ -120,7 +120,7 @@ void Victim::stir(Input& input) {
     case 1:
       return lane->on_reset(input.peer());
     case 2:
-      return conductor_->on_rank_exit(input.below(kShape.seats));
+      return conductor_->on_rank_exit(input.below(kShape.local_ranks));
     case 3:
       for (const Event& event : std::exchange(proposed_, {})) apply(event);
       return;

@@ -91,9 +91,9 @@ int main(int, char** argv) {
   finish_file = argv[2];
   insist(ferry_init);
   me = ferry_rank();
-  const ferry_alloc_options pinned{.size = sizeof pinned, .unmirrored = 1};
+  const ferry_alloc_options one_copy{.size = sizeof one_copy, .unmirrored = 1};
   if (argv[1] != std::string("unmirrored")) insist([] { return ferry_alloc(16 << 20, nullptr, &mirrored); });
-  insist([&] { return ferry_alloc(4096, &pinned, &unmirrored); });
+  insist([&] { return ferry_alloc(4096, &one_copy, &unmirrored); });
   std::printf("rank %d of %d is ready\n", me, ferry_size());
   kScenes.at(argv[1])();
   insist(ferry_finalize);

@@ -32,7 +32,7 @@ class Launcher : private Scratch, public Child {
   }
   void signal_node(int n, int number) const { kill(-node(n)["group"].get<pid_t>(), number); }
   void signal_agent(int n, int number) const { kill(node(n)["agent"], number); }
-  void signal_rank(int n, int seat, int number) const { kill(node(n)["ranks"].at(seat), number); }
+  void signal_rank(int n, int local_rank, int number) const { kill(node(n)["ranks"].at(local_rank), number); }
 
   std::size_t processes() const {
     std::size_t count = 0;

@@ -57,22 +57,22 @@ class Lending : public testing::Test {
  protected:
   void TearDown() override { prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0); }
 
-  std::vector<Spool::Buffer> take(std::size_t count, int content) {
-    std::vector<Spool::Buffer> buffers;
+  std::vector<ReceivePool::Buffer> take(std::size_t count, int content) {
+    std::vector<ReceivePool::Buffer> buffers;
     while (buffers.size() < count) {
-      buffers.push_back(spool.take(kBytes).value());
+      buffers.push_back(pool.take(kBytes).value());
       std::memset(buffers.back().start, content, kBytes);
     }
     return buffers;
   }
-  std::byte* page_of(Spool::Buffer buffer) { return file.memory().at(buffer.page->start); }
+  std::byte* page_of(ReceivePool::Buffer buffer) { return file.memory().at(buffer.page->start); }
   // As khugepaged may.
   bool collapse(std::byte* page) { return madvise(page, kHugePageBytes, kCollapse) == 0; }
   // The kernel splits a huge page to take advice about a part of it, unless it is lent.
   void split(std::byte* page) { madvise(page, kPageBytes, MADV_COLD); }
 
   NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{MiB}, .memory = Size{64 * MiB}}};
-  Spool spool{file.memory(), file.heap()};
+  ReceivePool pool{file.memory(), file.heap()};
 };
 
 class LendingFrom : public Lending, public testing::WithParamInterface<Pages> {};
@@ -91,15 +91,15 @@ TEST_P(LendingFrom, AForfeitedPageKeepsItsBytesWhenItsPlaceIsUsedAgain) {
   if (pages == Pages::split) split(page);
 
   std::vector<LateReader> readers;
-  for (const Spool::Buffer& buffer : buffers) readers.emplace_back(file, buffer.start);
+  for (const ReceivePool::Buffer& buffer : buffers) readers.emplace_back(file, buffer.start);
   if (pages == Pages::collapsed_late) collapse(page);  // The kernel may refuse, or move the bytes.
   if (pages == Pages::split_late) split(page);
-  for (const Spool::Buffer& buffer : buffers) {
+  for (const ReceivePool::Buffer& buffer : buffers) {
     Loan(*buffer.page).forfeit();
-    spool.give_back(buffer);
-    const Spool::Buffer other = take(1, kNew)[0];
+    pool.give_back(buffer);
+    const ReceivePool::Buffer other = take(1, kNew)[0];
     EXPECT_NE(page_of(other), page);
-    spool.give_back(other);
+    pool.give_back(other);
   }
 
   while (file.heap().sweep()) continue;
@@ -111,16 +111,16 @@ TEST_P(LendingFrom, AForfeitedPageKeepsItsBytesWhenItsPlaceIsUsedAgain) {
 // The next two show that the test above could fail.
 
 TEST_F(Lending, ARepaidBufferIsUsedAgainAndTheKernelReadsItLate) {
-  const Spool::Buffer buffer = take(1, kOld)[0];
+  const ReceivePool::Buffer buffer = take(1, kOld)[0];
   const LateReader reader(file, buffer.start);
   Loan(*buffer.page).repay();
-  spool.give_back(buffer);
+  pool.give_back(buffer);
   EXPECT_EQ(take(1, kNew)[0].start, buffer.start);
   EXPECT_FALSE(reader.reads_old_bytes());
 }
 
 TEST_F(Lending, DiscardingPartOfAHugePageWouldSpoilALoan) {
-  const Spool::Buffer buffer = take(1, kOld)[0];
+  const ReceivePool::Buffer buffer = take(1, kOld)[0];
   if (!collapse(page_of(buffer))) GTEST_SKIP() << "the kernel gives no huge pages";
   const LateReader reader(file, buffer.start);
   discard_pages(buffer.start, kBytes);

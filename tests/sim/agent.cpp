@@ -12,9 +12,9 @@ NodeShape shape_of(const Layout& layout, NodeId node) {
   return {.node = node,
           .ranks = layout.ranks(),
           .nodes = layout.nodes(),
-          .seats = std::uint32_t(layout.ranks_on(node).size()),
-          .ops_per_seat = kOpsPerSeat,
-          .staging_bytes = kOpsPerSeat * kStagingPerOp,
+          .local_ranks = std::uint32_t(layout.ranks_on(node).size()),
+          .ops_per_rank = kOpsPerRank,
+          .staging_bytes = kOpsPerRank * kStagingPerOp,
           .cache_bytes = 9 * Cache::kLineBytes,  // One set.
           .heap_bytes = 64 * MiB};
 }
@@ -87,7 +87,7 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 
 // ---- Lanes ----
 
-LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), spool(agent.memory, agent.heap) {
+LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), pool(agent.memory, agent.heap) {
   LaneLimits limits = around_.config.limits;
   limits.lend_from = 1;
   limits.trial_bytes = 2 * KiB;
@@ -126,7 +126,7 @@ void LaneThread::on_packet(const Port& from, const Packet& packet) {
     }
   Payload delivered(payload);
   if (packet.message.kind == Kind::write && !payload.empty()) {  // As the shell does with large ones.
-    delivered = Payload::allocate(spool, payload.size());
+    delivered = Payload::allocate(pool, payload.size());
     std::ranges::copy(payload, delivered.storage());
   }
   lane->on_message(from.node, packet.message, std::move(delivered));
@@ -147,16 +147,16 @@ ConductorThread::ConductorThread(Agent& agent)
   ring();
 }
 
-void ConductorThread::report_exit(std::uint32_t seat) {
-  exits_.push_back(seat);
+void ConductorThread::report_exit(std::uint32_t local_rank) {
+  exits_.push_back(local_rank);
   ring();
 }
 
 void ConductorThread::step() {
   if (!log.received.empty()) conductor_->on_events(std::exchange(log.received, {}));
   if (log.confirmed) conductor_->on_confirmed(*std::exchange(log.confirmed, std::nullopt));
-  for (std::uint32_t seat : std::exchange(exits_, {})) {
-    conductor_->on_rank_exit(seat);
+  for (std::uint32_t local_rank : std::exchange(exits_, {})) {
+    conductor_->on_rank_exit(local_rank);
     for (LaneThread& lane : agent_.lanes) lane.ring();
   }
   const Time arrival = around_.network.receive(port, *this);

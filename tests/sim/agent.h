@@ -9,7 +9,7 @@
 
 namespace ferry::sim {
 
-inline constexpr std::uint32_t kOpsPerSeat = 12;
+inline constexpr std::uint32_t kOpsPerRank = 12;
 inline constexpr std::size_t kStagingPerOp = 1 * KiB;
 
 class Agent;
@@ -59,7 +59,7 @@ class LaneThread : public AgentThread {
  public:
   LaneThread(Agent& agent, std::uint32_t index);
   void offer(std::shared_ptr<const View> view);  // A lane that is slow skips views.
-  Spool spool;
+  ReceivePool pool;
   std::optional<Lane> lane;
 
  private:
@@ -75,7 +75,7 @@ class LaneThread : public AgentThread {
 class ConductorThread : public AgentThread {
  public:
   explicit ConductorThread(Agent& agent);
-  void report_exit(std::uint32_t seat);
+  void report_exit(std::uint32_t local_rank);
   Store::Client log;
 
  private:

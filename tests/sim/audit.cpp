@@ -31,17 +31,17 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
     // A move homeward costs a shard its second copy only if that copy's agent fails, or takes over.
     const Placement was = before.placement(shard);
-    const bool lost_its_heir = was.heir() != kNoNode && placement.heir() == kNoNode &&
-                               view().is_live(was.heir(), before.node(was.heir()).incarnation);
+    const bool lost_its_heir = was.successor() != kNoNode && placement.successor() == kNoNode &&
+                               view().is_live(was.successor(), before.node(was.successor()).incarnation);
     const bool was_optional = was.optional || event.kind == EventKind::invite || event.kind == EventKind::drained;
     world.require(!lost_its_heir || !was_optional || event.kind == EventKind::promote,
                   "s{} gave up a whole copy on its way home", rank);
-    if (placement.phase == Phase::serving) {
+    if (placement.state == PlacementState::serving) {
       holders_[rank].clear();
       for (NodeId node : {placement.primary, placement.mirror})
         if (node != kNoNode) holders_[rank].emplace_back(node, view().node(node).incarnation);
     }
-    if (placement.phase == Phase::lost)
+    if (placement.state == PlacementState::lost)
       for (const auto& [node, incarnation] : holders_[rank])
         world.require(!view().is_live(node, incarnation), "s{} is lost, though n{} had a copy", rank, raw(node));
   }
@@ -89,7 +89,7 @@ bool Cluster::has_room(NodeId node, Rank rank) {
 bool Cluster::is_at_rest(Rank rank) {
   const Placement shard = view().placement(shard_of(rank, false));
   const NodeId home = view().layout().home(rank);
-  if (shard.phase != Phase::serving) return false;
+  if (shard.state != PlacementState::serving) return false;
   bool all_are_mirrored = true;
   for (std::uint32_t node = 0; node < nodes(); ++node) {
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
@@ -123,7 +123,7 @@ std::string Cluster::what_is_unsettled() {
   for (const Process& process : processes) {
     if (process.is_halted() && view().failed_at(process.rank) == 0) return "a dead rank has not been reported";
     const Placement shard = view().placement(shard_of(process.rank, false));
-    if (shard.phase != Phase::lost && !is_at_rest(process.rank))
+    if (shard.state != PlacementState::lost && !is_at_rest(process.rank))
       return fmt::format("s{} is {}", raw(process.rank), describe(shard));
   }
   return "";
@@ -180,7 +180,7 @@ void Cluster::audit_copies(RankSet survivors) {
   for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
     const ShardId shard{index};
     const Placement placement = view().placement(shard);
-    if (placement.phase == Phase::lost) continue;
+    if (placement.state == PlacementState::lost) continue;
     const auto copy_on = [&](NodeId node) {
       return agent(node).lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
     };
@@ -195,7 +195,7 @@ void Cluster::audit_copies(RankSet survivors) {
 
     for (const auto& [id, allocation] : witness.allocations()) {
       const Segment& segment = allocation.segment;
-      if (segment.pinned != is_pinned(shard) || !(allocation.holders & set_of(owner_of(shard)))) continue;
+      if (segment.unmirrored != is_unmirrored(shard) || !(allocation.holders & set_of(owner_of(shard)))) continue;
       const std::byte* base = primary->find(id, segment.bytes());
       world.require(base != nullptr, "{} has lost a segment", describe(shard));
       if (base != nullptr) model.audit({shard, id}, load<Words>(base + segment.start), survivors);
@@ -207,9 +207,9 @@ void Cluster::wind_up() {
   for (Process& process : processes) {
     if (process.is_halted()) continue;
     Agent& home = agent(view().layout().home(process.rank));
-    home.memory.seat(process.seat).finalised = true;
+    home.memory.local_rank(process.local_rank).finalised = true;
     process.halt();
-    home.conductor.report_exit(process.seat);
+    home.conductor.report_exit(process.local_rank);
   }
   world.require(run_until([this] { return view().over(); }), "the job does not end");
 }

@@ -12,7 +12,8 @@ Config draw_config(Random& random, bool datagrams) {
   const std::uint32_t nodes =
       random.one_in(40) ? random.between(10, 12) : random.one_of({2, 2, 3, 3, 3, 3, 4, 4, 5, 6});
   for (std::uint32_t node = 0; node < nodes; ++node)
-    for (std::uint32_t seats = random.between(1, std::min(3u, kMostRanks / nodes)); seats > 0; --seats)
+    for (std::uint32_t local_ranks = random.between(1, std::min(3u, kMostRanks / nodes)); local_ranks > 0;
+         --local_ranks)
       config.node_of.push_back(node);
   config.nodes_per_machine = random.one_of({1, 1, 2});
   config.rules.lanes = random.one_of({1, 1, 2});
@@ -136,7 +137,7 @@ void require_contained(Cluster& cluster, NodeId victim, NodeId peer = kNoNode) {
     const bool spared = home != victim && home != peer && cluster.nodes() > 2;
     cluster.world.require(!spared || view.failed_at(process.rank) == 0, "rank {} failed for another's fault",
                           raw(process.rank));
-    cluster.world.require(view.placement(shard_of(process.rank, false)).phase != Phase::lost,
+    cluster.world.require(view.placement(shard_of(process.rank, false)).state != PlacementState::lost,
                           "one fault lost the mirrored memory of rank {}", raw(process.rank));
   }
 }
@@ -153,7 +154,7 @@ void add_up(Cluster& cluster, Coverage& total) {
     total.direct_reads += process.direct_reads;
     total.cache_hits += process.cache_hits;
     for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
-    total.lost_shards += cluster.view().placement(shard_of(process.rank, false)).phase == Phase::lost;
+    total.lost_shards += cluster.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
   }
   for (const Machine& machine : cluster.machines)
     for (const Inbox& inbox : machine.agents.front()->memory.header().inboxes) {

@@ -17,7 +17,7 @@ Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
     launchers_.emplace_back(store, node, nullptr);
     restart(node);
     agent(node).on_done = [this, node, memory = agent(node).memory](Op& op) {
-      process(view().layout().ranks_on(node)[memory.seat_of(op)]).on_done();
+      process(view().layout().ranks_on(node)[memory.local_rank_of(op)]).on_done();
     };
   }
   for (std::uint32_t rank = 0; rank < layout.ranks(); ++rank) {
@@ -94,7 +94,7 @@ void Cluster::kill(Rank rank) {
   if (process(rank).is_halted()) return;
   world.trace("FAULT: rank {} is gone", raw(rank));
   process(rank).halt();
-  machines[raw(view().layout().home(rank))].agents.front()->conductor.report_exit(process(rank).seat);
+  machines[raw(view().layout().home(rank))].agents.front()->conductor.report_exit(process(rank).local_rank);
 }
 
 void Cluster::stall(Rank rank) {

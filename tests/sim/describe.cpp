@@ -6,12 +6,14 @@ namespace ferry::sim {
 
 std::string describe(NodeId node) { return node == kNoNode ? "nobody" : fmt::format("n{}", raw(node)); }
 
-std::string describe(ShardId shard) { return fmt::format("{}{}", is_pinned(shard) ? 'p' : 's', raw(owner_of(shard))); }
+std::string describe(ShardId shard) {
+  return fmt::format("{}{}", is_unmirrored(shard) ? 'p' : 's', raw(owner_of(shard)));
+}
 
 std::string describe(const Placement& placement) {
   constexpr const char* kPhases[] = {"serving", "repairing", "orphaned", "lost"};
   return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}", placement.epoch,
-                     kPhases[raw(placement.phase)], describe(placement.primary), describe(placement.mirror),
+                     kPhases[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
                      describe(placement.previous),
                      placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
                      placement.optional ? ", optional" : "");

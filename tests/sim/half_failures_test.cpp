@@ -61,7 +61,7 @@ TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {
 }
 
 TEST_P(Half, UnmirroredMemory) {
-  segment.pinned = true;
+  segment.unmirrored = true;
   start_ring();
   job->half_fail(n0, loses_large, Cluster::kForGood, {});
   issue(r3, get);
@@ -132,7 +132,7 @@ TEST_P(Half, ANodeThatRecoversLateBlamesNobody) {
 }
 
 TEST_P(Half, WaitingForAStripeIsNoFaultOfTheNode) {
-  segment.pinned = true;
+  segment.unmirrored = true;
   start_ring();
   issue(r0, accumulate);
   run_to(r0, Point::half_applied);

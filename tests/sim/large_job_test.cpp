@@ -8,12 +8,12 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint32_t kNodes = 256, kSeats = 16;
+constexpr std::uint32_t kNodes = 256, kLocalRanks = 16;
 constexpr Duration kLease = 2s;
 
 View started_job() {
   std::vector<std::uint32_t> node_of;
-  for (std::uint32_t rank = 0; rank < kNodes * kSeats; ++rank) node_of.push_back(rank / kSeats);
+  for (std::uint32_t rank = 0; rank < kNodes * kLocalRanks; ++rank) node_of.push_back(rank / kLocalRanks);
   View view(node_of);
   for (std::uint32_t node = 0; node < kNodes; ++node)
     view.apply({.kind = EventKind::join,
@@ -21,7 +21,7 @@ View started_job() {
                 .incarnation = Incarnation{1},
                 .machine = node,
                 .cores = 8,
-                .rules = {1, kSeats, kLease, 15 * kLease}});
+                .rules = {1, kLocalRanks, kLease, 15 * kLease}});
   return view;
 }
 
@@ -35,7 +35,7 @@ TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {
     const NodeId survivor = shard.primary == kLost ? shard.mirror : shard.primary;
     new_mirrors.insert(view.choose_mirror(Rank{rank}, survivor, [&](NodeId node) { return node != kLost; }));
   }
-  EXPECT_EQ(new_mirrors.size(), 2 * kSeats);
+  EXPECT_EQ(new_mirrors.size(), 2 * kLocalRanks);
 }
 
 // Nothing that is sent arrives.
@@ -52,7 +52,7 @@ struct Void final : Outbox {
 TEST(LargeJob, OnlyAPartnerThatHasNeverAnsweredGetsTimeToStart) {
   constexpr NodeId kEarly{1}, kLate{2};
   const View view = started_job();
-  const NodeShape shape{.ranks = kNodes * kSeats, .nodes = kNodes};
+  const NodeShape shape{.ranks = kNodes * kLocalRanks, .nodes = kNodes};
   std::vector<std::byte> bytes(NodeMemory::bytes_needed(shape) + kPageBytes);
   std::byte* base = &bytes[-reinterpret_cast<std::uintptr_t>(bytes.data()) % kPageBytes];
   Void world;

@@ -27,14 +27,14 @@ TEST_P(Lifetime, LeaseIsSkippedOnceTheWrappedRankHasGoneToo) {
   EXPECT_NE(placement(r0).primary, n0);
 }
 
-// The conductor marks a seat and then counts it, and a lane may look in between.
+// The conductor marks a local rank and then counts it, and a lane may look in between.
 TEST_P(Lifetime, LaneSleepsAfterItHasClearedASeatBeforeItWasCounted) {
   start();
   Agent& agent = job->agent(n0);
   Lane& lane = *agent.lanes[0].lane;
   for (Rank rank : {r0, r1}) {
     job->process(rank).halt();
-    agent.memory.seat(job->process(rank).seat).exited = true;
+    agent.memory.local_rank(job->process(rank).local_rank).exited = true;
   }
   for (int exit = 0; exit < 2; ++exit) {
     ++agent.memory.header().exits;

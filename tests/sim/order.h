@@ -7,10 +7,10 @@ namespace ferry::sim {
 
 struct Segment {
   SegmentId id{};
-  bool pinned = false;
+  bool unmirrored = false;
   std::uint64_t start = 0;  // Where its Words are. They may straddle two stripes.
 
-  Part part(Rank rank) const { return {shard_of(rank, pinned), id}; }
+  Part part(Rank rank) const { return {shard_of(rank, unmirrored), id}; }
   std::uint64_t bytes() const { return start + sizeof(Words); }
 };
 
@@ -42,12 +42,12 @@ struct Order {
   std::uint32_t which = 0;  // Ledger or counter; for a stray write, any word.
   bool strided = false;
   bool mergeable = true;
-  bool relayed = false;  // Even where the direct path is open.
+  bool relayed = false;  // Even where the shared-memory path is open.
   Duration duration{};
   RankSet team = 0;  // Of an allreduce; 0 is everybody.
 };
 
-// Where a rank can be stopped or killed on the direct path.
+// Where a rank can be stopped or killed on the shared-memory path.
 enum class Point { found_gate, locked, logged, half_applied, applied, reading, half_copied, copied, holding, stored };
 
 }  // namespace ferry::sim

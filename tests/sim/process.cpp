@@ -16,7 +16,7 @@ constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "h
 
 Process::Process(Agent& agent, Rank rank, Model& model)
     : rank(rank),
-      seat(agent.around.store.view().layout().seat(rank)),
+      local_rank(agent.around.store.view().layout().local_rank(rank)),
       agent_(agent),
       world_(agent.around.world),
       memory_(agent.memory),
@@ -28,7 +28,7 @@ Process::Process(Agent& agent, Rank rank, Model& model)
       everybody_(set_of(Rank{memory_.shape().ranks}) - 1),
       main_(run()),
       resume_at_(main_.handle()) {
-  for (std::uint32_t i = 0; i < kOpsPerSeat; ++i) slots_[i].op = memory_.ops(seat) + i;
+  for (std::uint32_t i = 0; i < kOpsPerRank; ++i) slots_[i].op = memory_.ops(local_rank) + i;
   memory_.header().exposed = GiB;  // Earns the node all the cache that it has room for.
   cache_.grow();
   world_.add(*this);
@@ -132,8 +132,8 @@ Process::Slot* Process::free_slot() {
 
 // As OpPool does.
 Place Process::usable_staging() {
-  const Place first = memory_.staging(seat), rest{raw(first) + kHugePageBytes};
-  LendablePage& page = memory_.seat(seat).first_staging_page;
+  const Place first = memory_.staging(local_rank), rest{raw(first) + kHugePageBytes};
+  LendablePage& page = memory_.local_rank(local_rank).first_staging_page;
   if (!page.forfeited) return first;
   if (std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.busy && slot.op->payload < rest; })) return rest;
   discard_pages(memory_.at(first), kHugePageBytes);
@@ -186,7 +186,8 @@ void Process::complete(Slot& slot) {
                  op.result.value);
 
   if (status == FERRY_ERR_LOST) {
-    world_.require(truth.placement(op.shard).phase == Phase::lost, "rank {} was told that a shard is lost", raw(rank));
+    world_.require(truth.placement(op.shard).state == PlacementState::lost, "rank {} was told that a shard is lost",
+                   raw(rank));
   } else if (slot.stray) {
     world_.require(status == FERRY_ERR_BOUNDS, "a write to a freed segment gave status {}", status);
   } else if (status != FERRY_OK && status != FERRY_ERR_UNPROTECTED) {

@@ -36,7 +36,7 @@ class Process : public Actor {
   bool waits_only_for_ranks(const std::vector<Claim>& claims) const;
 
   const Rank rank;
-  const std::uint32_t seat;
+  const std::uint32_t local_rank;
   std::function<void(Point)> on_point = [](Point) {};
   std::map<RankSet, std::vector<Outcome>> outcomes;  // By team, in order.
   std::map<RankSet, std::size_t> rounds_entered;
@@ -51,7 +51,7 @@ class Process : public Actor {
   const std::map<SegmentId, Allocation>& allocations() const { return allocations_; }
 
  private:
-  // An op of this seat, and what it stands for.
+  // An op of this local rank, and what it stands for.
   struct Slot {
     Op* op = nullptr;
     bool busy = false, relayed_write = false, stray = false;
@@ -85,9 +85,9 @@ class Process : public Actor {
   // process_transfers.cpp
   Task write(Order order);
   Task send(Slot& slot, bool relayed);
-  Task write_directly(DirectPath path, Slot& slot, bool& done);
+  Task write_directly(LocalPath path, Slot& slot, bool& done);
   Task get(Order order, std::uint64_t sealing);
-  Task read_directly(DirectPath path, Order order, Read read, bool sealed, bool& done);
+  Task read_directly(LocalPath path, Order order, Read read, bool sealed, bool& done);
   Task access(Order order);
   void stray(const Order& order);
   Slot& prepare(const Order& order, const Write& write);
@@ -107,7 +107,7 @@ class Process : public Actor {
   const RankSet everybody_;
 
   std::deque<Order> program_;
-  std::array<Slot, kOpsPerSeat> slots_;
+  std::array<Slot, kOpsPerRank> slots_;
   std::map<SegmentId, Allocation> allocations_;
   std::map<RankSet, std::uint64_t> rounds_of_era_;  // By group.
   RankSet reported_ = 0;

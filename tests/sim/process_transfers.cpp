@@ -1,4 +1,4 @@
-// A rank's puts, gets, accumulates, atomics and direct accesses, on both paths.
+// A rank's puts, gets, accumulates, atomics and in-place accesses, on both paths.
 #include "base/checksum.h"
 #include "lib/rma/route.h"
 #include "memory/ops/arithmetic.h"
@@ -61,7 +61,7 @@ Process::Slot& Process::prepare(const Order& order, const Write& write) {
 Task Process::send(Slot& slot, bool relayed) {
   slot.op->checksum = checksum_of(payload_of(slot));
   const Op& op = *slot.op;
-  const DirectPath path(memory_, op.shard, op.action.segment, reach_of(op.action, payload_of(slot)), seat);
+  const LocalPath path(memory_, op.shard, op.action.segment, reach_of(op.action, payload_of(slot)), local_rank);
   const WriteFacts facts{.served_here = path && !relayed,
                          .logged = path.is_logged(),
                          .log_open = path && !path.gate().log.is_closed(),
@@ -71,7 +71,7 @@ Task Process::send(Slot& slot, bool relayed) {
   if (!done) relay(slot);
 }
 
-Task Process::write_directly(DirectPath path, Slot& slot, bool& done) {
+Task Process::write_directly(LocalPath path, Slot& slot, bool& done) {
   Op& op = *slot.op;
   const Action action = op.action;
   const Bytes payload = payload_of(slot);
@@ -126,7 +126,7 @@ void Process::stray(const Order& order) {
 
 Task Process::get(Order order, std::uint64_t sealing) {
   const Read read = model_.begin_read(rank, order.segment.part(order.target), reported_);
-  const DirectPath path(memory_, read.part.shard, order.segment.id, order.segment.bytes(), seat);
+  const LocalPath path(memory_, read.part.shard, order.segment.id, order.segment.bytes(), local_rank);
   const GetRoute route = route_of_get({.sealed = sealing != 0,
                                        .served_here = path && !order.relayed,
                                        .cacheable = !order.relayed,
@@ -156,7 +156,7 @@ Task Process::get(Order order, std::uint64_t sealing) {
   relay(slot);
 }
 
-Task Process::read_directly(DirectPath path, Order order, Read read, bool sealed, bool& done) {
+Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed, bool& done) {
   const Segment& segment = order.segment;
   co_await reach(Point::found_gate);
   if (!path.begin_read(stripes_of(segment.id, segment.start, sizeof(Words)), sealed)) co_return;
@@ -181,12 +181,12 @@ Task Process::read_directly(DirectPath path, Order order, Read read, bool sealed
 Task Process::access(Order order) {
   co_await fence();
   const Part part = order.segment.part(order.target);
-  DirectPath path(memory_, part.shard, part.segment, order.segment.bytes(), seat);
+  LocalPath path(memory_, part.shard, part.segment, order.segment.bytes(), local_rank);
   if (!path) co_return;
   co_await reach(Point::found_gate);
-  auto& hold = memory_.seat(seat).holds[0];
-  hold = raw(memory_.place_of(&path.gate())) | Seat::kHoldForWriting;
-  memory_.seat(seat).describe(hold, {part.segment, order.segment.start, order.segment.bytes()});
+  auto& hold = memory_.local_rank(local_rank).holds[0];
+  hold = raw(memory_.place_of(&path.gate())) | LocalRank::kHoldForWriting;
+  memory_.local_rank(local_rank).describe(hold, {part.segment, order.segment.start, order.segment.bytes()});
   if (path.is_open()) {
     co_await reach(Point::holding);
     co_await sleep(order.duration);

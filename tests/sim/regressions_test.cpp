@@ -36,7 +36,7 @@ TEST_P(Regression, LeaseOfARestartedAgentIsWaitedOutThoughItsPredecessorIsGone) 
   pass(kLease);
   job->kill_agent(n0, {});
   pass(kLease / 2);
-  EXPECT_EQ(placement(r0).phase, Phase::orphaned);
+  EXPECT_EQ(placement(r0).state, PlacementState::orphaned);
 }
 
 TEST_P(Regression, OutcomeOfANodeThatLeftTheTreeIsIgnored) {
@@ -91,33 +91,33 @@ TEST_P(Regression, TwoNodesThatLoseTouchForGoodLoseNoMirroredMemory) {
   start({.node_of = {0, 0, 1, 1}, .rules = {.lease = kLease, .expel = 3 * kLease}});
   job->isolate(n0, kLong);
   await([&] { return job->view().failures() > 0; });
-  for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).phase, Phase::lost);
+  for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).state, PlacementState::lost);
 }
 
 TEST_P(Regression, TwoNodesThatLoseTouchAgainDuringTheirRepairsLoseNoMirroredMemory) {
   start({.node_of = {0, 0, 1, 1}, .rules = {.lanes = 2, .lease = kLease, .expel = 6 * kLease}});
   job->network.cut(n0, n1);
-  await([&] { return placement(r0).mirror == kNoNode && placement(r0).phase == Phase::serving; });
+  await([&] { return placement(r0).mirror == kNoNode && placement(r0).state == PlacementState::serving; });
   pass(kLease / 2);
   const NodeId alone = placement(r0).primary, other{1 - raw(alone)};
   job->agent(alone).thread(0).pause_until(kForever);  // So only the other lane's shards get their second copy back.
   job->network.mend(n0, n1);
-  await([&] { return placement(r1).mirror != kNoNode && placement(r1).phase == Phase::serving; });
-  ASSERT_EQ(placement(r0).heir(), kNoNode);
+  await([&] { return placement(r1).mirror != kNoNode && placement(r1).state == PlacementState::serving; });
+  ASSERT_EQ(placement(r0).successor(), kNoNode);
   job->cut(n0, n1, kLong);
   job->store.cut_off(alone, 2 * kLease);  // The other is the first to notice.
   await([&] { return job->view().failures() > 0; });
   EXPECT_FALSE(job->view().is_live(other));
-  for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).phase, Phase::lost);
+  for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).state, PlacementState::lost);
 }
 
 TEST_P(Regression, NodeThatMissedTheEndOfARepairDoesNotGoOnAloneAfterTheOtherHas) {
   start({.node_of = {0, 0, 1}, .rules = {.lanes = 2, .lease = kLease, .expel = 6 * kLease}});
   Actor &log0 = job->agent(n0).conductor.log, &log1 = job->agent(n1).conductor.log, &lane = job->agent(n1).thread(1);
   job->pause(n1, 2 * kLease);
-  await([&] { return placement(r1).heir() == kNoNode; });
+  await([&] { return placement(r1).successor() == kNoNode; });
   lane.pause_until(kForever);
-  await_primary(r2, [&](NodeId node) { return node == n1 && placement(r0).heir() == n1; });
+  await_primary(r2, [&](NodeId node) { return node == n1 && placement(r0).successor() == n1; });
   pass(kLease / 4);
   job->cut(n1, n0, kLong);
   pass(kLease * 6 / 10);
@@ -135,10 +135,10 @@ TEST_P(Regression, NodeThatMissedTheEndOfARepairDoesNotGoOnAloneAfterTheOtherHas
   pass(kLease / 4);
   log1.resume();
   await([&] { return job->view().failures() > 0; });
-  for (Rank rank : {r0, r1, r2}) EXPECT_NE(placement(rank).phase, Phase::lost);
+  for (Rank rank : {r0, r1, r2}) EXPECT_NE(placement(rank).state, PlacementState::lost);
 }
 
-// Each is the other's heir until a repair ends, and neither hears the other.
+// Each is the other's successor until a repair ends, and neither hears the other.
 TEST_P(Regression, HoldersThatLoseTouchDoNotTakeAShardBackAndForthWhileItsRepairLasts) {
   start({.node_of = {0, 1, 2}});
   Actor& new_mirror = job->agent(n2).thread(0);
@@ -160,7 +160,7 @@ TEST_P(Regression, PreviousHolderTakesAShardBackFromAPrimaryThatTheNewMirrorCann
   job->agent(contested.previous).thread(0).resume();
   pass(3 * kLease);
   EXPECT_EQ(placement(r0).primary, contested.previous);
-  EXPECT_EQ(placement(r0).phase, Phase::serving);
+  EXPECT_EQ(placement(r0).state, PlacementState::serving);
 }
 
 TEST_P(Regression, ConfirmationFromTheFutureExtendsNoMembership) {
@@ -256,7 +256,7 @@ TEST_P(Regression, MirrorThatHasNotHeardOfItsOwnTakeoverReceivesNoReusedBuffer) 
 }
 
 TEST_P(Regression, ExpelledNodeAppliesNoReusedBufferToItsUnmirroredMemory) {
-  segment.pinned = true;
+  segment.unmirrored = true;
   start({.node_of = {0, 1, 2}, .rules = {.lease = kLease, .expel = 3 * kLease}});
   for (Actor* thread : job->agent(n0).threads()) thread->pause_until(kForever);
   complete(r1, accumulate);  // It gives up, while the kernel still has the write.
@@ -279,7 +279,7 @@ TEST_P(Regression, NodeThatIsStillSharingItsOnlyCopiesIsNotExpelledEarly) {
   await([&] { return placement(r0).mirror == n0 && placement(r1).mirror == n0; });
   job->store.on_change = on_change;
   pass(6 * kLease);
-  EXPECT_NE(placement(r0).phase, Phase::lost);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
 TEST_P(WithDatagrams, NodeWhoseConnectionsBackOffKeepsItsShardsAndLeases) {

@@ -16,7 +16,7 @@ class Room : public Scenario {
   }
   bool all_are_mirrored() {
     return std::ranges::all_of(std::array{r0, r1, r2}, [&](Rank rank) {
-      return placement(rank).phase == Phase::serving && placement(rank).mirror != kNoNode;
+      return placement(rank).state == PlacementState::serving && placement(rank).mirror != kNoNode;
     });
   }
 };
@@ -39,7 +39,7 @@ TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
   await([&] { return all_are_mirrored(); });
   job->machines[0].full_until = job->world.now() + 6 * kLease;
   await([&] { return job->view().node(n0).too_large == 0; });
-  EXPECT_EQ(placement(r0).phase, Phase::serving);
+  EXPECT_EQ(placement(r0).state, PlacementState::serving);
   EXPECT_EQ(placement(r0).mirror, n2);
   complete(r2, accumulate);
   await_return();

@@ -57,7 +57,7 @@ class Scenario : public testing::TestWithParam<std::tuple<int, bool>> {
     process.on_point = [](Point) {};
   }
   void await_primary(Rank rank, const std::function<bool(NodeId)>& wanted) {
-    await([&] { return placement(rank).phase == Phase::serving && wanted(placement(rank).primary); });
+    await([&] { return placement(rank).state == PlacementState::serving && wanted(placement(rank).primary); });
   }
   void await_move(Rank rank = r0) {
     await_primary(rank, [](NodeId node) { return node != n0; });

@@ -1,4 +1,4 @@
-// A rank that stalls on the direct path, and does not wake until the story is over.
+// A rank that stalls on the shared-memory path, and does not wake until the story is over.
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -15,7 +15,7 @@ class StalledRank : public Scenario {
     job->stall(r0);
   }
   void start_unmirrored() {
-    segment.pinned = true;
+    segment.unmirrored = true;
     start({.node_of = {0, 0, 1, 1, 1, 2}});
     job->give_all({alloc, other});
     all(fence);
@@ -29,7 +29,7 @@ class StalledRank : public Scenario {
       for (Order::What what : {accumulate, get, fetch_add, put}) complete(rank, what);
   }
   void await_new_mirror(NodeId old) {
-    await([&] { return placement(r0).phase == Phase::serving && placement(r0).mirror != old; });
+    await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror != old; });
   }
   std::uint64_t allowance(NodeId node) { return job->agent(node).memory.header().allowance.get(); }
 

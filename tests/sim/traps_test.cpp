@@ -71,7 +71,7 @@ TEST_P(Trap, LockedShardFillsItsQuotaAndFreezesNoNeighbour) {
   start({.node_of = {0, 0, 1, 1, 2}, .limits = {.shard_quota = 1000, .holder_patience = kLong}});
   issue(r0, accumulate);
   run_to(r0, Point::locked);
-  for (std::uint32_t i = 0; i < kOpsPerSeat; ++i) issue(r2, put);
+  for (std::uint32_t i = 0; i < kOpsPerRank; ++i) issue(r2, put);
   pass(kLease / 2);
   complete(r3, accumulate, r1);
   complete(r3, get, r1);

@@ -34,7 +34,7 @@ void Collectives::enter(Op& op) {
   Team& team = teams_[id];
   if (id.era == 0) whole_job_ = &team;
   if (team.members.empty()) team.members = std::move(members);
-  team.entered[memory_.seat_of(op)] = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
+  team.entered[memory_.local_rank_of(op)] = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
   open_.insert(id);
 }
 
@@ -67,8 +67,8 @@ void Collectives::on_query(Series id, Team& team, Bytes members) {
   open_.insert(id);
 }
 
-bool Collectives::is_ending_era(std::uint32_t seat) const {
-  return whole_job_ != nullptr && !whole_job_->withheld && whole_job_->entered.contains(seat);
+bool Collectives::is_ending_era(std::uint32_t local_rank) const {
+  return whole_job_ != nullptr && !whole_job_->withheld && whole_job_->entered.contains(local_rank);
 }
 
 void Collectives::forget_past_eras() {
@@ -103,7 +103,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   }
   const Tree& tree = team.tree;
   if (team.withheld && tree.children.empty()) return release_all(id, team);
-  if (tree.seats.empty()) return void(open_.erase(id));
+  if (tree.local_ranks.empty()) return void(open_.erase(id));
 
   // Any message may be lost, so whoever has waited for a while says again what it has, and asks around.
   const std::uint64_t round = team.finished + 1;
@@ -140,7 +140,7 @@ void Collectives::plant_tree(Team& team) const {
     for (std::uint32_t i = run.first; i < layout.ranks() && i - run.first < run.count; ++i) {
       if (view_.failed_at(Rank{i}) != 0) continue;
       homes.insert(layout.home(Rank{i}));
-      if (layout.home(Rank{i}) == self) team.tree.seats.push_back(layout.seat(Rank{i}));
+      if (layout.home(Rank{i}) == self) team.tree.local_ranks.push_back(layout.local_rank(Rank{i}));
     }
   if (!homes.contains(self)) return;
   const std::vector<NodeId> nodes(homes.begin(), homes.end());
@@ -153,23 +153,23 @@ void Collectives::plant_tree(Team& team) const {
 
 // The order is fixed by the tree, so floating-point sums repeat from run to run.
 std::optional<Contribution> Collectives::collect(Series id, const Team& team) const {
-  const auto has_entered = [&](std::uint32_t seat) {
-    return team.entered.contains(seat) || (id.era != 0 && is_ending_era(seat));
+  const auto has_entered = [&](std::uint32_t local_rank) {
+    return team.entered.contains(local_rank) || (id.era != 0 && is_ending_era(local_rank));
   };
   const auto has_arrived = [&](NodeId child) {
     const auto found = team.arrivals.find(child);
     return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
            found->second.failures == view_.failures();
   };
-  if (!std::ranges::all_of(team.tree.seats, has_entered) || !std::ranges::all_of(team.tree.children, has_arrived))
+  if (!std::ranges::all_of(team.tree.local_ranks, has_entered) || !std::ranges::all_of(team.tree.children, has_arrived))
     return std::nullopt;
   Contribution sum;
-  for (std::uint32_t seat : team.tree.seats) {
-    if (!team.entered.contains(seat)) {
+  for (std::uint32_t local_rank : team.tree.local_ranks) {
+    if (!team.entered.contains(local_rank)) {
       sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1}});
       continue;
     }
-    const Entry& entry = team.entered.at(seat);
+    const Entry& entry = team.entered.at(local_rank);
     Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
     one.tally.survivors = 1;
     if (one.tally.combine == Combine::sizes) one.values.resize(2 * sizeof(SizeStep));
@@ -193,7 +193,7 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
 }
 
 void Collectives::release_all(Series id, Team& team) {
-  for (const auto& [seat, entry] : team.entered) release(id, entry, team);
+  for (const auto& [local_rank, entry] : team.entered) release(id, entry, team);
   team.entered.clear();
   team.arrived = team.withheld = false;
   team.ask_at = kNever;
@@ -212,7 +212,7 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
     std::ranges::copy(values, entry.values.begin());
   if (agreed && !is_table)
     if (const auto table = tables_.extract(call.segment))
-      heap_.release_books(table.mapped().place, table.mapped().bytes);
+      heap_.release_metadata(table.mapped().place, table.mapped().bytes);
   call.tally = team.outcome.tally;
   call.round = (id.era << 32) + team.finished;
   std::ranges::copy(bytes_of(call), entry.header.begin());
@@ -225,7 +225,7 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
   if (is_new) {
     const std::vector<DenseSize> dense = densify(steps);
     const Bytes bytes = dense.empty() ? steps : std::as_bytes(std::span(dense));
-    table = {heap_.allocate_books(bytes.size()), bytes.size(), !dense.empty()};
+    table = {heap_.allocate_metadata(bytes.size()), bytes.size(), !dense.empty()};
     std::ranges::copy(bytes, memory_.at(table.place));
   }
   call.table = table.place;

@@ -62,7 +62,7 @@ class Collectives {
     std::uint32_t failures = UINT32_MAX;
     NodeId root = kNoNode, parent = kNoNode;
     std::vector<NodeId> children;
-    std::vector<std::uint32_t> seats;  // Of this node's surviving members.
+    std::vector<std::uint32_t> local_ranks;  // Of this node's surviving members.
   };
   struct Team {
     std::vector<RankRun> members;  // Empty until a local rank enters, or is found to be elsewhere.
@@ -79,7 +79,7 @@ class Collectives {
   void on_query(Series id, Team& team, Bytes members);
   void forget_past_eras();
   std::uint32_t survivors_before(Series id, const Team& team) const;
-  bool is_ending_era(std::uint32_t seat) const;
+  bool is_ending_era(std::uint32_t local_rank) const;
   void plant_tree(Team& team) const;
   void advance(Series id, Team& team, Instant now, bool settled);
   std::optional<Contribution> collect(Series id, const Team& team) const;

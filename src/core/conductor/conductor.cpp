@@ -14,7 +14,7 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
       failover_(memory, view_, liveness_, paths_, checkup_, outbox),
       room_offers_(memory, heap, view_, outbox),
       collectives_(memory, heap, view_, outbox),
-      reported_(memory.shape().seats) {
+      reported_(memory.shape().local_ranks) {
   outbox_.propose(join_);
 }
 
@@ -54,8 +54,8 @@ void Conductor::on_ping(NodeId from, const Message& ping) {
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log());
 }
 
-void Conductor::on_rank_exit(std::uint32_t seat) {
-  if (!memory_.seat(seat).exited.exchange(true)) ++memory_.header().exits;
+void Conductor::on_rank_exit(std::uint32_t local_rank) {
+  if (!memory_.local_rank(local_rank).exited.exchange(true)) ++memory_.header().exits;
 }
 
 void Conductor::poll(Instant now) {
@@ -98,7 +98,7 @@ void Conductor::watch_progress(Instant now) {
   checkup_.poll(now, elapsed);
   if (paths_.take_new_trials()) checkup_.call_roll(now);
 
-  Nameplate& plate = memory_.header().nameplate;
+  AgentInfo& plate = memory_.header().agent;
   plate.stuck_lane = checkup_.slowest_lane();
   plate.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
 }
@@ -135,16 +135,17 @@ void Conductor::publish_view() {
     RankEntry& entry = memory_.entry(Rank{rank});
     entry.primary.store(shard.primary, std::memory_order_relaxed);
     entry.mirror.store(shard.mirror, std::memory_order_relaxed);
-    for (const bool pinned : {false, true})
-      entry.epoch[pinned].store(view_.placement(shard_of(Rank{rank}, pinned)).epoch, std::memory_order_relaxed);
-    entry.lost[false].store(shard.phase == Phase::lost, std::memory_order_relaxed);
+    for (const bool unmirrored : {false, true})
+      entry.epoch[unmirrored].store(view_.placement(shard_of(Rank{rank}, unmirrored)).epoch, std::memory_order_relaxed);
+    entry.lost[false].store(shard.state == PlacementState::lost, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
     // What was written without a mirror has none until a repair has ended.
-    const bool unprotected = shard.phase == Phase::serving ? shard.mirror == kNoNode && view_.layout().nodes() > 1
-                                                           : shard.phase == Phase::repairing && entry.unprotected;
+    const bool unprotected = shard.state == PlacementState::serving
+                                 ? shard.mirror == kNoNode && view_.layout().nodes() > 1
+                                 : shard.state == PlacementState::repairing && entry.unprotected;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     any_unprotected |= unprotected;
-    at_risk += shard.phase == Phase::repairing || shard.phase == Phase::orphaned;
+    at_risk += shard.state == PlacementState::repairing || shard.state == PlacementState::orphaned;
   }
   for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
     memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;
@@ -169,11 +170,11 @@ bool Conductor::report_exits() {
   if (done_ || memory_.header().exits == 0 || !view_.node(self_).original) return true;
   bool up_to_date = true;
   for (std::uint32_t index = 0; index < reported_.size(); ++index) {
-    const Seat& seat = memory_.seat(index);
-    if (reported_[index] || !seat.exited) continue;
-    reported_[index] = seat.finalised || seat.lanes_cleared == view_.rules().lanes;
+    const LocalRank& local_rank = memory_.local_rank(index);
+    if (reported_[index] || !local_rank.exited) continue;
+    reported_[index] = local_rank.finalised || local_rank.lanes_cleared == view_.rules().lanes;
     up_to_date &= reported_[index];
-    if (reported_[index] && !seat.finalised)
+    if (reported_[index] && !local_rank.finalised)
       outbox_.propose({.kind = EventKind::rank_failed, .rank = view_.layout().ranks_on(self_)[index]});
   }
   done_ = std::ranges::count(reported_, false) == 0;

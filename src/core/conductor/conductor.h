@@ -21,7 +21,7 @@ class Conductor {
   void on_confirmed(Instant asked);
   void on_message(NodeId from, const Message& message, Bytes payload);
   // The process is gone. The shell then wakes every lane.
-  void on_rank_exit(std::uint32_t seat);
+  void on_rank_exit(std::uint32_t local_rank);
   // A connection could not be made or accepted for want of a descriptor.
   void on_descriptor_refused() { checkup_.on_descriptor_refused(outbox_.now()); }
 
@@ -60,7 +60,7 @@ class Conductor {
   std::uint32_t published_failures_ = 0;
   // Failed nodes whose ranks may still be reading their cache, and until when.
   std::map<NodeId, Instant> lingering_;
-  std::vector<bool> reported_;  // By seat.
+  std::vector<bool> reported_;  // By local rank.
 };
 
 }  // namespace ferry

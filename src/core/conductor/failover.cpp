@@ -10,9 +10,10 @@ void Failover::on_view() {
   const auto known = std::exchange(standing_by_, {});
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
-    if (shard.led_by(self_) || shard.heir() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
-    if (shard.phase != Phase::lost && (shard.heir() == kNoNode || shard.phase == Phase::orphaned))
-      sole_holders_.insert(shard.phase == Phase::orphaned ? shard.previous : shard.primary);
+    if (shard.led_by(self_) || shard.successor() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
+    if (shard.state != PlacementState::lost &&
+        (shard.successor() == kNoNode || shard.state == PlacementState::orphaned))
+      sole_holders_.insert(shard.state == PlacementState::orphaned ? shard.previous : shard.primary);
     if (shard.previous != self_ || shard.mirror == kNoNode || shard.mirror == self_) continue;
     const auto found = known.find(Rank{rank});
     const bool same = found != known.end() && found->second.epoch == shard.epoch;
@@ -22,7 +23,7 @@ void Failover::on_view() {
     const auto& [rank, proposal] = entry;
     const Placement shard = view_.placement(shard_of(rank, false));
     const bool takeover = proposal.deposes != kNoNode;
-    if (shard.epoch == proposal.epoch && (!takeover || shard.heir() == self_)) return false;
+    if (shard.epoch == proposal.epoch && (!takeover || shard.successor() == self_)) return false;
     if (takeover) liveness_.took_shard_from(proposal.deposes);
     return true;
   });
@@ -48,7 +49,7 @@ bool Failover::may_grant(NodeId node) const {
     if (proposal.deposes == node) return false;
   return std::ranges::none_of(shards_, [&](Rank rank) {
     const Placement shard = view_.placement(shard_of(rank, false));
-    return shard.phase == Phase::orphaned && shard.primary == node;
+    return shard.state == PlacementState::orphaned && shard.primary == node;
   });
 }
 
@@ -120,9 +121,9 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   const auto propose = [&](EventKind kind, NodeId mirror) {
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
     if (mirror == kNoNode && may_be_going_deaf(now)) return;
-    const NodeId rival = shard.led_by(self_) ? shard.heir() : shard.primary;
-    // A mirror that is still being filled may be the heir by the time that this lands.
-    const bool out_of_touch = mirror == kNoNode && shard.phase != Phase::orphaned &&
+    const NodeId rival = shard.led_by(self_) ? shard.successor() : shard.primary;
+    // A mirror that is still being filled may be the successor by the time that this lands.
+    const bool out_of_touch = mirror == kNoNode && shard.state != PlacementState::orphaned &&
                               liveness_.is_silent(rival == kNoNode ? shard.mirror : rival, now);
     if (out_of_touch && view_.holds_only_copy(rival)) return;
     proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
@@ -134,7 +135,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   };
 
   if (!shard.led_by(self_)) {
-    if (shard.heir() != self_) {
+    if (shard.successor() != self_) {
       // Only the new mirror can tell the previous holder that a repair has stopped.
       if (shard.previous == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
       proposed_[rank] = {shard.epoch, kNoNode};
@@ -142,7 +143,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     }
     if (was_out_of_touch(rank, shard.primary, now)) return;
     const NodeInfo& primary = view_.node(shard.primary);
-    const bool orphaned = shard.phase == Phase::orphaned;
+    const bool orphaned = shard.state == PlacementState::orphaned;
     const bool lease_is_unused = orphaned && primary.gone && primary.incarnation == primary.first_incarnation;
     if ((orphaned || (trusted && liveness_.is_silent(shard.primary, now))) &&
         (lease_is_unused || liveness_.grant_has_lapsed(shard.primary, now)))
@@ -151,9 +152,10 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   }
 
   const NodeId home = view_.layout().home(rank);
-  if (shard.mirror == kNoNode ? shard.phase == Phase::repairing : trusted && liveness_.is_silent(shard.mirror, now))
+  if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing
+                              : trusted && liveness_.is_silent(shard.mirror, now))
     return propose(EventKind::remirror, choose_mirror(rank, now));
-  if (!trusted || shard.phase != Phase::serving || shard.mirror == home) return;
+  if (!trusted || shard.state != PlacementState::serving || shard.mirror == home) return;
   // The way home is to become the mirror first. The two change places when that copy is whole.
   const bool may_go_home = home != self_ && liveness_.is_steady(home, now) && has_room(home, rank);
   if (shard.mirror == kNoNode) {

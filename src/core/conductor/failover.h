@@ -61,7 +61,7 @@ class Failover {
   const Paths& paths_;
   const Checkup& checkup_;
   Outbox& outbox_;
-  std::vector<Rank> shards_;             // Those that this node leads or is heir to.
+  std::vector<Rank> shards_;             // Those that this node leads or is successor to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   std::map<Rank, Invitation> invited_;   // The latest for each shard.

@@ -7,7 +7,7 @@
 namespace ferry {
 
 Lane::Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t index, const LaneLimits& limits)
-    : context_(memory, heap, outbox, index, limits), exits_(memory.shape().seats) {}
+    : context_(memory, heap, outbox, index, limits), exits_(memory.shape().local_ranks) {}
 
 // Ranks may outlive the lane, so the gates close and the memory stays.
 Lane::~Lane() {
@@ -25,8 +25,8 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   context_.view = std::move(view);
   const std::uint32_t lanes = context_.view->rules().lanes;
   for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)
-    for (const bool pinned : {false, true}) {
-      const ShardId shard = shard_of(Rank{rank}, pinned);
+    for (const bool unmirrored : {false, true}) {
+      const ShardId shard = shard_of(Rank{rank}, unmirrored);
       take_part(shard, context_.view->placement(shard), first_view);
     }
   // Deposed primaries have handed their local writes to the streams by now.
@@ -38,7 +38,7 @@ void Lane::on_view(std::shared_ptr<const View> view) {
 void Lane::take_part(ShardId shard, const Placement& placement, bool first_view) {
   const NodeId self = context_.self;
   const bool leads = placement.led_by(self), mirrors = placement.mirror == self;
-  const bool counts = leads || placement.heir() == self;  // The view relies on this node having a whole copy.
+  const bool counts = leads || placement.successor() == self;  // The view relies on this node having a whole copy.
   if (!counts && !mirrors && !holdings_.contains(shard)) return;
 
   Holding& holding = holdings_[shard];
@@ -57,15 +57,15 @@ void Lane::take_part(ShardId shard, const Placement& placement, bool first_view)
   }
   if (leads) holding.primary = std::make_unique<Primary>(context_, shard, placement, *holding.replica, stream(shard));
   if (mirrors)
-    holding.mirror = std::make_unique<Mirror>(context_, shard, placement,
-                                              placement.phase == Phase::serving ? holding.replica.get() : nullptr);
+    holding.mirror = std::make_unique<Mirror>(
+        context_, shard, placement, placement.state == PlacementState::serving ? holding.replica.get() : nullptr);
   if (!counts && !mirrors) holdings_.erase(shard);
 }
 
 // A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.
 std::unique_ptr<Replica> Lane::take_in(std::unique_ptr<Replica> replica) {
-  for (std::uint32_t seat = 0; seat < exits_.size(); ++seat)
-    if (exits_[seat] != Exit::none) replica->evict(seat);
+  for (std::uint32_t local_rank = 0; local_rank < exits_.size(); ++local_rank)
+    if (exits_[local_rank] != Exit::none) replica->evict(local_rank);
   replica->accept_damage();  // It found the gate closed, and stored nothing.
   return replica;
 }
@@ -154,7 +154,7 @@ bool Lane::poll(Instant now) {
     if (holding.primary) worked |= holding.primary->poll();
     if (holding.mirror) holding.mirror->acknowledge();
     if (holding.mirror && holding.replica) holding.replica->drop_finished_shadows();
-    if (holding.replica && !is_pinned(shard)) publish_size(owner_of(shard), holding.replica->bytes());
+    if (holding.replica && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica->bytes());
   }
   worked |= drain_loopback();
   worked |= context_.heap.sweep();
@@ -197,25 +197,26 @@ bool Lane::drain_loopback() {
 // A rank is reported as failed only when every write that it had handed over has been delivered, or never will be.
 void Lane::clear_exited_ranks() {
   const std::uint32_t exits = context_.memory.header().exits;
-  exits_seen_ = exits;  // Even if it is no news: a seat is marked before it is counted, and may be cleared in between.
+  exits_seen_ =
+      exits;  // Even if it is no news: a local rank is marked before it is counted, and may be cleared in between.
   if (exits == exits_cleared_) return;
-  for (std::uint32_t seat = 0; seat < exits_.size(); ++seat) {
-    if (exits_[seat] == Exit::none && context_.memory.seat(seat).exited) {
-      exits_[seat] = Exit::delivering;
+  for (std::uint32_t local_rank = 0; local_rank < exits_.size(); ++local_rank) {
+    if (exits_[local_rank] == Exit::none && context_.memory.local_rank(local_rank).exited) {
+      exits_[local_rank] = Exit::delivering;
       drain_inbox();
-      for (auto& replica : retired_) replica->evict(seat);
+      for (auto& replica : retired_) replica->evict(local_rank);
       for (auto& [shard, holding] : holdings_) {
-        if (holding.primary && holding.replica->gate().held_by(holder_in(seat)) != 0) holding.primary->bar_gate();
-        if (holding.replica) holding.replica->evict(seat);
+        if (holding.primary && holding.replica->gate().held_by(holder_in(local_rank)) != 0) holding.primary->bar_gate();
+        if (holding.replica) holding.replica->evict(local_rank);
         if (holding.primary) holding.primary->poll();
       }
     }
-    if (exits_[seat] == Exit::delivering)
-      for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(seat);
-    if (exits_[seat] == Exit::delivering && !context_.has_unfinished_writes(seat)) {
-      exits_[seat] = Exit::cleared;
+    if (exits_[local_rank] == Exit::delivering)
+      for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(local_rank);
+    if (exits_[local_rank] == Exit::delivering && !context_.has_unfinished_writes(local_rank)) {
+      exits_[local_rank] = Exit::cleared;
       ++exits_cleared_;
-      ++context_.memory.seat(seat).lanes_cleared;
+      ++context_.memory.local_rank(local_rank).lanes_cleared;
     }
   }
 }

@@ -61,7 +61,7 @@ class Lane {
   std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.
 
   enum class Exit : std::uint8_t { none, delivering, cleared };
-  std::vector<Exit> exits_;  // By seat.
+  std::vector<Exit> exits_;  // By local rank.
   std::uint32_t exits_seen_ = 0, exits_cleared_ = 0;
   Instant next_round_ = kNever;  // Of probing silent peers and freeing retired copies.
 };

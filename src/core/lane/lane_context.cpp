@@ -5,12 +5,16 @@
 namespace ferry {
 
 std::optional<Work> LaneContext::accept(Op& op) {
-  Work work{.op = &op, .shard = op.shard, .action = op.action, .seat = memory.seat_of(op), .checksum = op.checksum};
+  Work work{.op = &op,
+            .shard = op.shard,
+            .action = op.action,
+            .local_rank = memory.local_rank_of(op),
+            .checksum = op.checksum};
   const bool is_get = work.action.verb == Verb::get;
   work.payload = memory.checked_bytes(op.payload, work.action.payload_bytes());
   if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
   ++unfinished_;
-  unfinished_writes_[work.seat] += !is_get;
+  unfinished_writes_[work.local_rank] += !is_get;
   if (owns(work.shard) && is_well_formed(work.action, work.payload) && !(is_get && work.landing.empty())) return work;
   finish(work, {0, FERRY_ERR_ARGUMENT});
   return std::nullopt;
@@ -28,7 +32,7 @@ Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload
 
 void LaneContext::finish(const Work& work, Result result) {
   --unfinished_;
-  unfinished_writes_[work.seat] -= work.action.verb != Verb::get;
+  unfinished_writes_[work.local_rank] -= work.action.verb != Verb::get;
   if (work.op->finish(result)) outbox.wake(*work.op);
 }
 

@@ -30,7 +30,7 @@ struct Work {
   ShardId shard;
   Action action;
   MutableBytes payload, landing;
-  std::uint32_t seat;
+  std::uint32_t local_rank;
   std::uint64_t checksum;  // As Op::checksum.
 };
 
@@ -60,7 +60,7 @@ class LaneContext {
         self(memory.shape().node),
         lane(lane),
         limits(limits),
-        unfinished_writes_(memory.shape().seats) {}
+        unfinished_writes_(memory.shape().local_ranks) {}
 
   const NodeMemory memory;
   Heap& heap;
@@ -100,7 +100,7 @@ class LaneContext {
   std::optional<Work> accept(Op& op);
   void finish(const Work& work, Result result);
   bool has_unfinished() const { return unfinished_ > 0; }
-  bool has_unfinished_writes(std::uint32_t seat) const { return unfinished_writes_[seat] > 0; }
+  bool has_unfinished_writes(std::uint32_t local_rank) const { return unfinished_writes_[local_rank] > 0; }
 
  private:
   std::size_t unfinished_ = 0;

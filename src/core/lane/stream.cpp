@@ -24,22 +24,23 @@ auto* find_recent(Requests& requests, const Action& action) {
 
 }  // namespace
 
-bool Stream::Request::carries(std::uint32_t seat) const {
-  return work.seat == seat || std::ranges::any_of(riders, [seat](const Work& rider) { return rider.seat == seat; });
+bool Stream::Request::carries(std::uint32_t local_rank) const {
+  return work.local_rank == local_rank ||
+         std::ranges::any_of(merged, [local_rank](const Work& joined) { return joined.local_rank == local_rank; });
 }
 
 Stream::Stream(LaneContext& context, ShardId shard)
     : context_(context), shard_(shard), placement_(context.view->placement(shard)) {}
 
 void Stream::submit(const Work& work) {
-  if (placement_.phase == Phase::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
+  if (placement_.state == PlacementState::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
   if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
     // Every write to a sealed segment was confirmed long ago, so this get need not queue.
     if (!share_fetch(work)) transmit(gets_.emplace_back(Request{work}));
     return;
   }
   // Whatever this rank has waiting must now go first, unless this op can join it.
-  const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.seat); });
+  const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.local_rank); });
   if (earlier != held_.end() && earlier->work.action != work.action) ready_.splice(ready_.end(), held_, earlier);
   if (!merge(work)) {
     // While one sum is on its way to a range, the next one gathers here.
@@ -56,19 +57,19 @@ bool Stream::share_fetch(const Work& get) {
   if (fetch->work.landing.data() >= context_.memory.at(context_.memory.buffers(0))) return false;
   // The others may have expelled this node and unsealed the segment since that fetch was answered.
   if (!context_.is_member()) return false;
-  fetch->riders.push_back(get);
+  fetch->merged.push_back(get);
   return true;
 }
 
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
   if (sum == nullptr) return false;
-  const bool can_be_put_off = is_pinned(shard_) || context_.view->layout().nodes() == 1;
-  if (can_be_put_off && sum->riders.empty()) sum->unmerged = Payload(sum->work.payload).keep();
+  const bool can_be_put_off = is_unmirrored(shard_) || context_.view->layout().nodes() == 1;
+  if (can_be_put_off && sum->merged.empty()) sum->unmerged = Payload(sum->work.payload).keep();
   if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
     sum->warning = FERRY_ERR_INEXACT;
   sum->work.checksum = 0;
-  sum->riders.push_back(write);
+  sum->merged.push_back(write);
   context_.inbox.merges += 1;
   return true;
 }
@@ -171,8 +172,8 @@ void Stream::resend() {
 
 void Stream::on_view() {
   const Placement old = std::exchange(placement_, context_.view->placement(shard_));
-  if (placement_.phase == Phase::lost) return give_up();
-  if (placement_.epoch == old.epoch && placement_.phase == old.phase) return;
+  if (placement_.state == PlacementState::lost) return give_up();
+  if (placement_.epoch == old.epoch && placement_.state == old.state) return;
   ++attempt_;
   backoff_.reset();
   resend();
@@ -210,7 +211,8 @@ void Stream::on_reply(NodeId from, const Message& reply, Bytes payload) {
 
 void Stream::on_durable(std::uint64_t sequence, Bytes results) {
   if (sequence <= acked_ || sequence > numbered_) return;
-  const bool unprotected = placement_.mirror == kNoNode && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
+  const bool unprotected =
+      placement_.mirror == kNoNode && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   while (acked_ < sequence) {
     ++acked_;
     Result result;
@@ -248,7 +250,7 @@ void Stream::on_data(const Message& reply, Bytes payload) {
   }
   if (reply.result.status == FERRY_OK) {
     if (payload.size() != get->work.landing.size()) return;
-    for (const Work& rider : get->riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
+    for (const Work& joined : get->merged) std::memcpy(joined.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());
   }
@@ -259,7 +261,7 @@ void Stream::on_data(const Message& reply, Bytes payload) {
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
   if (request->was_blocked) blocked_backoff_.reset();
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
-  for (const Work& rider : request->riders) context_.finish(rider, result);
+  for (const Work& joined : request->merged) context_.finish(joined, result);
   context_.finish(request->work, result);
   list.erase(request);
 }

@@ -26,7 +26,7 @@ class Stream {
   std::uint64_t adopt(const Work& work);
 
   // A rank that has died must be reported even if its writes are blocked for good, so those are dropped.
-  void drop_blocked_writes(std::uint32_t seat);
+  void drop_blocked_writes(std::uint32_t local_rank);
 
   void on_view();
   void on_reply(NodeId from, const Message& reply, Bytes payload);
@@ -44,14 +44,14 @@ class Stream {
   // The node that has left this stream waiting since the last call, if any.
   NodeId take_silent_node();
   // The node that must answer what has been sent, if any; and those requests that were first sent before a round.
-  NodeId awaited_node() const { return placement_.phase == Phase::serving ? placement_.primary : kNoNode; }
+  NodeId awaited_node() const { return placement_.state == PlacementState::serving ? placement_.primary : kNoNode; }
   void add_backlog(std::uint64_t before, Backlog& backlog) const;
 
  private:
   // One request on the wire, and the ops that ride on it: accumulates merged into it, or gets of the same range.
   struct Request {
     Work work;
-    std::vector<Work> riders;
+    std::vector<Work> merged;
     std::uint64_t sequence = 0;  // A write's own number, or the last that a get must see.
     std::uint64_t tag = 0;       // Names a get; new each time it is sent, so that a late reply matches nothing.
     std::uint64_t round = 0;     // LaneContext::round when it was first sent.
@@ -61,7 +61,7 @@ class Stream {
     ferry_status warning = FERRY_OK;
     Loan loan;
 
-    bool carries(std::uint32_t seat) const;
+    bool carries(std::uint32_t local_rank) const;
   };
   using Requests = std::list<Request>;
 
@@ -86,7 +86,7 @@ class Stream {
   void on_data(const Message& reply, Bytes payload);
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_returning() const { return acked_ < put_off_until_; }
-  bool can_send() const { return placement_.phase == Phase::serving && resume_at_ == kNever; }
+  bool can_send() const { return placement_.state == PlacementState::serving && resume_at_ == kNever; }
   bool is_current(NodeId from, const Message& reply) const {
     return from == placement_.primary && reply.epoch == placement_.epoch;
   }

@@ -58,13 +58,13 @@ bool Primary::poll() {
 
 void Primary::start() {
   state_ = State::filling;
-  if (placement_.phase == Phase::repairing && is_logged())
+  if (placement_.state == PlacementState::repairing && is_logged())
     repair_.emplace(replica_, log_, context_.limits, context_.memory.entry(owner_of(shard_)).repair);
   on_view();
 }
 
 void Primary::on_view() {
-  if (state_ == State::filling && context_.view->placement(shard_).phase == Phase::serving) serve();
+  if (state_ == State::filling && context_.view->placement(shard_).state == PlacementState::serving) serve();
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
     gate_.cut_off = log_.durable() >= cut_off_index_;
@@ -75,11 +75,11 @@ void Primary::on_view() {
 void Primary::serve() {
   state_ = State::serving;
   repair_.reset();
-  log_.advance(log_.end(), [](ShardLog::Entry&) {});
+  log_.advance(log_.end(), [](ReplicationLog::Entry&) {});
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
   gate_.mirror = placement_.mirror;
-  gate_.unprotected = !is_logged() && !is_pinned(shard_) && context_.view->layout().nodes() > 1;
+  gate_.unprotected = !is_logged() && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   gate_.cut_off = true;
   context_.memory.gate_of(shard_) = context_.memory.place_of(&gate_);
 }
@@ -159,7 +159,7 @@ void Primary::take_local_writes(Place newest) {
     const auto work = context_.accept(op);
     if (!work) return;
     if (work->shard != shard_ || work->action.verb == Verb::get) return context_.finish(*work, {0, FERRY_ERR_ARGUMENT});
-    replica_.on_logged(work->seat, op.ticket, work->action, work->payload);
+    replica_.on_logged(work->local_rank, op.ticket, work->action, work->payload);
     const Message write{.sequence = own_.adopt(*work),
                         .acked = own_.acked(),
                         .action = work->action,
@@ -253,7 +253,7 @@ bool Primary::try_get(const Envelope& request) {
   reply.action.flags = action.flags;
   reply.result.status = reason_to_put_off(request);
   if (is_put_off(reply.result)) {
-    get.guest != 0 ? refuse(request) : context_.send(request.from, reply);
+    get.rank_connection != 0 ? refuse(request) : context_.send(request.from, reply);
     return true;
   }
   const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
@@ -311,7 +311,7 @@ void Primary::on_log_reply(NodeId from, const Message& reply, Bytes payload) {
 }
 
 void Primary::on_durable(std::uint64_t index, Bytes refused) {
-  log_.advance(index, [&](const ShardLog::Entry& entry) {
+  log_.advance(index, [&](const ReplicationLog::Entry& entry) {
     if (state_ != State::serving) return;
     if (is_listed(entry.message.index, refused)) replica_.undo_allocation(entry.message);
     if (entry.message.index > uncounted_index_) gate_.settle(entry.stripes);

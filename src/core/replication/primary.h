@@ -25,7 +25,7 @@ class Primary {
   void on_view();  // The epoch is unchanged.
   void on_request(Envelope request);
   void on_log_reply(NodeId from, const Message& reply, Bytes payload);
-  ShardLog& log() { return log_; }
+  ReplicationLog& log() { return log_; }
 
   // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
   void close_local_log() { take_local_writes(gate_.log.close()); }
@@ -83,7 +83,7 @@ class Primary {
   Stream& own_;
   State state_ = State::starting;
 
-  ShardLog log_;
+  ReplicationLog log_;
   std::optional<Repair> repair_;
   std::deque<Envelope> parked_;
   std::deque<HeldReply> held_;

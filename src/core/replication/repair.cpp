@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-Repair::Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, RepairProgress& progress)
+Repair::Repair(Replica& replica, ReplicationLog& log, const LaneLimits& limits, RepairProgress& progress)
     : replica_(replica), log_(log), limits_(limits), progress_(progress) {
   log_.append({{.kind = Kind::log_begin, .sequence = replica.bytes()}});
   std::uint64_t total = 0;

@@ -10,7 +10,7 @@ namespace ferry {
 
 class Repair {
  public:
-  Repair(Replica& replica, ShardLog& log, const LaneLimits& limits, RepairProgress& progress);
+  Repair(Replica& replica, ReplicationLog& log, const LaneLimits& limits, RepairProgress& progress);
   ~Repair() { progress_.sent_kib = progress_.total_kib = 0; }
 
   // Appends as much as the window allows.
@@ -27,7 +27,7 @@ class Repair {
   void append_end();
 
   Replica& replica_;
-  ShardLog& log_;
+  ReplicationLog& log_;
   const LaneLimits& limits_;
   RepairProgress& progress_;
   std::deque<Range> ranges_;  // Still to be sent, except for the first `done_` bytes of the first.

@@ -52,8 +52,8 @@ class Replica {
 
   // ---- Local ranks ----
 
-  // The rank in `seat` has logged this write, and applies it itself.
-  void on_logged(std::uint32_t seat, std::uint64_t ticket, const Action& action, Bytes payload);
+  // The rank in `local_rank` has logged this write, and applies it itself.
+  void on_logged(std::uint32_t local_rank, std::uint64_t ticket, const Action& action, Bytes payload);
   // Only with the local log closed and taken. Afterwards, for `read` and `execute`, every logged write is complete.
   // The gate must not open again while a shadow is left.
   void shadow_unfinished_writes();
@@ -67,7 +67,7 @@ class Replica {
   void shrink();
   // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
   // stores that the log does not describe, and the copy is damaged.
-  void evict(std::uint32_t seat);
+  void evict(std::uint32_t local_rank);
   bool is_damaged() const { return damaged_; }
   void accept_damage() { damaged_ = false; }
 
@@ -78,7 +78,7 @@ class Replica {
     Bytes payload;
   };
   struct StalledWrite {
-    std::uint32_t seat;
+    std::uint32_t local_rank;
     std::uint64_t ticket;
     std::byte* segment;
     Shadow shadow;
@@ -101,7 +101,7 @@ class Replica {
   std::uint64_t bytes_ = 0;
   Room claimed_;
   std::unordered_map<NodeId, Progress> filter_;
-  std::vector<LocalWrite> last_logged_;  // By seat.
+  std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.
   bool damaged_ = false, abandoned_ = false;

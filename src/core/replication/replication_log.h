@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-class ShardLog {
+class ReplicationLog {
  public:
   struct Entry {
     Message message;
@@ -19,7 +19,7 @@ class ShardLog {
     Loan loan;                // After the payload, so that it ends first.
   };
 
-  ShardLog(LaneContext& context, ShardId shard, const Placement& placement)
+  ReplicationLog(LaneContext& context, ShardId shard, const Placement& placement)
       : context_(context), shard_(shard), epoch_(placement.epoch), mirror_(placement.mirror) {}
 
   std::uint64_t end() const { return durable_ + entries_.size(); }  // The index of the last entry.

@@ -9,17 +9,18 @@ namespace {
 // Without a mirror there is nothing to wait for, and no reason to keep an older copy.
 void begin_epoch(Placement& shard, NodeId primary, NodeId mirror, NodeId previous) {
   const bool alone = mirror == kNoNode;
-  shard = {shard.epoch + 1, alone ? Phase::serving : Phase::repairing, primary, mirror, alone ? kNoNode : previous};
+  shard = {shard.epoch + 1, alone ? PlacementState::serving : PlacementState::repairing, primary, mirror,
+           alone ? kNoNode : previous};
 }
 
 // For two copies that are known to be equal, so that nothing needs to be copied.
 void serve_at_once(Placement& shard, NodeId primary, NodeId mirror) {
-  shard = {shard.epoch + 1, Phase::serving, primary, mirror};
+  shard = {shard.epoch + 1, PlacementState::serving, primary, mirror};
 }
 
 void lose_mirror(Placement& shard, NodeId previous) {
   if (shard.optional) return serve_at_once(shard, shard.primary, shard.previous);
-  shard = {shard.epoch + 1, Phase::repairing, shard.primary, kNoNode, previous};
+  shard = {shard.epoch + 1, PlacementState::repairing, shard.primary, kNoNode, previous};
 }
 
 // Returns whether the shard's service was interrupted.
@@ -30,9 +31,10 @@ bool lose_holder(Placement& shard, NodeId node) {
     shard.optional = false;
   }
   const bool was_primary = shard.led_by(node), was_mirror = shard.mirror == node;
-  if (was_primary) shard = {shard.epoch + 1, Phase::orphaned, node, kNoNode, shard.heir()};
+  if (was_primary) shard = {shard.epoch + 1, PlacementState::orphaned, node, kNoNode, shard.successor()};
   if (was_mirror) lose_mirror(shard, shard.previous);
-  if (shard.phase == Phase::orphaned && shard.previous == kNoNode) shard = {shard.epoch + 1, Phase::lost};
+  if (shard.state == PlacementState::orphaned && shard.previous == kNoNode)
+    shard = {shard.epoch + 1, PlacementState::lost};
   return was_primary || was_mirror;
 }
 
@@ -145,21 +147,22 @@ bool View::move_shard(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   const NodeId author = event.author, mirror = event.subject;
   if (event.epoch != shard.epoch) return false;
-  const bool serves_with_mirror = shard.led_by(author) && shard.phase == Phase::serving && shard.mirror != kNoNode;
+  const bool serves_with_mirror =
+      shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode;
   // A choice that has failed meanwhile leaves the shard waiting for another, not unprotected.
   const auto begin_with_choice = [&](NodeId previous) {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
     if (mirror == kNoNode && event.status == kOutOfTouch && is_live(previous) && holds_only_copy(previous))
-      return void(shard = {shard.epoch + 1, Phase::repairing, author, kNoNode, previous});
+      return void(shard = {shard.epoch + 1, PlacementState::repairing, author, kNoNode, previous});
     begin_epoch(shard, author, mirror, previous);
     if (mirror != kNoNode && (mirror == author || !is_live(mirror))) shard.mirror = kNoNode;
   };
   switch (event.kind) {
     case EventKind::promote:
-      if (shard.heir() != author) return false;
-      failovers_ += shard.phase != Phase::orphaned;
-      begin_with_choice(shard.phase == Phase::orphaned ? kNoNode : shard.primary);
+      if (shard.successor() != author) return false;
+      failovers_ += shard.state != PlacementState::orphaned;
+      begin_with_choice(shard.state == PlacementState::orphaned ? kNoNode : shard.primary);
       return true;
     case EventKind::remirror:
       if (!shard.led_by(author)) return false;
@@ -167,7 +170,7 @@ bool View::move_shard(const Event& event) {
       if (shard.optional)
         serve_at_once(shard, author, shard.previous);
       else
-        begin_with_choice(shard.heir());
+        begin_with_choice(shard.successor());
       return true;
     case EventKind::hand_over:
       if (!serves_with_mirror) return false;
@@ -181,15 +184,15 @@ bool View::move_shard(const Event& event) {
       move_homeward(event.rank);
       return true;
     case EventKind::repaired:
-      if (shard.mirror != author || shard.phase != Phase::repairing) return false;
-      shard.phase = Phase::serving;
+      if (shard.mirror != author || shard.state != PlacementState::repairing) return false;
+      shard.state = PlacementState::serving;
       shard.previous = kNoNode;
       shard.optional = false;
       return true;
     default:
       if (shard.mirror != author) return false;
       if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
-      lose_mirror(shard, shard.heir());
+      lose_mirror(shard, shard.successor());
       return true;
   }
 }
@@ -226,31 +229,32 @@ void View::arrived() {
   for (std::uint32_t i = 0; i < layout_->ranks(); ++i) {
     const NodeId home = layout_->home(Rank{i});
     const NodeId primary = original(home) ? home : choose_mirror(Rank{i}, home, original);
-    if (primary != kNoNode) placements_[i] = {1, Phase::serving, primary, choose_mirror(Rank{i}, primary, original)};
+    if (primary != kNoNode)
+      placements_[i] = {1, PlacementState::serving, primary, choose_mirror(Rank{i}, primary, original)};
   }
 }
 
 Placement View::placement(ShardId shard) const {
-  if (!is_pinned(shard)) return placements_[raw(owner_of(shard))];
+  if (!is_unmirrored(shard)) return placements_[raw(owner_of(shard))];
   const NodeId home = layout_->home(owner_of(shard));
-  return node(home).original ? Placement{1, Phase::serving, home} : Placement{2, Phase::lost};
+  return node(home).original ? Placement{1, PlacementState::serving, home} : Placement{2, PlacementState::lost};
 }
 
 bool View::holds_only_copy(NodeId id) const {
   return std::ranges::any_of(placements_,
-                             [id](const Placement& shard) { return shard.led_by(id) && shard.heir() == kNoNode; });
+                             [id](const Placement& shard) { return shard.led_by(id) && shard.successor() == kNoNode; });
 }
 
 bool View::serves_alone(NodeId id) const {
   return std::ranges::any_of(placements_, [id](const Placement& shard) {
-    return shard.phase == Phase::serving && shard.primary == id && shard.mirror == kNoNode;
+    return shard.state == PlacementState::serving && shard.primary == id && shard.mirror == kNoNode;
   });
 }
 
 NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const {
   const std::uint32_t count = nodes_.size();
   const std::uint32_t width = std::clamp(count + 1 - 2 * packing_, 1u, std::max(rules_.mirror_width, 1u));
-  const std::uint32_t spread = layout_->seat(rank) % width, first = raw(layout_->home(rank)) + packing_ + spread;
+  const std::uint32_t spread = layout_->local_rank(rank) % width, first = raw(layout_->home(rank)) + packing_ + spread;
   // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
   // would have to take in all their copies; and they lie beyond the nodes that repair the lost node's own shards.
   const std::uint32_t leap = primary == layout_->home(rank) ? width + 1 + spread : 0;

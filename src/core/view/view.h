@@ -1,4 +1,4 @@
-// Who is alive and who holds which shard: the fold of the event log. Equal logs give equal views.
+// Who is alive and who holds which shard: the result of replaying the event log. Equal logs give equal views.
 #pragma once
 
 #include <functional>
@@ -27,18 +27,18 @@ struct NodeInfo {
   std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
 };
 
-enum class Phase : std::uint8_t {
+enum class PlacementState : std::uint8_t {
   serving,    // The mirror is whole, or there is deliberately none.
   repairing,  // The primary is choosing or filling a mirror, and serves nothing meanwhile.
   orphaned,   // The primary has failed, and `previous` is waiting out its lease.
   lost,
 };
 
-// Invariant: every durable write is in the primary's copy (unless orphaned) and in the heir's.
+// Invariant: every durable write is in the primary's copy (unless orphaned) and in the successor's.
 // Every change raises the epoch, except an invitation and the change from repairing to serving.
 struct Placement {
   std::uint32_t epoch = 0;
-  Phase phase = Phase::lost;
+  PlacementState state = PlacementState::lost;
   NodeId primary = kNoNode, mirror = kNoNode;
   NodeId previous = kNoNode;  // Keeps its whole copy until the repair ends.
   NodeId invited = kNoNode;   // While serving: it is to become the mirror, once the primary has drained its log.
@@ -46,8 +46,10 @@ struct Placement {
   bool optional = false;
 
   // The one node that may take over.
-  NodeId heir() const { return phase == Phase::serving ? mirror : previous; }
-  bool led_by(NodeId node) const { return primary == node && (phase == Phase::serving || phase == Phase::repairing); }
+  NodeId successor() const { return state == PlacementState::serving ? mirror : previous; }
+  bool led_by(NodeId node) const {
+    return primary == node && (state == PlacementState::serving || state == PlacementState::repairing);
+  }
   bool operator==(const Placement&) const = default;
 };
 

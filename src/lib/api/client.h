@@ -12,7 +12,7 @@ struct Client {
   Client(Ticket ticket, const Settings& settings) : attachment(std::move(ticket), settings) {}
 
   Attachment attachment;
-  Meters meters{attachment.memory(), attachment.seat()};
+  Meters meters{attachment.memory(), attachment.local_rank()};
   Buffers buffers{attachment};
   SegmentTable segments;
   Rma rma{attachment, segments, buffers};
@@ -36,7 +36,7 @@ struct Client {
     Segment* segment;
     if (const Status status = find(address.segment, segment)) return status;
     if (const Status status = check_rank(address.rank)) return status;
-    target = {segment, shard_of(Rank(address.rank), segment->pinned), segment->sizes.of(Rank(address.rank))};
+    target = {segment, shard_of(Rank(address.rank), segment->unmirrored), segment->sizes.of(Rank(address.rank))};
     return FERRY_OK;
   }
   // Locates it, and checks that the segment's state allows the access.

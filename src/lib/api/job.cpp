@@ -80,7 +80,7 @@ ferry_status ferry_finalize() {
   const Status status = in_job(__func__, [](Client& client) {
     return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
       const Status status = rounds.run();
-      if (status == FERRY_OK) client.attachment.memory().seat(client.attachment.seat()).finalised = true;
+      if (status == FERRY_OK) client.attachment.memory().local_rank(client.attachment.local_rank()).finalised = true;
       return status;
     });
   });
@@ -119,9 +119,9 @@ ferry_status ferry_node_counters(ferry_counters* counters) {
       all.merges += inbox.merges.get();
       all.retries += inbox.retries.get();
     }
-    for (std::uint32_t seat = 0; seat < memory.shape().seats; ++seat) {
-      all.cache_hits += memory.seat(seat).cache_hits;
-      all.cache_misses += memory.seat(seat).cache_misses;
+    for (std::uint32_t local_rank = 0; local_rank < memory.shape().local_ranks; ++local_rank) {
+      all.cache_hits += memory.local_rank(local_rank).cache_hits;
+      all.cache_misses += memory.local_rank(local_rank).cache_misses;
     }
     std::memcpy(counters, &all, std::min(counters->size, sizeof all));
     return FERRY_OK;

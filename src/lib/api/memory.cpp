@@ -1,4 +1,4 @@
-// The C interface: the sizes of segments, local buffers, and direct access.
+// The C interface: the sizes of segments, local buffers, and in-place access.
 #include "lib/api/client.h"
 
 using namespace ferry;
@@ -43,14 +43,15 @@ ferry_status ferry_pointer(ferry_address at, void** pointer) {
     Target target;
     if (const Status status = require(pointer, "the pointer is null")) return status;
     if (const Status status = client.find(at, FERRY_READ, target)) return status;
-    if (const Status status = require(is_pinned(target.shard), "the segment is mirrored")) return status;
+    if (const Status status = require(is_unmirrored(target.shard), "the segment is mirrored")) return status;
     if (const Status status =
             require(ferry_node_of(at.rank) == ferry_node_of(ferry_rank()), "the rank is on another node"))
       return status;
     if (const Status status = Patch(pointer, at.offset, 1).check(target.size, 1, 1)) return status;
-    const DirectPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
-                          client.attachment.seat());
-    if (!path && client.attachment.is_expelled()) return FERRY_ERR_EXPELLED;  // Nothing else closes a pinned shard.
+    const LocalPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
+                         client.attachment.local_rank());
+    if (!path && client.attachment.is_expelled())
+      return FERRY_ERR_EXPELLED;  // Nothing else closes an unmirrored shard.
     if (!path) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
     *pointer = path.base() + at.offset;
     return FERRY_OK;

@@ -43,7 +43,7 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
 }
 
 struct Kind {
-  bool pinned;
+  bool unmirrored;
   ferry_sums sums;
   int quantum_exponent;
   std::uint64_t backed = kMaxSegmentBytes;  // As in Allocation::create.
@@ -54,7 +54,7 @@ Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::
   if (const Status status = choose_id(client, team, rounds, id)) return status;
   if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
   segment = &client.segments.entry(slot_of(id));
-  segment->pinned = kind.pinned;
+  segment->unmirrored = kind.unmirrored;
   segment->sums = kind.sums;
   segment->quantum_exponent = kind.quantum_exponent;
   segment->sealing = 0;
@@ -75,7 +75,7 @@ Status destroy(Client& client, Rounds& rounds, Segment& segment) {
 }
 
 Exposure& exposure_of(Client& client, const Segment& segment) {
-  return client.attachment.memory().seat(client.attachment.seat()).exposure[segment.pinned];
+  return client.attachment.memory().local_rank(client.attachment.local_rank()).exposure[segment.unmirrored];
 }
 
 Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,

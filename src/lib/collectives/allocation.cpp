@@ -19,13 +19,13 @@ std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, 
 // would have to hold, so that a segment that cannot fit is refused before it has filled the memory.
 Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed) {
   const NodeMemory& memory = attachment_.memory();
-  const ShardId shard = shard_of(attachment_.rank(), segment.pinned);
+  const ShardId shard = shard_of(attachment_.rank(), segment.unmirrored);
   if (bytes > kMaxSegmentBytes) {
     rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes"));
     bytes = 0;
   }
   backed = std::min(backed, bytes);
-  const bool small = backed <= kSmallPart && 4 * memory.shape().seats * bytes <= memory.header().allowance.get();
+  const bool small = backed <= kSmallPart && 4 * memory.shape().local_ranks * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, shard, bytes, backed));
   rounds_.flags = memory.shape().cramped_by | (small ? 0 : kNeedsAdmission);
   Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
@@ -53,7 +53,7 @@ Status Allocation::admit(const Segment& segment) const {
     const RankEntry& entry = memory.entry(Rank{rank});
     const std::uint64_t bytes = round_up(segment.sizes.of(Rank{rank}), kPageBytes);
     for (NodeId holder :
-         {segment.pinned ? entry.home : entry.primary.load(), segment.pinned ? kNoNode : entry.mirror.load()}) {
+         {segment.unmirrored ? entry.home : entry.primary.load(), segment.unmirrored ? kNoNode : entry.mirror.load()}) {
       if (holder == memory.shape().node) on_node += bytes;
       if (holder != kNoNode && memory.entry(holder).same_machine) on_machine += bytes;
     }
@@ -97,7 +97,7 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
   const NodeMemory& memory = attachment_.memory();
   memory.give_back(id);
   const auto drop = [&](Rank rank) {
-    rma_.routes.via_agent.send_control(shard_of(rank, segment.pinned), {.segment = id, .verb = Verb::drop}, {});
+    rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
   };
   drop(attachment_.rank());
   std::vector<Rank> failed;

@@ -10,9 +10,9 @@ namespace ferry {
 
 InFlight::InFlight(const Attachment& attachment)
     : attachment_(attachment),
-      pool_(attachment.memory(), attachment.seat()),
-      writes_(attachment.memory().shape().ops_per_seat) {
-  tracked_.reserve(attachment.memory().shape().ops_per_seat);  // Tracking follows the hand-over, so it must not fail.
+      pool_(attachment.memory(), attachment.local_rank()),
+      writes_(attachment.memory().shape().ops_per_rank) {
+  tracked_.reserve(attachment.memory().shape().ops_per_rank);  // Tracking follows the hand-over, so it must not fail.
 }
 
 // ---- Issuing ----

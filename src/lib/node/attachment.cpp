@@ -24,9 +24,9 @@ Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
 Attachment::Attachment(Ticket ticket, const Settings& settings)
     : settings_(settings), rank_(ticket.rank), socket_(std::move(ticket.socket)) {
   const Welcome welcome = await_welcome(socket_.get(), descriptors_);
-  seat_ = welcome.seat;
+  local_rank_ = welcome.local_rank;
   memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
-  if (!memory_->keep(memory_->staging(seat_), kHugePageBytes + memory_->shape().staging_bytes))
+  if (!memory_->keep(memory_->staging(local_rank_), kHugePageBytes + memory_->shape().staging_bytes))
     throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());
 }
 
@@ -59,9 +59,9 @@ bool Attachment::has_lost_agent() const {
 
 std::string Attachment::describe(ShardId shard) const {
   const RankEntry& entry = memory_->entry(owner_of(shard));
-  const NodeId primary = is_pinned(shard) ? entry.home : entry.primary.load();
+  const NodeId primary = is_unmirrored(shard) ? entry.home : entry.primary.load();
   std::string where = "on node " + std::to_string(raw(primary == kNoNode ? entry.home : primary));
-  if (const Nameplate& agent = memory_->header().nameplate; Clock::now() - agent.heartbeat.load() > agent.lease / 4)
+  if (const AgentInfo& agent = memory_->header().agent; Clock::now() - agent.heartbeat.load() > agent.lease / 4)
     where += "; this rank's own agent, on node " + std::to_string(raw(memory_->shape().node)) + ", is silent";
   return "rank " + std::to_string(raw(owner_of(shard))) + " (" + where + ")";
 }

@@ -24,7 +24,7 @@ class Attachment {
   int memory_file() const { return descriptors_[0].get(); }
   Rank rank() const { return rank_; }
   std::uint32_t ranks() const { return memory_->shape().ranks; }
-  std::uint32_t seat() const { return seat_; }
+  std::uint32_t local_rank() const { return local_rank_; }
 
   std::uint32_t channel_of(ShardId shard) const { return lane_of(shard, memory_->header().lanes); }
   void submit(Op& op, std::uint32_t channel) const;
@@ -37,7 +37,7 @@ class Attachment {
   bool is_expelled() const { return memory_->header().expelled.load(std::memory_order_relaxed); }
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
-  bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_pinned(shard)]; }
+  bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_unmirrored(shard)]; }
 
   // "rank 5 (on node 1)", and whether this node's agent has stopped, which makes every target seem silent.
   std::string describe(ShardId shard) const;
@@ -45,7 +45,7 @@ class Attachment {
  private:
   Settings settings_;
   Rank rank_;
-  std::uint32_t seat_ = 0;
+  std::uint32_t local_rank_ = 0;
   Fd socket_;
   std::vector<Fd> descriptors_;  // As Welcome lists them.
   std::optional<Window> window_;

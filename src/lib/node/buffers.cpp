@@ -14,7 +14,7 @@ void* map_private(void* at, std::size_t bytes) {
 }  // namespace
 
 Buffers::Buffers(const Attachment& attachment)
-    : place_(attachment.memory().buffers(attachment.seat())),
+    : place_(attachment.memory().buffers(attachment.local_rank())),
       bytes_(attachment.memory().shape().buffer_bytes),
       window_(attachment.memory_file(), raw(place_), bytes_, AddressRange::Access::write),
       free_(0, bytes_) {}

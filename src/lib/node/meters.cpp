@@ -17,58 +17,58 @@ constexpr std::uint64_t kWidestGap = 512;
 // A call that is made again this soon after it timed out continues the same wait.
 constexpr Duration kRetriedWithin = 1s;
 
-std::mutex desks_mutex;
+std::mutex stats_mutex;
 const NodeMemory* node_memory;  // These two are null outside a job.
-Logbook* logbook;
-std::bitset<Logbook::kDesks> taken;
+RankStats* rank_stats;
+std::bitset<RankStats::kThreads> taken;
 
 // What a thread needs only when it samples or sleeps. At its end, its desk goes to the next thread, counts and all.
 struct ThreadState {
-  const Logbook* book = nullptr;
-  std::uint32_t desk = 0;
+  const RankStats* book = nullptr;
+  std::uint32_t thread_stats = 0;
   Instant sampled[kCallKinds];
   Instant timed_out_at, timed_out_since;
 
   ~ThreadState() {
-    const std::lock_guard lock(desks_mutex);
-    if (book == logbook) taken.reset(desk);
+    const std::lock_guard lock(stats_mutex);
+    if (book == rank_stats) taken.reset(thread_stats);
   }
 };
 thread_local ThreadState this_thread;
 
 }  // namespace
 
-Meters::Meters(const NodeMemory& memory, std::uint32_t seat) {
-  const std::lock_guard lock(desks_mutex);
+Meters::Meters(const NodeMemory& memory, std::uint32_t local_rank) {
+  const std::lock_guard lock(stats_mutex);
   node_memory = &memory;
-  logbook = &memory.logbook(seat);
-  logbook->pid = getpid();
+  rank_stats = &memory.rank_stats(local_rank);
+  rank_stats->pid = getpid();
   taken.reset();
   ++generation_;
 }
 
 Meters::~Meters() {
-  const std::lock_guard lock(desks_mutex);
+  const std::lock_guard lock(stats_mutex);
   node_memory = nullptr;
-  logbook = nullptr;
+  rank_stats = nullptr;
 }
 
-Desk& Meters::take_desk() {
-  const std::lock_guard lock(desks_mutex);
+ThreadStats& Meters::take_thread_stats() {
+  const std::lock_guard lock(stats_mutex);
   std::uint32_t index = 0;
-  while (index < Logbook::kDesks - 1 && taken[index]) ++index;
+  while (index < RankStats::kThreads - 1 && taken[index]) ++index;
   taken.set(index);
-  logbook->desks_used = std::max(logbook->desks_used.load(), index + 1);
-  this_thread.book = logbook;
-  this_thread.desk = index;
+  rank_stats->threads_used = std::max(rank_stats->threads_used.load(), index + 1);
+  this_thread.book = rank_stats;
+  this_thread.thread_stats = index;
   thread_.generation = generation_;
-  return *(thread_.desk = &logbook->desks[index]);
+  return *(thread_.thread_stats = &rank_stats->threads[index]);
 }
 
 // ---- Waits ----
 
 Wait& Meters::begin_wait(ShardId shard) {
-  Wait& wait = desk().wait;
+  Wait& wait = thread_stats().wait;
   const bool same_shard = wait.shard.load(relaxed) == shard;
   wait.shard.store(shard, relaxed);
   if (std::exchange(thread_.waiting, true)) return wait;
@@ -81,7 +81,7 @@ Wait& Meters::begin_wait(ShardId shard) {
 }
 
 void Meters::end_wait(Status status) {
-  Wait& wait = thread_.desk->wait;
+  Wait& wait = thread_.thread_stats->wait;
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNREACHABLE) {
     this_thread.timed_out_at = Clock::now();
     this_thread.timed_out_since = wait.since.load(relaxed);
@@ -110,13 +110,13 @@ void Meters::sleeping_on_mutex(ShardId shard, Rank holder) {
 
 Instant Metered::begin_sample(CallKind kind, const ferry_address* address) {
   if (address == nullptr) return Clock::now();
-  Desk& desk = Meters::desk();
-  Touch& touch = desk.touches[desk.touches_made.get() % Desk::kTouches];
-  desk.touches_made += 1;
+  ThreadStats& thread_stats = Meters::thread_stats();
+  Touch& touch = thread_stats.touches[thread_stats.touches_made.get() % ThreadStats::kTouches];
+  thread_stats.touches_made += 1;
   touch.segment.store(SegmentId{address->segment.id}, relaxed);
   touch.offset.store(address->offset, relaxed);
   touch.rank.store(Rank(address->rank), relaxed);
-  touch.weight.store(desk.calls[raw(kind)].gap.get() + 1, relaxed);
+  touch.weight.store(thread_stats.calls[raw(kind)].gap.get() + 1, relaxed);
   touch.kind.store(kind, relaxed);
   const Instant now = Clock::now();
   touch.when.store(now, relaxed);
@@ -126,10 +126,10 @@ Instant Metered::begin_sample(CallKind kind, const ferry_address* address) {
 // The next gap is drawn at random, so that sampling cannot fall into step with a loop of the program's.
 void Metered::end_sample(CallKind kind, Instant began) {
   const Instant now = Clock::now();
-  Desk& desk = Meters::desk();
-  Desk::Calls& calls = desk.calls[raw(kind)];
+  ThreadStats& thread_stats = Meters::thread_stats();
+  ThreadStats::Calls& calls = thread_stats.calls[raw(kind)];
   const std::uint64_t weight = calls.gap.get() + 1;
-  desk.latency[raw(kind)].add(now - began, weight);
+  thread_stats.latency[raw(kind)].add(now - began, weight);
   const Duration elapsed = std::max(now - std::exchange(this_thread.sampled[raw(kind)], now), Duration(1));
   const std::uint64_t usual = std::min<std::uint64_t>(weight * kSampleEvery / elapsed, kWidestGap);
   calls.gap.set(usual / 2 + scramble(now.time_since_epoch().count()) % (usual + 1));

@@ -7,10 +7,10 @@
 
 namespace ferry {
 
-// While it lives, this process's threads write into the logbook of its seat. There is one at a time.
+// While it lives, this process's threads write into the logbook of its local rank. There is one at a time.
 class Meters {
  public:
-  Meters(const NodeMemory& memory, std::uint32_t seat);
+  Meters(const NodeMemory& memory, std::uint32_t local_rank);
   Meters(const Meters&) = delete;
   ~Meters();
 
@@ -29,14 +29,16 @@ class Meters {
  private:
   friend class Metered;
   struct Thread {
-    Desk* desk;
+    ThreadStats* thread_stats;
     std::uint64_t generation;  // The desk is good while this is the current one.
     const char* call;
     bool waiting;
   };
 
-  static Desk& desk() { return thread_.generation == generation_ ? *thread_.desk : take_desk(); }
-  [[gnu::cold]] static Desk& take_desk();
+  static ThreadStats& thread_stats() {
+    return thread_.generation == generation_ ? *thread_.thread_stats : take_thread_stats();
+  }
+  [[gnu::cold]] static ThreadStats& take_thread_stats();
   static Wait& begin_wait(ShardId shard);
   static void end_wait(Status status);
 
@@ -49,7 +51,7 @@ class Meters {
 class Metered {
  public:
   explicit Metered(CallKind kind, const ferry_address* address = nullptr, std::uint64_t bytes = 0) : kind_(kind) {
-    Desk::Calls& calls = Meters::desk().calls[raw(kind)];
+    ThreadStats::Calls& calls = Meters::thread_stats().calls[raw(kind)];
     const std::uint64_t count = calls.count.get() + 1;
     calls.count.set(count);
     calls.bytes += bytes;

@@ -25,15 +25,15 @@ void deduct(Map& map, Key key, std::size_t weight) {
 
 }  // namespace
 
-OpPool::OpPool(const NodeMemory& memory, std::uint32_t seat)
+OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
     : memory_(memory),
-      ops_(memory.ops(seat)),
-      staging_(memory.at(memory.staging(seat))),
-      lendable_(memory.seat(seat).first_staging_page),
+      ops_(memory.ops(local_rank)),
+      staging_(memory.at(memory.staging(local_rank))),
+      lendable_(memory.local_rank(local_rank).first_staging_page),
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
       free_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
-      least_weight_(round_up(free_weight_, memory.shape().ops_per_seat) / memory.shape().ops_per_seat) {
-  for (std::uint32_t index = memory.shape().ops_per_seat; index-- > 0;) free_ops_.push_back(index);
+      least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank) {
+  for (std::uint32_t index = memory.shape().ops_per_rank; index-- > 0;) free_ops_.push_back(index);
 }
 
 // Lending from a huge page is cheaper, but only a rank that moves bulk data should pay for one. Pages can be gathered

@@ -23,7 +23,7 @@ struct OpSlot {
 
 class OpPool {
  public:
-  OpPool(const NodeMemory& memory, std::uint32_t seat);
+  OpPool(const NodeMemory& memory, std::uint32_t local_rank);
 
   // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.
   std::optional<OpSlot> take(ShardId shard, std::size_t bytes);

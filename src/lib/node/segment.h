@@ -38,7 +38,7 @@ class PartialSums;
 
 struct Segment {
   std::atomic<SegmentId> id{};  // Set last.
-  bool pinned = false;
+  bool unmirrored = false;
   ferry_sums sums{};
   int quantum_exponent = 0;
   std::atomic<std::uint64_t> sealing{};       // 0 while it is unsealed, and never the same twice.

@@ -75,7 +75,7 @@ void Fold::list_blocks_of(std::uint32_t set) {
       if (keys[way].state != SlotKey::ready) continue;
       const Rank rank = Rank(keys[way].rank);
       Block& block = found[keys[way].address()];
-      block.home = {&segment_, shard_of(rank, segment_.pinned), segment_.sizes.of(rank)};
+      block.home = {&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
       block.offset = std::uint64_t{keys[way].block} * kBlockBytes;
       block.bytes = std::min(kBlockBytes, block.home.size - block.offset);
       block.parts.push_back({places[i], way, ferry_type(keys[way].type)});

@@ -35,9 +35,10 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     if (std::ranges::binary_search(some, attachment.rank())) hosts = some;
   }
   sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
-  const std::uint64_t seat = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
-  if (seat < std::min<std::uint64_t>(hosts.size(), sets) && !attachment.is_lost(shard_of(attachment.rank(), false)))
-    bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - seat) / hosts.size() * SetPlace::kBytes;
+  const std::uint64_t local_rank = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
+  if (local_rank < std::min<std::uint64_t>(hosts.size(), sets) &&
+      !attachment.is_lost(shard_of(attachment.rank(), false)))
+    bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
 }
 
 PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan, Segment& scratch)

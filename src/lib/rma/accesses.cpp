@@ -20,15 +20,15 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
 std::byte* Accesses::open_in_place(Access& access) {
   auto path = rma_.reader.path_for_access(access.target, access.offset + access.bytes);
   if (!path) return nullptr;
-  if (is_pinned(access.target.shard)) return path->base() + access.offset;  // Never replaced, and never mirrored.
+  if (is_unmirrored(access.target.shard)) return path->base() + access.offset;  // Never replaced, and never mirrored.
 
   const std::uint64_t mark =
-      raw(attachment_.memory().place_of(&path->gate())) | (access.mode == FERRY_WRITE ? Seat::kHoldForWriting : 0);
-  Seat& seat = attachment_.memory().seat(attachment_.seat());
-  for (Hold& hold : seat.holds) {
+      raw(attachment_.memory().place_of(&path->gate())) | (access.mode == FERRY_WRITE ? LocalRank::kHoldForWriting : 0);
+  LocalRank& local_rank = attachment_.memory().local_rank(attachment_.local_rank());
+  for (Hold& hold : local_rank.holds) {
     if (std::uint64_t unused = 0; !hold.compare_exchange_strong(unused, mark)) continue;
     // The hold comes first: either the lane sees it, or we see the gate closed.
-    seat.describe(hold, {access.segment, access.offset, access.offset + access.bytes});
+    local_rank.describe(hold, {access.segment, access.offset, access.offset + access.bytes});
     const StripeSet stripes = path->is_logged() ? stripes_of(access.segment, access.offset, access.bytes) : 0;
     if (path->begin_read(stripes, access.target.segment->sealing != 0) && path->may_trust(Clock::now)) {
       access.hold = &hold;
@@ -78,8 +78,8 @@ Status Accesses::end(void* pointer) {
 
 // Unmirrored memory never moves. Mirrored memory may, but the program can point into it only through an open access.
 bool Accesses::may_overlap(const Target& target, const Patch& patch) {
-  if (is_pinned(target.shard)) {
-    const DirectPath path(attachment_.memory(), target.shard, target.segment->id, 0, attachment_.seat());
+  if (is_unmirrored(target.shard)) {
+    const LocalPath path(attachment_.memory(), target.shard, target.segment->id, 0, attachment_.local_rank());
     return path && patch.may_overlap(path.base());
   }
   if (holds_.load(std::memory_order_relaxed) == 0) return false;

@@ -21,14 +21,14 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
   return refuse_if_timed_out(status, attachment_, target.shard);
 }
 
-std::optional<DirectPath> Reader::path_for_access(const Target& target, std::uint64_t reach) {
-  const DirectPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, reach);
+std::optional<LocalPath> Reader::path_for_access(const Target& target, std::uint64_t reach) {
+  const LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, reach);
   if (route_of_get(local_facts(target, path)) != GetRoute::shared_memory) return std::nullopt;
   return path;
 }
 
 // What decides between the routes that need no op. The lock is taken only where the answer can depend on it.
-GetFacts Reader::local_facts(const Target& target, const DirectPath& path) {
+GetFacts Reader::local_facts(const Target& target, const LocalPath& path) {
   GetFacts facts{.sealed = target.segment->sealing != 0,
                  .served_here = bool(path),
                  .behind_unapplied_write = may_have_unapplied_writes()};
@@ -40,7 +40,7 @@ GetFacts Reader::local_facts(const Target& target, const DirectPath& path) {
 }
 
 Status Reader::get_piece(const Target& target, const Piece& piece, RequestId& request) {
-  DirectPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
+  LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
   GetFacts facts = local_facts(target, path);
   facts.cacheable = piece.is_contiguous() || piece.lies_in_one(Cache::kLineBytes);
   const GetRoute route = route_of_get(facts);

@@ -24,7 +24,7 @@ class Reader {
   // If this returns false, `get` starts from the beginning.
   [[gnu::always_inline]] bool try_get(const Target& target, const Rows& rows) {
     const Piece piece(rows);
-    DirectPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
+    LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
     const GetFacts facts{.served_here = bool(path), .behind_unapplied_write = may_have_unapplied_writes()};
     if (route_of_get(facts) != GetRoute::shared_memory) return false;
     if (attachment_.is_lost(target.shard) || rows.may_overlap(path.base())) return false;
@@ -35,11 +35,11 @@ class Reader {
   Status get(const Target& target, const Patch& patch, RequestId* request);
 
   // The path to the target's first `reach` bytes, if a get of them would go through shared memory.
-  std::optional<DirectPath> path_for_access(const Target& target, std::uint64_t reach);
+  std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);
 
  private:
   bool may_have_unapplied_writes() const { return !backlog_.is_empty() || in_flight_.may_have_relayed_writes(); }
-  GetFacts local_facts(const Target& target, const DirectPath& path);
+  GetFacts local_facts(const Target& target, const LocalPath& path);
 
   // These open `request` when they first leave something in flight.
   Status get_piece(const Target& target, const Piece& piece, RequestId& request);

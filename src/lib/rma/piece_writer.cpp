@@ -25,7 +25,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
   if (const Status status = wait_for_other_shard(lock, write.shard)) return status;
-  DirectPath path = routes_.shared_memory.path_to(write.shard, action.segment, piece.reach());
+  LocalPath path = routes_.shared_memory.path_to(write.shard, action.segment, piece.reach());
   // Programs load unmirrored memory of their own node through pointers, right after writing to it. So such a write is
   // applied before this returns, even when the agent has to make it because a stalled rank holds its stripe.
   const bool at_once = path && !path.is_logged();
@@ -59,7 +59,7 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
                            RequestId& request) {
   Lock lock = in_flight_.lock();
   if (const Status status = wait_for_other_shard(lock, shard)) return status;
-  DirectPath path = routes_.shared_memory.path_to(shard, action.segment, action.offset + action.bytes);
+  LocalPath path = routes_.shared_memory.path_to(shard, action.segment, action.offset + action.bytes);
   if (needs_no_op(path, shard, action)) {
     lock.unlock();
     if (const auto status = routes_.shared_memory.atomic(path, shard, action, operands, old)) return *status;
@@ -80,7 +80,7 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
 // Writes to one target apply in the order issued. But a target has two shards, mirrored and unmirrored, and the agent
 // keeps order only within a shard. So a write to one waits until the earlier writes to the other are finished.
 Status PieceWriter::wait_for_other_shard(Lock& lock, ShardId shard) {
-  return wait_for_writes(lock, shard_of(owner_of(shard), !is_pinned(shard)));
+  return wait_for_writes(lock, shard_of(owner_of(shard), !is_unmirrored(shard)));
 }
 
 Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
@@ -92,7 +92,7 @@ Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
   return refuse_if_timed_out(status, attachment_, shard);
 }
 
-WriteRoute PieceWriter::route(const DirectPath& path, ShardId shard, const Action& action) {
+WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action) {
   if (!path) return route_of_write({.served_here = false});
   return route_of_write({
       .served_here = true,
@@ -104,7 +104,7 @@ WriteRoute PieceWriter::route(const DirectPath& path, ShardId shard, const Actio
 }
 
 // A logged write always needs an op, and finding one may take long. Its route is therefore asked for only afterwards.
-bool PieceWriter::needs_no_op(const DirectPath& path, ShardId shard, const Action& action) {
+bool PieceWriter::needs_no_op(const LocalPath& path, ShardId shard, const Action& action) {
   return !path.is_logged() && route(path, shard, action) == WriteRoute::shared_memory;
 }
 
@@ -112,7 +112,7 @@ void PieceWriter::send(PendingOp& pending, RequestId request) {
   const ShardId shard = pending.slot.shard;
   const Action& action = pending.op->action;
   const std::uint64_t reach = reach_of(action, {pending.buffer, action.payload_bytes()});
-  DirectPath path = routes_.shared_memory.path_to(shard, action.segment, reach);
+  LocalPath path = routes_.shared_memory.path_to(shard, action.segment, reach);
   const bool apply_here = route(path, shard, action) == WriteRoute::shared_memory_logged;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
   routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);

@@ -21,8 +21,8 @@ class PieceWriter {
   // These need InFlight's lock.
   Status wait_for_other_shard(Lock& lock, ShardId shard);
   Status wait_for_writes(Lock& lock, ShardId shard);
-  WriteRoute route(const DirectPath& path, ShardId shard, const Action& action);
-  bool needs_no_op(const DirectPath& path, ShardId shard, const Action& action);
+  WriteRoute route(const LocalPath& path, ShardId shard, const Action& action);
+  bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
   void send(PendingOp& pending, RequestId request);
 
   const Attachment& attachment_;

@@ -29,7 +29,7 @@ Write describe_accumulate(const Target& target, ferry_type type, const void* sca
 // ---- Writer ----
 
 Status Writer::admit(ShardId shard) {
-  if (!is_pinned(shard) && !has_written_mirrored_memory()) has_written_mirrored_memory_ = true;
+  if (!is_unmirrored(shard) && !has_written_mirrored_memory()) has_written_mirrored_memory_ = true;
   return backlog_.admit(shard);
 }
 

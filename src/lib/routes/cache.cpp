@@ -25,8 +25,8 @@ bool CacheRoute::get(const Target& target, const Piece& piece) {
     piece.copy_from(line, key.start);
   };
   const bool hit = cache_.read(key, copy) && Clock::now() < memory.header().member_until.load();
-  Seat& seat = memory.seat(attachment_.seat());
-  auto& counter = hit ? seat.cache_hits : seat.cache_misses;
+  LocalRank& local_rank = memory.local_rank(attachment_.local_rank());
+  auto& counter = hit ? local_rank.cache_hits : local_rank.cache_misses;
   counter.fetch_add(1, std::memory_order_relaxed);
   return hit;
 }

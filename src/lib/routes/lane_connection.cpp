@@ -41,8 +41,8 @@ void LaneConnection::hang_up() {
 
 bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   const std::size_t reply_bytes = sizeof(Message) + op.action.bytes;
-  if (awaited_bytes_ + reply_bytes > kGuestWindow) progress();
-  if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kGuestWindow) return false;
+  if (awaited_bytes_ + reply_bytes > kDirectGetWindow) progress();
+  if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
   Message get{.kind = Kind::get,

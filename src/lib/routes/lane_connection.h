@@ -52,7 +52,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
   Fd socket_;
   Decoder decoder_;
   std::deque<Get> gets_;           // Not answered yet.
-  std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kGuestWindow.
+  std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.
   std::uint64_t last_tag_ = 0;
   Instant heard_at_;
   // A thread sleeps on the socket. Others leave that alone, or it would sleep on after its reply has been taken.

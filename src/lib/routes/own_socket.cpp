@@ -10,7 +10,7 @@ constexpr std::size_t kMostRunBytes = 2 * KiB;  // So that a request fits into i
 // Every rank of another node may connect to each of an agent's lanes.
 bool fits_budget(const Attachment& attachment) {
   const NodeHeader& header = attachment.memory().header();
-  const std::uint64_t connections = std::uint64_t{header.shape.ranks - header.shape.seats} * header.lanes;
+  const std::uint64_t connections = std::uint64_t{header.shape.ranks - header.shape.local_ranks} * header.lanes;
   return connections > 0 && connections <= attachment.settings().direct_gets;
 }
 
@@ -32,8 +32,8 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   Op& op = *pending.op;
   // These two may be stale, or of different views. The lane then refuses the get, and it goes to the agent.
   const RankEntry& entry = attachment_.memory().entry(owner_of(op.shard));
-  const NodeId node = is_pinned(op.shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
-  const std::uint32_t epoch = entry.epoch[is_pinned(op.shard)].load(std::memory_order_relaxed);
+  const NodeId node = is_unmirrored(op.shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
+  const std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
   if (node == kNoNode || node == attachment_.memory().shape().node) return false;
 
   LaneConnection& connection = connection_to(node, attachment_.channel_of(op.shard));

@@ -21,7 +21,7 @@ bool add_row(const Write& write, std::byte* to, const std::byte* from, std::size
 
 }  // namespace
 
-std::optional<Status> SharedMemoryRoute::get(DirectPath& path, const Target& target, const Piece& piece) const {
+std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& target, const Piece& piece) const {
   const Segment& segment = *target.segment;
   if (try_get(path, segment, piece)) return FERRY_OK;
   // With a log, only the agent knows when the bytes are durable. Without, they need only be found at rest.
@@ -37,7 +37,7 @@ std::optional<Status> SharedMemoryRoute::get(DirectPath& path, const Target& tar
   return FERRY_OK;
 }
 
-std::optional<Status> SharedMemoryRoute::write(DirectPath& path, const Write& write, const Piece& piece) const {
+std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& write, const Piece& piece) const {
   const SegmentId segment = write.model.segment;
   const ByteRange range = piece.range(segment);
   bool locked;
@@ -62,7 +62,7 @@ std::optional<Status> SharedMemoryRoute::write(DirectPath& path, const Write& wr
   return FERRY_OK;
 }
 
-std::optional<Status> SharedMemoryRoute::atomic(DirectPath& path, ShardId shard, const Action& action,
+std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, const Action& action,
                                                 AtomicOperands operands, std::int64_t* old) const {
   const ByteRange range = range_of(action, {});
   bool locked;
@@ -76,7 +76,7 @@ std::optional<Status> SharedMemoryRoute::atomic(DirectPath& path, ShardId shard,
 }
 
 // This does not wait for stripes, since the agent can do that while the rank goes on.
-bool SharedMemoryRoute::write_logged(DirectPath& path, PendingOp& pending, RequestId request) const {
+bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, RequestId request) const {
   Op& op = *pending.op;
   const Action action = op.action;
   const Bytes payload(pending.buffer, action.payload_bytes());

@@ -18,12 +18,12 @@ class SharedMemoryRoute {
       : attachment_(attachment), in_flight_(in_flight) {}
 
   // Empty unless this node serves the shard.
-  DirectPath path_to(ShardId shard, SegmentId segment, std::uint64_t reach) const {
-    return DirectPath(attachment_.memory(), shard, segment, reach, attachment_.seat());
+  LocalPath path_to(ShardId shard, SegmentId segment, std::uint64_t reach) const {
+    return LocalPath(attachment_.memory(), shard, segment, reach, attachment_.local_rank());
   }
 
   // One attempt, without any lock. If it fails, the caller's rows may hold anything.
-  static bool try_get(DirectPath& path, const Segment& segment, const Piece& piece) {
+  static bool try_get(LocalPath& path, const Segment& segment, const Piece& piece) {
     if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
     const sanitizer::OptimisticReads optimistic;
     piece.copy_from(path.base(), 0);
@@ -32,13 +32,13 @@ class SharedMemoryRoute {
 
   // These three may wait for stripes, so InFlight's lock must not be held. The writes are for a shard without a log:
   // they need no op, and are complete when they return.
-  std::optional<Status> get(DirectPath& path, const Target& target, const Piece& piece) const;
-  std::optional<Status> write(DirectPath& path, const Write& write, const Piece& piece) const;
-  std::optional<Status> atomic(DirectPath& path, ShardId shard, const Action& action, AtomicOperands operands,
+  std::optional<Status> get(LocalPath& path, const Target& target, const Piece& piece) const;
+  std::optional<Status> write(LocalPath& path, const Write& write, const Piece& piece) const;
+  std::optional<Status> atomic(LocalPath& path, ShardId shard, const Action& action, AtomicOperands operands,
                                std::int64_t* old) const;
 
   // Applies a reserved and filled op, puts it into the shard's log, and tracks it. The lock must be held.
-  bool write_logged(DirectPath& path, PendingOp& pending, RequestId request) const;
+  bool write_logged(LocalPath& path, PendingOp& pending, RequestId request) const;
 
  private:
   const Attachment& attachment_;

@@ -11,7 +11,7 @@
 namespace ferry {
 
 // For about as long as a holder that is running needs. A lane that is waiting goes first.
-inline bool try_lock_briefly(DirectPath& path, StripeSet stripes) {
+inline bool try_lock_briefly(LocalPath& path, StripeSet stripes) {
   const auto attempt = [&] {
     return (path.gate().wanted.load(std::memory_order_relaxed) & stripes) == 0 && path.try_lock(stripes);
   };
@@ -24,7 +24,7 @@ inline bool try_lock_briefly(DirectPath& path, StripeSet stripes) {
 // Until the timeout, if a holder has claimed bytes of `range`. After a while even a waiting lane is passed, since it
 // may have been stopped. If a stalled holder only shares a stripe, this succeeds with `locked` false: the agent can
 // pass it.
-inline Status lock_or_wait(const Attachment& attachment, DirectPath& path, ShardId shard, StripeSet stripes,
+inline Status lock_or_wait(const Attachment& attachment, LocalPath& path, ShardId shard, StripeSet stripes,
                            const ByteRange& range, bool& locked) {
   locked = false;
   Timeout timeout = Timeout::usual(attachment);

@@ -74,7 +74,7 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& claimed) {
 }
 
 void Heap::release(Place place, std::uint64_t bytes) {
-  release_books(place, bytes);
+  release_metadata(place, bytes);
   const std::lock_guard lock(mutex_);
   allowance_ += round_up(bytes, kPageBytes);
 }
@@ -99,7 +99,7 @@ void Heap::give_back(Room& claimed) {
 
 Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory(), promised_)}; }
 
-Place Heap::allocate_books(std::uint64_t bytes) {
+Place Heap::allocate_metadata(std::uint64_t bytes) {
   const Place place = take(round_up(bytes, kPageBytes));
   if (place != Place{}) return place;
   // Without a ulimit, the heap is far larger than all that segments and books can take.
@@ -108,35 +108,35 @@ Place Heap::allocate_books(std::uint64_t bytes) {
   std::_Exit(1);
 }
 
-void Heap::release_books(Place place, std::uint64_t bytes) {
+void Heap::release_metadata(Place place, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  litter_.push_back({raw(place), round_up(bytes, kPageBytes)});
+  garbage_.push_back({raw(place), round_up(bytes, kPageBytes)});
   unswept_ += round_up(bytes, kPageBytes);
-  littered_ = true;
+  has_garbage_ = true;
 }
 
 bool Heap::sweep() {
-  if (!littered_.load(std::memory_order_relaxed)) return false;
+  if (!has_garbage_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
-  if (litter_.empty()) return false;
-  Block& block = litter_.back();
+  if (garbage_.empty()) return false;
+  Block& block = garbage_.back();
   const Block part{block.start, std::min(block.bytes, kSweepBytes)};
   block = {block.start + part.bytes, block.bytes - part.bytes};
-  if (block.bytes == 0) litter_.pop_back();
-  littered_ = !litter_.empty();
+  if (block.bytes == 0) garbage_.pop_back();
+  has_garbage_ = !garbage_.empty();
   lock.unlock();
   discard_pages(memory_.at(Place{part.start}), part.bytes);
   lock.lock();
   free_.give(part.start, part.bytes);
   unswept_ -= part.bytes;
-  return littered_;
+  return has_garbage_;
 }
 
 Gate& Heap::allocate_gate() {
   std::unique_lock lock(mutex_);
   if (spare_gates_.empty()) {
     lock.unlock();
-    return *memory_.at<Gate>(allocate_books(sizeof(Gate)));
+    return *memory_.at<Gate>(allocate_metadata(sizeof(Gate)));
   }
   Gate& gate = *spare_gates_.back();
   spare_gates_.pop_back();

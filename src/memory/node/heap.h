@@ -34,8 +34,8 @@ class Heap {
   Room room() const;  // What nobody has claimed. It asks the kernel.
 
   // The same for the agent's own small tables, which do not count against the limit and cannot be refused.
-  Place allocate_books(std::uint64_t bytes);
-  void release_books(Place place, std::uint64_t bytes);
+  Place allocate_metadata(std::uint64_t bytes);
+  void release_metadata(Place place, std::uint64_t bytes);
 
   // Giving gigabytes back takes the kernel seconds, so it is done in steps. Returns whether more is left.
   bool sweep();
@@ -55,11 +55,11 @@ class Heap {
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
   std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all claims.
-  std::atomic<bool> littered_ = false;
+  std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;
   Counter& allowance_;
-  std::vector<Block> litter_;
+  std::vector<Block> garbage_;
   std::uint64_t unswept_ = 0;  // Bytes of litter, with the parts that are being swept.
   std::vector<Gate*> spare_gates_;
 };

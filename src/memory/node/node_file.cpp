@@ -42,27 +42,28 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   const std::uint64_t room = round_down(std::min(by_addresses, by_file_size), kHugePageBytes);
   const std::uint32_t tightest = by_addresses < by_file_size ? kAddressSpace : kFileSize;
   const std::uint64_t wanted = settings.memory == Size{} ? installed_memory() : raw(settings.memory);
-  const std::uint32_t seats = layout.ranks_on(node).size();
+  const std::uint32_t local_ranks = layout.ranks_on(node).size();
 
   // Buffers and the cache only save time, so where room is short each kind gets a sixteenth of it.
   const std::uint64_t share = room / 16;
-  // A seat's bounce buffers take whole huge pages, and one more that is lent from.
-  const std::uint64_t staging_pages = share / seats / kHugePageBytes;
+  // A local rank's bounce buffers take whole huge pages, and one more that is lent from.
+  const std::uint64_t staging_pages = share / local_ranks / kHugePageBytes;
   const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : MiB;
   NodeShape shape{.node = node,
                   .ranks = layout.ranks(),
                   .nodes = layout.nodes(),
-                  .seats = seats,
-                  .ops_per_seat = 1024,
+                  .local_ranks = local_ranks,
+                  .ops_per_rank = 1024,
                   .staging_bytes = round_up(std::min(raw(settings.staging), most_staging), kMaxPayload),
-                  .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / seats), kHugePageBytes),
+                  .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / local_ranks), kHugePageBytes),
                   .cache_bytes = std::min({raw(settings.cache), wanted / 8, share})};
   const std::uint64_t before_heap = NodeMemory::bytes_needed(shape);
   if (before_heap >= room) throw too_small(tightest);
   shape.heap_bytes = std::min(2 * wanted + 4 * GiB, room - before_heap);  // With room for gaps, if it can be had.
 
-  // Gates, tables and spools share the heap with the segments, and cannot be refused.
-  const std::uint64_t books = 4 * MiB + seats * MiB + std::min<std::uint64_t>(shape.heap_bytes / 8, seats * 64 * MiB);
+  // Gates, tables and receive pools share the heap with the segments, and cannot be refused.
+  const std::uint64_t books =
+      4 * MiB + local_ranks * MiB + std::min<std::uint64_t>(shape.heap_bytes / 8, local_ranks * 64 * MiB);
   if (books >= shape.heap_bytes) throw too_small(tightest);
   const std::uint64_t limit = std::min(wanted, shape.heap_bytes - books);
   if (shape.heap_bytes < 2 * wanted) shape.cramped_by = tightest;

@@ -13,11 +13,11 @@ NodeMemory::Regions::Regions(const NodeShape& shape) {
   };
   ranks = next(shape.ranks * sizeof(RankEntry), 64);
   nodes = next(shape.nodes * sizeof(NodeEntry), 64);
-  seats = next(shape.seats * sizeof(Seat), 64);
-  logbooks = next(shape.seats * sizeof(Logbook), kPageBytes);
-  ops = next(std::uint64_t{shape.seats} * shape.ops_per_seat * sizeof(Op), kPageBytes);
-  staging = next(shape.seats * staging_stride(shape), kHugePageBytes);
-  buffers = next(shape.seats * shape.buffer_bytes, kHugePageBytes);
+  local_ranks = next(shape.local_ranks * sizeof(LocalRank), 64);
+  rank_stats = next(shape.local_ranks * sizeof(RankStats), kPageBytes);
+  ops = next(std::uint64_t{shape.local_ranks} * shape.ops_per_rank * sizeof(Op), kPageBytes);
+  staging = next(shape.local_ranks * staging_stride(shape), kHugePageBytes);
+  buffers = next(shape.local_ranks * shape.buffer_bytes, kHugePageBytes);
   cache = next(shape.cache_bytes, kHugePageBytes);
   heap = next(shape.heap_bytes, kHugePageBytes);
 }
@@ -38,7 +38,7 @@ NodeMemory NodeMemory::open(Window& window) {
 
 Op* NodeMemory::checked_op(Place place) const {
   const std::uint64_t offset = raw(place) - regions_.ops;
-  const bool valid = offset % sizeof(Op) == 0 && offset / sizeof(Op) < shape().seats * shape().ops_per_seat;
+  const bool valid = offset % sizeof(Op) == 0 && offset / sizeof(Op) < shape().local_ranks * shape().ops_per_rank;
   return valid ? at<Op>(place) : nullptr;
 }
 
@@ -50,15 +50,15 @@ MutableBytes NodeMemory::checked_bytes(Place place, std::size_t bytes) const {
 LendablePage* NodeMemory::lendable_page_of(Bytes bounce_buffer) const {
   const std::uint64_t offset = raw(place_of(bounce_buffer.data())) - regions_.staging;
   const std::uint64_t stride = staging_stride(shape());
-  if (offset / stride >= shape().seats || offset % stride + bounce_buffer.size() > kHugePageBytes) return nullptr;
-  return &seat(offset / stride).first_staging_page;
+  if (offset / stride >= shape().local_ranks || offset % stride + bounce_buffer.size() > kHugePageBytes) return nullptr;
+  return &local_rank(offset / stride).first_staging_page;
 }
 
 Op* NodeMemory::reverse(Place newest) const {
   if (newest == Place{}) return nullptr;
   sanitizer::take_from_rank();
   Op* oldest = nullptr;
-  std::size_t budget = shape().seats * shape().ops_per_seat;  // A damaged chain may be a cycle.
+  std::size_t budget = shape().local_ranks * shape().ops_per_rank;  // A damaged chain may be a cycle.
   for (Op* op; budget-- > 0 && (op = checked_op(newest)) != nullptr; oldest = op)
     newest = std::exchange(op->next, oldest ? place_of(oldest) : Place{});
   return oldest;

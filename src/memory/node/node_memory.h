@@ -1,6 +1,7 @@
 // Everything that the processes of one node share: one sparse file, of which each maps the parts that it uses.
 //
-//   header | tables by rank and by node | seats | logbooks | ops | bounce buffers | registered buffers | cache | heap
+//   header | tables by rank and by node | local ranks | logbooks | ops | bounce buffers | registered buffers | cache |
+//   heap
 //
 // Tables exist once per node. All of it starts as zeros, which is a valid state of every structure here.
 #pragma once
@@ -35,7 +36,7 @@ struct LoggedWrite {
 };
 
 // What the agent must know about one local rank, even after its death.
-struct alignas(64) Seat {
+struct alignas(64) LocalRank {
   static constexpr std::uint32_t kHolds = 64;
   static constexpr std::uint64_t kHoldForWriting = 1;
 
@@ -44,8 +45,8 @@ struct alignas(64) Seat {
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint64_t> cache_hits, cache_misses;
-  Exposure exposure[2];                      // Indexed by is_pinned. For observers.
-  std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open direct accesses, plus kHoldForWriting.
+  Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
+  std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open in-place accesses, plus kHoldForWriting.
   SharedRange held_ranges[kHolds];           // The bytes of each of those accesses.
   LoggedWrite logged_write;                  // A rank makes one at a time.
 
@@ -61,9 +62,9 @@ struct RankEntry {
   NodeId home;
   std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
   std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
-  std::atomic<std::uint8_t> phase;       // A Phase, for observers.
+  std::atomic<std::uint8_t> state;       // A Phase, for observers.
   std::atomic<bool> unprotected;         // That shard was last served with no mirror, in a job of several nodes.
-  std::atomic<bool> lost[2];             // These three are indexed by is_pinned.
+  std::atomic<bool> lost[2];             // These three are indexed by is_unmirrored.
   std::atomic<std::uint32_t> epoch[2];
   std::atomic<Place> gate[2];
   std::atomic<std::uint64_t> copy_bytes;  // The room that this node's whole copy of the mirrored shard takes.
@@ -83,8 +84,8 @@ struct NodeEntry {
 
 struct NodeShape {
   NodeId node;
-  std::uint32_t ranks, nodes, seats, ops_per_seat;
-  std::uint64_t staging_bytes, buffer_bytes;  // For each seat.
+  std::uint32_t ranks, nodes, local_ranks, ops_per_rank;
+  std::uint64_t staging_bytes, buffer_bytes;  // For each local rank.
   std::uint64_t cache_bytes, heap_bytes;
   std::uint32_t cramped_by = 0;  // The Ulimit that made the heap smaller than usual, if any.
 };
@@ -92,14 +93,14 @@ struct NodeShape {
 struct NodeHeader {
   static constexpr std::uint32_t kConductor = kMaxLanes;  // The inbox for collectives.
 
-  Nameplate nameplate;
+  AgentInfo agent;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
   std::uint32_t ample_cores;  // The machine's cores, if the job has one for each of its ranks and lanes there. Else 0.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
   std::atomic<bool> unprotected;         // Some RankEntry says so.
-  std::atomic<std::uint32_t> exits;      // Seats that have `exited` set.
+  std::atomic<std::uint32_t> exits;      // LocalRanks that have `exited` set.
   std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
   std::atomic<Instant> member_until;     // Until then, no collective will complete without this node.
   std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
@@ -118,8 +119,9 @@ struct NodeHeader {
 class NodeMemory {
  public:
   // Differs between builds that cannot read each other's memory.
-  static constexpr std::uint64_t kLayout = scramble(
-      kProtocolVersion + scramble(sizeof(NodeHeader) + scramble(sizeof(Seat) + sizeof(Desk) * sizeof(RankEntry))));
+  static constexpr std::uint64_t kLayout =
+      scramble(kProtocolVersion +
+               scramble(sizeof(NodeHeader) + scramble(sizeof(LocalRank) + sizeof(ThreadStats) * sizeof(RankEntry))));
 
   static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
   // The part up to the bounce buffers, which every process maps, and the part that includes them.
@@ -159,18 +161,26 @@ class NodeMemory {
   const NodeShape& shape() const { return header().shape; }
   RankEntry& entry(Rank rank) const { return at<RankEntry>(Place{regions_.ranks})[raw(rank)]; }
   NodeEntry& entry(NodeId node) const { return at<NodeEntry>(Place{regions_.nodes})[raw(node)]; }
-  Seat& seat(std::uint32_t seat) const { return at<Seat>(Place{regions_.seats})[seat]; }
-  Logbook& logbook(std::uint32_t seat) const { return at<Logbook>(Place{regions_.logbooks})[seat]; }
-  Op* ops(std::uint32_t seat) const { return at<Op>(Place{regions_.ops}) + std::size_t{seat} * shape().ops_per_seat; }
+  LocalRank& local_rank(std::uint32_t local_rank) const {
+    return at<LocalRank>(Place{regions_.local_ranks})[local_rank];
+  }
+  RankStats& rank_stats(std::uint32_t local_rank) const {
+    return at<RankStats>(Place{regions_.rank_stats})[local_rank];
+  }
+  Op* ops(std::uint32_t local_rank) const {
+    return at<Op>(Place{regions_.ops}) + std::size_t{local_rank} * shape().ops_per_rank;
+  }
   // Bounce buffers: one LendablePage, and then `staging_bytes` that are never lent, to use while it is forfeited.
-  Place staging(std::uint32_t seat) const { return Place{regions_.staging + seat * staging_stride(shape())}; }
+  Place staging(std::uint32_t local_rank) const {
+    return Place{regions_.staging + local_rank * staging_stride(shape())};
+  }
   LendablePage* lendable_page_of(Bytes bounce_buffer) const;  // Null unless it lies within one.
-  Place buffers(std::uint32_t seat) const { return Place{regions_.buffers + seat * shape().buffer_bytes}; }
+  Place buffers(std::uint32_t local_rank) const { return Place{regions_.buffers + local_rank * shape().buffer_bytes}; }
   Place cache() const { return Place{regions_.cache}; }
   Place heap() const { return Place{regions_.heap}; }
 
-  std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_pinned(shard)]; }
-  std::uint32_t seat_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_seat; }
+  std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_unmirrored(shard)]; }
+  std::uint32_t local_rank_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_rank; }
 
   // The agent follows no place that a rank gave it without these. They return null or nothing for a bad one.
   Op* checked_op(Place place) const;
@@ -193,7 +203,7 @@ class NodeMemory {
 
   struct Regions {
     explicit Regions(const NodeShape& shape);
-    std::uint64_t ranks, nodes, seats, logbooks, ops, staging, buffers, cache, heap;
+    std::uint64_t ranks, nodes, local_ranks, rank_stats, ops, staging, buffers, cache, heap;
   };
   Op* reverse(Place newest) const;
 

@@ -10,7 +10,7 @@ constexpr std::size_t kBusyFrom = 8 * kHugePageBytes;
 
 }  // namespace
 
-std::optional<Spool::Buffer> Spool::take(std::size_t bytes) {
+std::optional<ReceivePool::Buffer> ReceivePool::take(std::size_t bytes) {
   Page* const found = page_with_room(round_up(bytes, kSizeStep));
   if (found == nullptr) return std::nullopt;
   Page& page = *found;
@@ -27,24 +27,24 @@ std::optional<Spool::Buffer> Spool::take(std::size_t bytes) {
   return buffer;
 }
 
-void Spool::give_back(Buffer buffer) {
+void ReceivePool::give_back(Buffer buffer) {
   Page& page = *buffer.page;
   page.free.push_back(buffer.start);
   --page.in_use;
   if (!page.forfeited || page.in_use > 0) return;
-  heap_.release_books(page.start, kHugePageBytes);  // The heap discards it whole before it hands it out again.
+  heap_.release_metadata(page.start, kHugePageBytes);  // The heap discards it whole before it hands it out again.
   pages_.remove_if([&](const Page& other) { return &other == &page; });
 }
 
-Spool::Page* Spool::page_with_room(std::size_t buffer_bytes) {
+ReceivePool::Page* ReceivePool::page_with_room(std::size_t buffer_bytes) {
   for (Page& page : pages_)
     if (page.buffer_bytes == buffer_bytes && !page.free.empty() && !page.forfeited) return &page;
 
   // A heap that a ulimit has made small needs its room, in one piece, for segments.
   if (memory_.shape().cramped_by != 0 && memory_.shape().heap_bytes < GiB) return nullptr;
-  const Place start = heap_.allocate_books(kHugePageBytes);
+  const Place start = heap_.allocate_metadata(kHugePageBytes);
   if (raw(start) % kHugePageBytes != 0) {  // A heap that is nearly full gives what it has.
-    heap_.release_books(start, kHugePageBytes);
+    heap_.release_metadata(start, kHugePageBytes);
     return nullptr;
   }
   Page& page = pages_.emplace_back();

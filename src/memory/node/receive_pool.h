@@ -11,7 +11,7 @@
 
 namespace ferry {
 
-class Spool {
+class ReceivePool {
  public:
   // Cut into buffers of one size.
   struct Page : LendablePage {
@@ -25,7 +25,7 @@ class Spool {
     Page* page;
   };
 
-  Spool(const NodeMemory& memory, Heap& heap) : memory_(memory), heap_(heap) {}
+  ReceivePool(const NodeMemory& memory, Heap& heap) : memory_(memory), heap_(heap) {}
 
   // Up to kMaxPayload. Nothing if the heap cannot spare an aligned huge page.
   std::optional<Buffer> take(std::size_t bytes);

@@ -19,7 +19,7 @@ struct Greeting {
 // A rank that is refused has its socket closed instead.
 struct Welcome {
   std::uint64_t memory_bytes;
-  std::uint64_t seat;
+  std::uint64_t local_rank;
 };
 
 // From a rank: it wants a connection of its own to this lane, for its gets.

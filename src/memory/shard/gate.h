@@ -12,9 +12,9 @@
 
 namespace ferry {
 
-// Who holds a stripe: nobody, the lane, or the rank in a seat of this node.
+// Who holds a stripe: nobody, the lane, or the rank in a local rank of this node.
 enum class Holder : std::uint32_t { nobody = 0, lane = UINT32_MAX };
-constexpr Holder holder_in(std::uint32_t seat) { return Holder{seat + 1}; }
+constexpr Holder holder_in(std::uint32_t local_rank) { return Holder{local_rank + 1}; }
 
 // A ByteRange that a rank publishes. The end is stored last and loaded first.
 struct SharedRange {

@@ -8,12 +8,12 @@
 
 namespace ferry {
 
-class DirectPath {
+class LocalPath {
  public:
   // Empty unless the gate is open, the segment reaches to `reach`, and this process can map it.
   // Otherwise the agent can still do the work.
-  DirectPath(const NodeMemory& memory, ShardId shard, SegmentId segment, std::uint64_t reach, std::uint32_t seat)
-      : memory_(memory), seat_(seat), me_(holder_in(seat)) {
+  LocalPath(const NodeMemory& memory, ShardId shard, SegmentId segment, std::uint64_t reach, std::uint32_t local_rank)
+      : memory_(memory), local_rank_(local_rank), me_(holder_in(local_rank)) {
     const Place place = memory.gate_of(shard).load(std::memory_order_acquire);
     if (place == Place{} || !memory.keep(place, sizeof(Gate))) return;
     gate_ = memory.at<Gate>(place);
@@ -75,7 +75,7 @@ class DirectPath {
   // `op` describes the write and joins the log; an atomic's result must be in it already. From then on the agent owns
   // the write: it completes it if this rank stalls, and replays it elsewhere if this copy is deposed.
   [[nodiscard]] bool begin_logged_write(Op& op) {
-    LoggedWrite& write = memory_.seat(seat_).logged_write;
+    LoggedWrite& write = memory_.local_rank(local_rank_).logged_write;
     const Bytes payload(memory_.at(op.payload), op.action.payload_bytes());
     if (op.action.verb != Verb::put) gather(op.action, payload, base_, write.before);
     op.ticket = advance_ticket();
@@ -106,7 +106,7 @@ class DirectPath {
  private:
   // No store of this rank moves across it, in either direction.
   std::uint64_t advance_ticket() {
-    std::atomic<std::uint64_t>& ticket = memory_.seat(seat_).logged_write.ticket;
+    std::atomic<std::uint64_t>& ticket = memory_.local_rank(local_rank_).logged_write.ticket;
     const std::uint64_t next = ticket.load(std::memory_order_relaxed) + 1;
     ticket.store(next, std::memory_order_release);
     std::atomic_thread_fence(std::memory_order_release);
@@ -114,7 +114,7 @@ class DirectPath {
   }
 
   const NodeMemory& memory_;
-  std::uint32_t seat_;
+  std::uint32_t local_rank_;
   Holder me_;
   Gate* gate_ = nullptr;
   std::byte* base_ = nullptr;

@@ -33,7 +33,7 @@ class Label {
 enum class Ailment : std::uint32_t { none, stuck_lane, no_descriptors, moves_no_data };
 
 // Written by the agent's main thread. It opens the node's memory, so that every version of ferry finds `layout`.
-struct Nameplate {
+struct AgentInfo {
   std::atomic<std::uint64_t> layout;  // NodeMemory::kLayout, once the rest is valid.
   Label<128> job;
   std::uint64_t fingerprint;  // Tells apart jobs of one name. It gives nothing away about their secrets.
@@ -73,7 +73,7 @@ struct Touch {
 };
 
 // What one thread of a rank writes.
-struct alignas(64) Desk {
+struct alignas(64) ThreadStats {
   static constexpr std::uint32_t kTouches = 128;
   struct Calls {
     Counter count, bytes;
@@ -88,19 +88,19 @@ struct alignas(64) Desk {
   Touch touches[kTouches];  // A ring.
 };
 
-// One for each seat. A desk costs memory only once a thread has used it.
+// One for each local rank. A desk costs memory only once a thread has used it.
 // A rank's part in the segments of one kind.
 struct Exposure {
   std::atomic<std::uint64_t> bytes;
   std::atomic<bool> ever;  // It has taken part in one, if only with no bytes.
 };
 
-struct Logbook {
-  static constexpr std::uint32_t kDesks = 64;  // Further threads share the last, and may lose each other's counts.
+struct RankStats {
+  static constexpr std::uint32_t kThreads = 64;  // Further threads share the last, and may lose each other's counts.
 
   std::atomic<std::int32_t> pid;  // 0 until the rank has joined.
-  std::atomic<std::uint32_t> desks_used;
-  Desk desks[kDesks];
+  std::atomic<std::uint32_t> threads_used;
+  ThreadStats threads[kThreads];
 };
 
 // How far the mirrors of one lane's shards are behind.
