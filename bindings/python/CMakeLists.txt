@@ -1,7 +1,8 @@
 # The package is plain Python, and finds libferry by a path relative to itself, so an installation can be moved.
 set(FERRY_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where the Python package goes, under the prefix")
 
-set(sources __init__.py _c.py errors.py job.py remote.py request.py segment.py values.py)
+set(sources __init__.py _c.py errors.py global_array.py job.py remote.py request.py segment.py selection.py survival.py
+  tiling.py)
 list(TRANSFORM sources PREPEND ferry/)
 foreach(source ${sources})
   configure_file(${source} ${PROJECT_BINARY_DIR}/python/${source} COPYONLY)

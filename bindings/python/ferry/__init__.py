@@ -10,8 +10,10 @@ Start the program with `ferry run --nodes N --ranks-per-node R -- python3 progra
 ferry.h says what each call guarantees.
 """
 
+from ._library import VERSION as __version__
 from .errors import (ArgumentError, BoundsError, Error, Expelled, Inexact, Lost, NoMemory, RanksFailed, StateError,
                      Timeout, Unprotected, Unreachable)
+from .global_array import GlobalArray, array, zeros
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)
 from .remote import RemoteArray

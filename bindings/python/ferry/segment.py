@@ -64,7 +64,7 @@ class Segment(NoValue):
             self.free()
 
 
-def _layout(shape, dtype):
+def layout(shape, dtype):
     shape = tuple(map(operator.index, shape if np.iterable(shape) else [shape]))
     dtype = np.dtype(dtype)
     if dtype.hasobject:
@@ -80,7 +80,7 @@ def alloc(shape, dtype=float, *, mirrored=True, sums="serial", quantum=0.0, grou
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    shape, dtype, nbytes = _layout(shape, dtype)
+    shape, dtype, nbytes = layout(shape, dtype)
     segment = Segment(shape, dtype)
     options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored,
                               _c.choice(sums, ("serial", "exact", "relaxed")), quantum)
@@ -92,7 +92,7 @@ def alloc(shape, dtype=float, *, mirrored=True, sums="serial", quantum=0.0, grou
 
 def buffer(shape, dtype=float):
     """A local array that the agent can reach, which saves a copy as the `out` of a get. It ends with the job."""
-    shape, dtype, nbytes = _layout(shape, dtype)
+    shape, dtype, nbytes = layout(shape, dtype)
     pointer = ctypes.c_void_p()
     check(lib.ferry_buffer_alloc(max(nbytes, 1), pointer))
     array = _c.array_at(pointer.value, shape, dtype)

@@ -1,0 +1,221 @@
+"""One N-dimensional array, tiled over the ranks."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import operator
+import zlib
+from typing import Any, Iterator, Optional, Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from . import _c, job, segment, survival
+from .selection import Selection
+from .tiling import Tiling, even_tile
+
+MAX_DIMENSIONS = _c.DIMENSIONS - 1
+WINDOW = 256  # Gets under way at a time.
+
+
+class GlobalArray:
+    """An array that any rank can read, assign and add to, wherever its elements are. Make one with zeros() or array().
+
+    `a[index]` reads a copy, as it does in h5py, and `a[index] = values` assigns. Both take NumPy's basic indices.
+    Other ranks see a write after the writer's next fence or collective. No call gives up on a silent node, and none
+    minds that ranks have failed: their tiles are still there. In a `with` block the array is freed at the end.
+    """
+
+    def __init__(self, memory: segment.Segment, tiling: Tiling, owners: Sequence[int]) -> None:
+        self._segment, self._tiling, self._owners = memory, tiling, owners
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._tiling.shape
+
+    @property
+    def tile(self) -> tuple[int, ...]:
+        """The shape of a tile. A read or a write costs one operation for each tile that it meets."""
+        return self._tiling.tile
+
+    @property
+    def dtype(self) -> np.dtype:
+        return self._segment.dtype
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError("an array without dimensions has no length")
+        return self.shape[0]
+
+    def __iter__(self) -> Iterator[Any]:
+        return (self[row] for row in range(len(self)))
+
+    def __repr__(self) -> str:
+        return f"<ferry.GlobalArray of {self.dtype} {self.shape} in tiles of {self.tile}>"
+
+    # ---- One rank's reads and writes ----
+
+    def __getitem__(self, index: Any) -> Any:
+        selection = Selection(index, self.shape)
+        block = np.empty(selection.block_shape, self.dtype)
+        under_way = []
+        for remote, part in self._pieces(selection):
+            under_way.append((survival.started(remote.get), part))
+            if len(under_way) == WINDOW:
+                _collect(under_way, block)
+        _collect(under_way, block)
+        result = selection.result_of(block)
+        has_ellipsis = index is ... or (isinstance(index, tuple) and any(item is ... for item in index))
+        return result if has_ellipsis else result[()]
+
+    def __setitem__(self, index: Any, values: ArrayLike) -> None:
+        selection = Selection(index, self.shape)
+        block = selection.block_of(np.asarray(values, self.dtype))
+        for remote, part in self._pieces(selection):
+            survival.finished(survival.started(remote.put, block[part]))
+
+    def accumulate(self, index: Any, values: ArrayLike, scale: Optional[complex] = None) -> None:
+        """Adds scale * values to a[index], exactly once. Unlike `a[index] += values`, it loses no other rank's sum."""
+        selection = Selection(index, self.shape)
+        block = selection.block_of(np.asarray(values).astype(self.dtype, casting="same_kind", copy=False))
+        for remote, part in self._pieces(selection):
+            survival.finished(survival.started(remote.accumulate, block[part], scale))
+
+    def __array__(self, dtype: Optional[DTypeLike] = None, copy: Optional[bool] = None) -> np.ndarray:
+        if copy is False:
+            raise ValueError("a global array cannot be read without a copy")
+        return np.asarray(self[...], dtype)
+
+    @contextlib.contextmanager
+    def local_tiles(self, write: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
+        """Yields this rank's tiles as pairs: an index into the whole array, and those elements, normally in place.
+
+        Every tile is local to one survivor, since they share out those of the ranks that have failed. Stores count as
+        writes made at the end of the block, and the arrays must not be used after it.
+        """
+        with contextlib.ExitStack() as accesses:
+            tiles = []
+            for holder in self._holders_kept_here():
+                stored = accesses.enter_context(self._part(holder).access(write))
+                for position, number in enumerate(self._tiling.tiles_of(holder)):
+                    region = self._tiling.region_of(number)
+                    inside = (slice(side.stop - side.start) for side in region)
+                    tiles.append((region, stored[(position, *inside, ...)]))
+            yield tiles
+
+    # ---- Collectives: every rank calls them, and each is a barrier ----
+
+    def fill(self, value: complex) -> None:
+        """Sets every element."""
+        element = np.asarray(value, self.dtype).reshape(())
+        survival.share_out(len(self._owners), lambda holder: survival.finished(
+            survival.started(self._part(holder).put, element)))
+
+    def seal(self) -> None:
+        """From now on writes are refused, and each node may cache what it reads."""
+        survival.collective(self._segment.seal)
+
+    def unseal(self) -> None:
+        survival.collective(self._segment.unseal)
+
+    def free(self) -> None:
+        survival.collective(self._segment.free)
+
+    def __enter__(self) -> GlobalArray:
+        return self
+
+    def __exit__(self, kind: Optional[type], *_: Any) -> None:
+        if kind is None:  # The other ranks may not have met the exception, and would not be freeing.
+            self.free()
+
+    # ---- What would move the whole array unasked, or answer for the handle instead of the elements ----
+
+    def _refuse(self, *_: Any, **__: Any) -> Any:
+        raise TypeError("a global array does no arithmetic or comparison; read it first, with a[...] or np.asarray(a)")
+
+    __bool__ = __contains__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __array_ufunc__ = _refuse
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = _refuse
+    __matmul__ = __rmatmul__ = __pow__ = __neg__ = _refuse
+
+    def __reduce__(self) -> Any:
+        raise TypeError("a global array cannot be copied or pickled; use ferry.array(a[...]), or a.save(path)")
+
+    # ---- Addresses ----
+
+    def _part(self, holder: int) -> Any:
+        """One holder's tiles, as a remote array whose first axis counts them."""
+        return self._segment[self._owners[holder]]
+
+    def _pieces(self, selection: Selection) -> Iterator[tuple[Any, tuple]]:
+        for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
+            yield self._part(holder)[(position, *in_tile)], (*in_block, ...)
+
+    def _holders_kept_here(self) -> list[int]:
+        alive = survival.survivors()
+        failed = set(self._owners) - set(alive)
+        return [holder for holder, owner in enumerate(self._owners)
+                if (alive[holder % len(alive)] if owner in failed else owner) == job.rank()]
+
+
+def _collect(under_way: list, block: np.ndarray) -> None:
+    for request, part in under_way:
+        block[part] = survival.finished(request)
+    under_way.clear()
+
+
+def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Optional[Sequence[int]] = None,
+          mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> GlobalArray:
+    """Collective. A global array of zeros. Without a `tile` shape, each rank gets about one tile.
+
+    `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
+    """
+    shape, dtype, _ = segment.layout(shape, dtype)
+    if len(shape) > MAX_DIMENSIONS:
+        raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
+    if tile is not None:
+        if len(tile) != len(shape) or min(tile, default=1) < 1:
+            raise ValueError(f"an array of the shape {shape} cannot have tiles of {tuple(tile)}")
+        tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, shape))
+    _require_agreement(shape, dtype.str, tile)
+
+    # A rank that fails during the allocation gets no memory, so the others then begin again without it.
+    while True:
+        owners = survival.survivors()
+        tiling = Tiling(shape, even_tile(shape, len(owners)) if tile is None else tile, len(owners))
+        mine = len(tiling.tiles_of(owners.index(job.rank())))
+        memory = survival.collective(segment.alloc, (mine, *tiling.tile), dtype, mirrored=mirrored, sums=sums,
+                                     quantum=quantum)
+        if survival.survivors() == owners:
+            return GlobalArray(memory, tiling, owners)
+        survival.collective(memory.free)
+
+
+def array(values: ArrayLike, dtype: Optional[DTypeLike] = None, **options: Any) -> GlobalArray:
+    """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
+    whole = np.asarray(values, dtype)
+    result = zeros(whole.shape, whole.dtype, **options)
+
+    def store(holder: int) -> None:
+        for number in result._tiling.tiles_of(holder):
+            region = result._tiling.region_of(number)
+            result[region] = whole[region]
+
+    survival.share_out(len(result._owners), store)
+    return result
+
+
+def _require_agreement(*description: Any) -> None:
+    """Ranks that tiled differently would read each other's elements at the wrong places, without any error."""
+    mine = zlib.crc32(repr(description).encode())
+    highest, negated_lowest = survival.collective(job.allreduce, [mine, -mine], "max")
+    if highest != -negated_lowest:
+        raise ValueError("the ranks passed different shapes, types or tiles for one global array")

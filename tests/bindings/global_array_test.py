@@ -1,0 +1,118 @@
+"""Global arrays against NumPy. Every rank runs the same tests in the same order. Name one class on the command line."""
+import copy
+import os
+import random
+import signal
+import unittest
+
+import ferry
+import numpy as np
+from numpy.testing import assert_array_equal
+
+TYPES = np.int32, np.int64, np.float32, np.float64, np.complex64, np.complex128
+
+
+def random_index(chance, shape):
+    def bound(length):
+        return chance.choice([None, chance.randint(-length - 2, length + 2)])
+
+    items = [chance.randrange(-length, length) if length and chance.random() < 0.3
+             else slice(bound(length), bound(length), chance.choice([None, None, 2, 3, 11, -1, -2, -5]))
+             for length in shape]
+    first, last = sorted(chance.randint(0, len(items)) for _ in range(2))
+    if chance.random() < 0.3:
+        items[first:last] = [...]
+    elif chance.random() < 0.3:
+        del items[last:]
+    if chance.random() < 0.3:
+        items.insert(chance.randint(0, len(items)), None)
+    return items[0] if len(items) == 1 else tuple(items)
+
+
+class LikeNumPy(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.enterClassContext(ferry.session())
+
+    def assert_same(self, found, expected):
+        self.assertEqual((type(found), found.shape, found.dtype), (type(expected), expected.shape, expected.dtype))
+        assert_array_equal(found, expected)
+
+    def test_random_shapes_and_slices(self):
+        chance, numbers = random.Random(1), np.random.default_rng(1)
+        for _ in range(60):
+            shape = tuple(chance.choice([0, 1, 2, 5, 7, 9, 12, 13]) for _ in range(chance.randint(0, 4)))
+            tile = chance.choice([None, tuple(chance.randint(2, 8) for _ in shape)])
+            model = np.asarray(numbers.integers(-99, 99, shape), chance.choice(TYPES))
+            with ferry.array(model, tile=tile) as a:
+                for step in range(8):
+                    index = random_index(chance, shape)
+                    self.assert_same(a[index], model[index])
+                    selected = np.shape(model[index])
+                    values = numbers.integers(-99, 99, selected[chance.randint(0, len(selected)):])
+                    ferry.barrier()
+                    if step % 2:
+                        a.accumulate(index, values, scale=2)
+                        model[index] += 2 * ferry.size() * values
+                    else:
+                        if ferry.rank() == step % ferry.size():
+                            a[index] = values
+                        model[index] = values
+                    ferry.barrier()
+                    self.assert_same(np.asarray(a), model)
+
+    def test_fill_and_seal(self):
+        with ferry.zeros((300, 200), sums="exact") as a:
+            a.fill(1.5)
+            a.seal()
+            assert_array_equal(a, np.full((300, 200), 1.5))
+            with self.assertRaises(ferry.StateError):
+                a[0, 0] = 2
+            a.unseal()
+
+    def test_local_tiles_cover_the_array_once(self):
+        model = np.arange(70.0).reshape(7, 10)
+        for tile in None, (2, 3), (7, 10):
+            with ferry.zeros(model.shape, tile=tile) as a:
+                with a.local_tiles(write=True) as tiles:
+                    for index, elements in tiles:
+                        elements += model[index]
+                    count = sum(elements.size for _, elements in tiles)
+                self.assertEqual(ferry.allreduce(count), model.size)
+                assert_array_equal(a, model)
+
+    def test_what_it_cannot_do_raises(self):
+        with ferry.zeros((4, 4), np.int64) as a:
+            for index in [0, 1], np.array([0]), np.ones((4, 4), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
+                self.assertRaises(IndexError, a.__getitem__, index)
+            for misuse in bool, copy.copy, np.sin, lambda a: a == 0, lambda a: a + 1, lambda a: 0 in a:
+                self.assertRaises(TypeError, misuse, a)
+            self.assertRaises(ValueError, a.__setitem__, 0, np.ones(3))
+            self.assertRaises(TypeError, a.accumulate, 0, 0.5)
+            assert_array_equal(a, np.zeros((4, 4)))
+        self.assertRaises(ValueError, ferry.zeros, (1,) * 8)
+        self.assertRaises(ValueError, ferry.zeros, (4, 4), tile=(2,))
+        self.assertRaisesRegex(ValueError, "different shapes", ferry.zeros, 8 + ferry.rank())
+
+
+class Survival(unittest.TestCase):
+    """On three nodes of one rank."""
+
+    def test_arrays_outlive_a_node(self):
+        model = np.arange(600.0).reshape(20, 30)
+        with ferry.session():
+            before = ferry.array(model, tile=(4, 4))
+            if ferry.rank() == 1:
+                os.killpg(0, signal.SIGKILL)
+            after = ferry.array(2 * model)
+            with before.local_tiles(write=True) as tiles:
+                for _, elements in tiles:
+                    elements += 1
+            ferry.barrier()
+            self.assertEqual(ferry.failed_ranks(), [1])
+            assert_array_equal(before, model + 1)
+            assert_array_equal(after, 2 * model)
+
+
+if __name__ == "__main__":
+    unittest.main(failfast=True)
