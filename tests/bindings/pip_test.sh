@@ -1,0 +1,12 @@
+#!/bin/bash
+# `pip install .` without a network, and then an example with nothing but what pip installed.
+set -euo pipefail
+source=$1 python=$2
+
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cd "$scratch"
+"$python" -m venv --system-site-packages venv
+venv/bin/pip install --quiet --no-index "$source"
+test "$(venv/bin/ferry run --nodes 2 --ranks-per-node 2 -- venv/bin/python "$source/examples/gram.py")" = "trace = 3003600"
+venv/bin/python -c 'import ferry, importlib.metadata as about; assert ferry.__version__ == about.version("ferry")'
