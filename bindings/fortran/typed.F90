@@ -1,31 +1,37 @@
-! One module for each ferry_type.
+! One module for each ferry_type. Their names are spelt out, since Make cannot see through a macro what a file defines.
 
-#define MODULE_NAME ferry_of_int32
+module ferry_of_int32
 #define ELEMENT integer(c_int32_t)
 #define TYPE_CODE FERRY_INT32
 #include "typed.inc"
+end module
 
-#define MODULE_NAME ferry_of_int64
+module ferry_of_int64
 #define ELEMENT integer(c_int64_t)
 #define TYPE_CODE FERRY_INT64
 #include "typed.inc"
+end module
 
-#define MODULE_NAME ferry_of_float
+module ferry_of_float
 #define ELEMENT real(c_float)
 #define TYPE_CODE FERRY_FLOAT
 #include "typed.inc"
+end module
 
-#define MODULE_NAME ferry_of_double
+module ferry_of_double
 #define ELEMENT real(c_double)
 #define TYPE_CODE FERRY_DOUBLE
 #include "typed.inc"
+end module
 
-#define MODULE_NAME ferry_of_complex_float
+module ferry_of_complex_float
 #define ELEMENT complex(c_float_complex)
 #define TYPE_CODE FERRY_COMPLEX_FLOAT
 #include "typed.inc"
+end module
 
-#define MODULE_NAME ferry_of_complex_double
+module ferry_of_complex_double
 #define ELEMENT complex(c_double_complex)
 #define TYPE_CODE FERRY_COMPLEX_DOUBLE
 #include "typed.inc"
+end module

@@ -1,5 +1,4 @@
 ! The calls on arrays of ELEMENT. Each inclusion adds one procedure to every generic name.
-module MODULE_NAME
   use ferry_core
   implicit none
   private
@@ -195,8 +194,6 @@ contains
     call report(c_buffer_free(c_loc(values)), stat)
     nullify (values)
   end subroutine
-end module
 
-#undef MODULE_NAME
 #undef ELEMENT
 #undef TYPE_CODE
