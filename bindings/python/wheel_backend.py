@@ -59,9 +59,10 @@ def build_sdist(sdist_directory, config_settings=None):
 def _build(scratch):
     """The package's files by name. The programs and the library go inside it, so removing it removes them."""
     build, root = scratch / "build", scratch / "root"
+    jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", len(os.sched_getaffinity(0)))
     for arguments in (["-S", ".", "-B", build, "-DFERRY_TESTS=OFF", f"-DCMAKE_INSTALL_PREFIX={root}/ferry/_native",
                        "-DCMAKE_INSTALL_LIBDIR=lib", "-DFERRY_PYTHON_DIR=../.."],
-                      ["--build", build, "--parallel", len(os.sched_getaffinity(0))],
+                      ["--build", build, "--parallel", jobs],
                       ["--install", build, "--strip"]):
         subprocess.run(["cmake", *map(str, arguments)], check=True, stdout=sys.stderr)
     return {str(path.relative_to(root)): path.read_bytes() for path in sorted(root.rglob("*")) if path.is_file()}

@@ -24,8 +24,11 @@ add_test(NAME Bindings.PythonSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/
 add_test(NAME Bindings.PythonLoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Loss)
 add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
+add_test(NAME Bindings.PythonArrays COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LikeNumPy)
+add_test(NAME Bindings.PythonArraysSurvive COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3
+  --ranks-per-node 1 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py Survival)
 set_tests_properties(Example.Python Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
-  Bindings.PythonValues Bindings.PythonCommunicator PROPERTIES
+  Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 if(TARGET ferry_fortran)
@@ -33,3 +36,8 @@ if(TARGET ferry_fortran)
     ${PROJECT_SOURCE_DIR}/examples ${CMAKE_INSTALL_LIBDIR} ${FERRY_PYTHON_DIR} ${CMAKE_Fortran_COMPILER} ${PYTHON})
   set_tests_properties(Bindings.Installed PROPERTIES LABELS unsanitized)
 endif()
+
+# This builds all of ferry once more.
+add_test(NAME Bindings.Pip COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/pip_test.sh ${PROJECT_SOURCE_DIR} ${PYTHON})
+set_tests_properties(Bindings.Pip PROPERTIES LABELS unsanitized PROCESSORS 4 TIMEOUT 1200
+  ENVIRONMENT CMAKE_BUILD_PARALLEL_LEVEL=4)

@@ -19,3 +19,9 @@ from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init
 from .remote import RemoteArray
 from .request import Request
 from .segment import Segment, alloc, buffer
+from .survival import agree
+
+__all__ = ["ArgumentError", "BoundsError", "Error", "Expelled", "GlobalArray", "Inexact", "Lost", "NoMemory",
+           "RanksFailed", "RemoteArray", "Request", "Segment", "StateError", "Timeout", "Unprotected", "Unreachable",
+           "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer", "failed_ranks", "fence", "finalize",
+           "flush", "init", "node_counters", "node_of", "rank", "session", "size", "zeros"]

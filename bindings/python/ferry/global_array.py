@@ -6,7 +6,7 @@ import contextlib
 import math
 import operator
 import zlib
-from typing import Any, Iterator, Optional, Sequence
+from typing import Any, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -14,18 +14,23 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _c, job, segment, survival
 from .selection import Selection
 from .tiling import Tiling, even_tile
+from .values import NoValue, converted
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 WINDOW = 256  # Gets under way at a time.
 
 
-class GlobalArray:
+class GlobalArray(NoValue):
     """An array that any rank can read, assign and add to, wherever its elements are. Make one with zeros() or array().
 
     `a[index]` reads a copy, as it does in h5py, and `a[index] = values` assigns. Both take NumPy's basic indices.
     Other ranks see a write after the writer's next fence or collective. No call gives up on a silent node, and none
     minds that ranks have failed: their tiles are still there. In a `with` block the array is freed at the end.
     """
+
+    _advice = "read it first, with a[...] or np.asarray(a)"
+    __array_ufunc__ = __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = NoValue._refuse
+    __truediv__ = __rtruediv__ = __matmul__ = __rmatmul__ = __pow__ = __neg__ = NoValue._refuse
 
     def __init__(self, memory: segment.Segment, tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._tiling, self._owners = memory, tiling, owners
@@ -83,14 +88,14 @@ class GlobalArray:
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.put, block[part]))
 
-    def accumulate(self, index: Any, values: ArrayLike, scale: Optional[complex] = None) -> None:
+    def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
         """Adds scale * values to a[index], exactly once. Unlike `a[index] += values`, it loses no other rank's sum."""
         selection = Selection(index, self.shape)
-        block = selection.block_of(np.asarray(values).astype(self.dtype, casting="same_kind", copy=False))
+        block = selection.block_of(converted(values, self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.accumulate, block[part], scale))
 
-    def __array__(self, dtype: Optional[DTypeLike] = None, copy: Optional[bool] = None) -> np.ndarray:
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
         if copy is False:
             raise ValueError("a global array cannot be read without a copy")
         return np.asarray(self[...], dtype)
@@ -133,21 +138,9 @@ class GlobalArray:
     def __enter__(self) -> GlobalArray:
         return self
 
-    def __exit__(self, kind: Optional[type], *_: Any) -> None:
+    def __exit__(self, kind: type | None, *_: Any) -> None:
         if kind is None:  # The other ranks may not have met the exception, and would not be freeing.
             self.free()
-
-    # ---- What would move the whole array unasked, or answer for the handle instead of the elements ----
-
-    def _refuse(self, *_: Any, **__: Any) -> Any:
-        raise TypeError("a global array does no arithmetic or comparison; read it first, with a[...] or np.asarray(a)")
-
-    __bool__ = __contains__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __array_ufunc__ = _refuse
-    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = _refuse
-    __matmul__ = __rmatmul__ = __pow__ = __neg__ = _refuse
-
-    def __reduce__(self) -> Any:
-        raise TypeError("a global array cannot be copied or pickled; use ferry.array(a[...]), or a.save(path)")
 
     # ---- Addresses ----
 
@@ -172,34 +165,34 @@ def _collect(under_way: list, block: np.ndarray) -> None:
     under_way.clear()
 
 
-def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Optional[Sequence[int]] = None,
+def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int] | None = None,
           mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> GlobalArray:
     """Collective. A global array of zeros. Without a `tile` shape, each rank gets about one tile.
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    shape, dtype, _ = segment.layout(shape, dtype)
-    if len(shape) > MAX_DIMENSIONS:
+    lengths, element, _ = segment.layout(shape, dtype)
+    if len(lengths) > MAX_DIMENSIONS:
         raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
     if tile is not None:
-        if len(tile) != len(shape) or min(tile, default=1) < 1:
-            raise ValueError(f"an array of the shape {shape} cannot have tiles of {tuple(tile)}")
-        tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, shape))
-    _require_agreement(shape, dtype.str, tile)
+        if len(tile) != len(lengths) or min(tile, default=1) < 1:
+            raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
+        tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
+    _require_agreement(lengths, element.str, tile)
 
     # A rank that fails during the allocation gets no memory, so the others then begin again without it.
     while True:
         owners = survival.survivors()
-        tiling = Tiling(shape, even_tile(shape, len(owners)) if tile is None else tile, len(owners))
+        tiling = Tiling(lengths, even_tile(lengths, len(owners)) if tile is None else tile, len(owners))
         mine = len(tiling.tiles_of(owners.index(job.rank())))
-        memory = survival.collective(segment.alloc, (mine, *tiling.tile), dtype, mirrored=mirrored, sums=sums,
+        memory = survival.collective(segment.alloc, (mine, *tiling.tile), element, mirrored=mirrored, sums=sums,
                                      quantum=quantum)
         if survival.survivors() == owners:
             return GlobalArray(memory, tiling, owners)
         survival.collective(memory.free)
 
 
-def array(values: ArrayLike, dtype: Optional[DTypeLike] = None, **options: Any) -> GlobalArray:
+def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
     whole = np.asarray(values, dtype)
     result = zeros(whole.shape, whole.dtype, **options)

@@ -1,10 +1,14 @@
 """Joining and leaving a job, completion, and collectives."""
 
+from __future__ import annotations
+
 import contextlib
 import ctypes
 import traceback
+from typing import Any, Iterator
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from . import _c
 from ._c import lib
@@ -13,7 +17,7 @@ from .errors import RanksFailed, check, persist
 jobs_joined = 0
 
 
-def init(comm=None):
+def init(comm: Any = None) -> None:
     """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
     global jobs_joined
     check(lib.ferry_init() if comm is None else _init_with(comm))
@@ -42,13 +46,13 @@ def _init_with(comm):
         _c.Bootstrap(ctypes.sizeof(_c.Bootstrap), comm.rank, comm.size, None, allgather, broadcast))
 
 
-def finalize():
+def finalize() -> None:
     """Collective. Frees every segment. A rank that exits without it has failed."""
     check(lib.ferry_finalize())
 
 
 @contextlib.contextmanager
-def session(comm=None):
+def session(comm: Any = None) -> Iterator[None]:
     """init() and finalize(). After an exception the rank does not finalize: it fails, and holds nobody up."""
     init(comm)
     yield
@@ -56,42 +60,42 @@ def session(comm=None):
         check(persist(lib.ferry_finalize))
 
 
-def rank():
+def rank() -> int:
     """-1 outside a job."""
     return lib.ferry_rank()
 
 
-def size():
+def size() -> int:
     """The number of ranks, failed ones included."""
     return lib.ferry_size()
 
 
-def node_of(rank):
+def node_of(rank: int) -> int:
     """The node on which a rank was started, or -1."""
     return lib.ferry_node_of(_c.integer(rank))
 
 
-def failed_ranks():
+def failed_ranks() -> list[int]:
     """The ranks that had failed at the last collective."""
     return [rank for rank in range(size()) if lib.ferry_rank_failed(rank)]
 
 
-def flush(rank):
+def flush(rank: int) -> None:
     """Returns when this rank's writes to `rank` are visible to everyone, and mirrored."""
     check(lib.ferry_flush(_c.integer(rank)))
 
 
-def fence():
+def fence() -> None:
     """Flushes every target."""
     check(lib.ferry_fence())
 
 
-def barrier():
+def barrier() -> None:
     """Collective. Like every collective, it begins with a fence."""
     check(lib.ferry_barrier())
 
 
-def allreduce(values, reduction="sum"):
+def allreduce(values: ArrayLike, reduction: str = "sum") -> Any:
     """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
     result = np.array(values, order="C")
     status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
@@ -99,7 +103,7 @@ def allreduce(values, reduction="sum"):
     return check(status, result[()])
 
 
-def node_counters():
+def node_counters() -> dict[str, int]:
     """Totals for this rank's node since the job began, by name."""
     counters = _c.Counters(ctypes.sizeof(_c.Counters))
     check(lib.ferry_node_counters(counters))

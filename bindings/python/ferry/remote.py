@@ -1,16 +1,20 @@
 """Reading and writing another rank's memory."""
 
+from __future__ import annotations
+
 import contextlib
 import ctypes
 import math
+from typing import Any, Iterator
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from . import _c
 from ._c import lib
 from .errors import UNREACHABLE, RanksFailed, check, persist
 from .request import run
-from .values import RemoteValues
+from .values import RemoteValues, converted
 
 
 class RemoteArray(RemoteValues):
@@ -32,7 +36,7 @@ class RemoteArray(RemoteValues):
     def __repr__(self):
         return f"<ferry.RemoteArray of {self.dtype} {self.shape} on rank {self.rank}>"
 
-    def __getitem__(self, index):
+    def __getitem__(self, index: Any) -> RemoteArray:
         index = list(index) if isinstance(index, tuple) else [index]
         dots = next((axis for axis, item in enumerate(index) if item is ...), len(index))
         del index[dots:dots + 1]
@@ -56,7 +60,7 @@ class RemoteArray(RemoteValues):
         address = _c.Address(self._address.segment, self.rank, offset)
         return RemoteArray(address, self.dtype, tuple(shape), tuple(strides))
 
-    def __setitem__(self, index, values):
+    def __setitem__(self, index: Any, values: ArrayLike) -> None:
         if isinstance(values, RemoteArray) and not values.shape:
             # In `a[0], a[1] = a[1], a[0]` the second element would be read after the first store.
             raise TypeError("a remote element is a view, and not the value that it had: assign its get()")
@@ -64,7 +68,7 @@ class RemoteArray(RemoteValues):
 
     # ---- Transfers ----
 
-    def get(self, out=None, *, wait=True):
+    def get(self, out: np.ndarray | None = None, *, wait: bool = True) -> Any:
         """Returns a copy, in `out` if that is given."""
         if out is None:
             out = np.empty(self.shape, self.dtype)
@@ -72,61 +76,61 @@ class RemoteArray(RemoteValues):
             raise ValueError(f"out must be a writeable, C-contiguous array of {self.dtype} {self.shape}")
         return run(lib.ferry_get_strided, (out.ctypes.data, self._address, self._patch()), out, returns=True, wait=wait)
 
-    def put(self, values, *, wait=True):
+    def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         """Stores `values`, which are broadcast to this view's shape."""
-        values = self._operand(values, self.shape)
-        arguments = (self._address, values.ctypes.data, self._patch())
-        return run(lib.ferry_put_strided, arguments, values, returns=False, wait=wait)
+        data = self._operand(values, self.shape)
+        arguments = (self._address, data.ctypes.data, self._patch())
+        return run(lib.ferry_put_strided, arguments, data, returns=False, wait=wait)
 
-    def accumulate(self, values, scale=None, *, wait=True):
+    def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
         """Adds scale * values, exactly once, and atomically for each element."""
-        values = self._operand(values, self.shape)
-        arguments = (self._address, values.ctypes.data, self._patch(), _c.type_of(self.dtype), self._scale(scale))
-        return run(lib.ferry_accumulate_strided, arguments, values, returns=False, wait=wait)
+        data = self._operand(values, self.shape)
+        arguments = (self._address, data.ctypes.data, self._patch(), _c.type_of(self.dtype), self._scale(scale))
+        return run(lib.ferry_accumulate_strided, arguments, data, returns=False, wait=wait)
 
     # ---- Scattered elements: `indices` is an integer array for each axis, and indices may repeat ----
 
-    def get_at(self, indices, *, wait=True):
+    def get_at(self, indices: Any, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)
         out = np.empty(offsets.shape, self.dtype)
         return run(lib.ferry_get_vector, self._pieces(offsets, out), out, returns=True, wait=wait)
 
-    def put_at(self, indices, values, *, wait=True):
+    def put_at(self, indices: Any, values: ArrayLike, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)
-        values = self._operand(values, offsets.shape)
-        return run(lib.ferry_put_vector, self._pieces(offsets, values), values, returns=False, wait=wait)
+        data = self._operand(values, offsets.shape)
+        return run(lib.ferry_put_vector, self._pieces(offsets, data), data, returns=False, wait=wait)
 
-    def accumulate_at(self, indices, values, scale=None, *, wait=True):
+    def accumulate_at(self, indices: Any, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)
-        values = self._operand(values, offsets.shape)
-        arguments = (*self._pieces(offsets, values), _c.type_of(self.dtype), self._scale(scale))
-        return run(lib.ferry_accumulate_vector, arguments, values, returns=False, wait=wait)
+        data = self._operand(values, offsets.shape)
+        arguments = (*self._pieces(offsets, data), _c.type_of(self.dtype), self._scale(scale))
+        return run(lib.ferry_accumulate_vector, arguments, data, returns=False, wait=wait)
 
     # ---- Atomics, on a view of one int32 or int64. Each returns the old value. ----
 
-    def fetch_add(self, add=1, *, wait=True):
+    def fetch_add(self, add: int = 1, *, wait: bool = True) -> Any:
         return self._atomic(lib.ferry_fetch_add, [add], wait)
 
-    def swap(self, value, *, wait=True):
+    def swap(self, value: int, *, wait: bool = True) -> Any:
         return self._atomic(lib.ferry_swap, [value], wait)
 
-    def compare_swap(self, expected, value, *, wait=True):
+    def compare_swap(self, expected: int, value: int, *, wait: bool = True) -> Any:
         return self._atomic(lib.ferry_compare_swap, [expected, value], wait)
 
     # ---- Mutexes, on a view of one 8-byte element that starts as zero ----
 
-    def lock(self):
+    def lock(self) -> None:
         """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank, and Unreachable, with
         nothing taken, if one holder keeps it for FERRY_TIMEOUT. After Timeout, call it again.
         locked() waits through both."""
         check(lib.ferry_lock(self._word(8)))
 
-    def unlock(self):
+    def unlock(self) -> None:
         """Begins with a fence."""
         check(lib.ferry_unlock(self._word(8)))
 
     @contextlib.contextmanager
-    def locked(self):
+    def locked(self) -> Iterator[bool]:
         """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank."""
         taken_over = False
         try:
@@ -141,7 +145,7 @@ class RemoteArray(RemoteValues):
     # ---- Direct access ----
 
     @contextlib.contextmanager
-    def access(self, write=False):
+    def access(self, write: bool = False) -> Iterator[np.ndarray]:
         """Yields this contiguous view as an array, in place if this node serves it. Do not use it after the block."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
@@ -157,7 +161,7 @@ class RemoteArray(RemoteValues):
                 pass
             check(status)
 
-    def in_place(self):
+    def in_place(self) -> np.ndarray:
         """An array over an unmirrored segment on this node, valid until the segment is freed."""
         if self.size == 0:
             return np.empty(self.shape, self.dtype)
@@ -185,11 +189,7 @@ class RemoteArray(RemoteValues):
         return _c.Shape(len(counts), tuple(counts), tuple(local), tuple(remote))
 
     def _operand(self, values, shape):
-        given = np.asarray(values)
-        values = given.astype(self.dtype, casting="same_kind", copy=False)
-        if self.dtype.kind in "iu" and not np.can_cast(given.dtype, self.dtype) and np.any(values != given):
-            raise OverflowError(f"the values do not fit into {self.dtype}")
-        return np.ascontiguousarray(np.broadcast_to(values, shape))
+        return np.ascontiguousarray(np.broadcast_to(converted(values, self.dtype), shape))
 
     def _scale(self, scale):
         return None if scale is None else self._operand(scale, ()).ctypes

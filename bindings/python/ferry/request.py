@@ -1,6 +1,9 @@
 """Operations in flight."""
 
+from __future__ import annotations
+
 import ctypes
+from typing import Any
 
 from . import _c
 from ._c import lib
@@ -19,20 +22,20 @@ class Request(NoValue):
         self._returns = returns
         self._failure = None
 
-    def wait(self):
+    def wait(self) -> Any:
         """Returns what a get or an atomic fetched. After Timeout, wait again."""
         self._advance(lib.ferry_wait)
         if not self._returns:
             return None
         return self._local if self._local.ndim else self._local[()]
 
-    def test(self):
+    def test(self) -> bool:
         """Whether wait() would return at once."""
         done = ctypes.c_int(1)
         self._advance(lib.ferry_test, done)
         return bool(done.value)
 
-    def abandon(self):
+    def abandon(self) -> None:
         """Gives the arrays back. A write still goes ahead."""
         if self._handle.id:
             self._returns = False

@@ -1,11 +1,15 @@
 """Allocation."""
 
+from __future__ import annotations
+
 import ctypes
 import math
 import operator
 import weakref
+from typing import Iterator, Sequence
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from . import _c, job
 from ._c import lib
@@ -24,7 +28,7 @@ class Segment(NoValue):
         self._shape = shape
         self.dtype = dtype
 
-    def __getitem__(self, rank):
+    def __getitem__(self, rank: int) -> RemoteArray:
         rank, nbytes = _c.integer(rank), ctypes.c_size_t()
         check(lib.ferry_segment_size(self._handle, rank, nbytes))
         strides = [math.prod(self._shape[axis + 1:]) * self.dtype.itemsize for axis in range(len(self._shape))]
@@ -33,30 +37,30 @@ class Segment(NoValue):
             shape = (nbytes.value // strides[0], *shape[1:])
         return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, tuple(strides))
 
-    def __iter__(self):
+    def __iter__(self) -> Iterator[RemoteArray]:
         return (self[rank] for rank in range(lib.ferry_size()))
 
-    def seal(self):
+    def seal(self) -> None:
         """Collective. From now on writes are refused, and each node may cache what it reads."""
         check(lib.ferry_seal(self._handle))
 
-    def unseal(self):
+    def unseal(self) -> None:
         """Collective."""
         check(lib.ferry_unseal(self._handle))
 
-    def accumulate_begin(self):
+    def accumulate_begin(self) -> None:
         """Collective. From now on only accumulates are allowed, and each node may add up those to hot blocks."""
         check(lib.ferry_accumulate_begin(self._handle))
 
-    def accumulate_end(self):
+    def accumulate_end(self) -> None:
         """Collective. Makes the sums visible."""
         check(lib.ferry_accumulate_end(self._handle))
 
-    def free(self):
+    def free(self) -> None:
         """Collective."""
         check(lib.ferry_free(self._handle))
 
-    def __enter__(self):
+    def __enter__(self) -> Segment:
         return self
 
     def __exit__(self, kind, *_):
@@ -75,7 +79,8 @@ def layout(shape, dtype):
     return shape, dtype, nbytes
 
 
-def alloc(shape, dtype=float, *, mirrored=True, sums="serial", quantum=0.0, group=None):
+def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
+          quantum: float = 0.0, group: Sequence[int] | None = None) -> Segment:
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
@@ -90,7 +95,7 @@ def alloc(shape, dtype=float, *, mirrored=True, sums="serial", quantum=0.0, grou
     return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
 
 
-def buffer(shape, dtype=float):
+def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:
     """A local array that the agent can reach, which saves a copy as the `out` of a get. It ends with the job."""
     shape, dtype, nbytes = layout(shape, dtype)
     pointer = ctypes.c_void_p()

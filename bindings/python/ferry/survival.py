@@ -55,3 +55,8 @@ def share_out(count, work):
         collective(job.barrier)
         if survivors() == workers:
             return
+
+
+def agree(condition: bool) -> bool:
+    """Collective. Whether the condition holds on every survivor, so that all of them take the same branch."""
+    return bool(collective(job.allreduce, int(bool(condition)), "min"))

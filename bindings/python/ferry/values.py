@@ -11,7 +11,7 @@ import numpy as np
 class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
     """For a view of remote memory. Each use as a value gets the data anew, and acts as NumPy does on that copy."""
 
-    __hash__ = None
+    __hash__ = None  # type: ignore[assignment]
 
     def __array__(self, dtype=None, copy=None):
         if copy is False:
@@ -62,6 +62,15 @@ class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
         raise TypeError("a copy of a remote view would change with it: use get()")
 
     __deepcopy__ = __copy__
+
+
+def converted(values, dtype):
+    """The values as an array of that type, unless that would change more than their rounding."""
+    given = np.asarray(values)
+    result = given.astype(dtype, casting="same_kind", copy=False)
+    if dtype.kind in "iu" and not np.can_cast(given.dtype, dtype) and np.any(result != given):
+        raise OverflowError(f"the values do not fit into {dtype}")
+    return result
 
 
 def _fetched(operand):
