@@ -44,8 +44,10 @@ typedef enum ferry_status {
   FERRY_ERR_INEXACT,      /* an exact sum left its range */
   FERRY_ERR_RANKS_FAILED, /* a collective completed among the survivors; ranks have failed since the previous one */
   /* Final. */
-  FERRY_ERR_LOST,    /* every copy of the target's memory is gone */
-  FERRY_ERR_EXPELLED /* the job went on without this node; its unfenced operations may be lost */
+  FERRY_ERR_LOST,     /* every copy of the target's memory is gone */
+  FERRY_ERR_EXPELLED, /* the job went on without this node; its unfenced operations may be lost */
+  /* Refused, by ferry_save and ferry_restore only. */
+  FERRY_ERR_DISK /* a file cannot be written or read, or a save is missing, cut short or altered */
 } ferry_status;
 
 /* The enumerator's name, such as "FERRY_ERR_BOUNDS". */
@@ -164,6 +166,18 @@ ferry_status ferry_accumulate_begin(ferry_segment segment);
 ferry_status ferry_accumulate_end(ferry_segment segment);
 /* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */
 ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
+
+/* Collective, and a barrier. Writes every rank's part, those of failed ranks too, under the folder `path`, which is made
+ * if need be. All ranks pass the same path, all machines must reach it, and one job at a time may use it. Unless the
+ * call gives an error the save is synced to disk, and has replaced the folder's earlier one. Whatever happens, the
+ * folder holds one of the two, whole; so for a moment it needs room for both. Like other collectives this waits for
+ * ranks that have not failed, and for their disks. It is refused during an accumulate-only phase, and while a
+ * FERRY_WRITE access to the segment is open. */
+ferry_status ferry_save(ferry_segment segment, const char* path);
+/* Collective, in this job or a later one with as many ranks, on any number of nodes. Allocates a segment with the saved
+ * sizes, options and bytes, for failed ranks too. It belongs to the whole job, and is not sealed. A save that is
+ * missing, cut short or altered gives FERRY_ERR_DISK on every rank, and no segment. */
+ferry_status ferry_restore(const char* path, ferry_segment* segment);
 
 /* Optional local buffers that the agent can reach. They are aligned to 4096 bytes, and a get into whole pages of one
  * saves the copy through a bounce buffer. */

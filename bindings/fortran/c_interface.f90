@@ -7,7 +7,7 @@ module ferry_c_interface
   enum, bind(c)
     enumerator :: FERRY_OK = 0, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, &
       FERRY_ERR_UNREACHABLE, FERRY_ERR_TIMEOUT, FERRY_ERR_UNPROTECTED, FERRY_ERR_INEXACT, FERRY_ERR_RANKS_FAILED, &
-      FERRY_ERR_LOST, FERRY_ERR_EXPELLED
+      FERRY_ERR_LOST, FERRY_ERR_EXPELLED, FERRY_ERR_DISK
     enumerator :: FERRY_INT32 = 0, FERRY_INT64, FERRY_FLOAT, FERRY_DOUBLE, FERRY_COMPLEX_FLOAT, FERRY_COMPLEX_DOUBLE
     enumerator :: FERRY_SUM = 0, FERRY_MIN, FERRY_MAX
     enumerator :: FERRY_READ = 0, FERRY_WRITE
@@ -107,6 +107,16 @@ module ferry_c_interface
     integer(c_int) function c_unseal(segment) bind(c, name='ferry_unseal')
       import
       type(ferry_segment), value :: segment
+    end function
+    integer(c_int) function c_save(segment, path) bind(c, name='ferry_save')
+      import
+      type(ferry_segment), value :: segment
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+    integer(c_int) function c_restore(path, segment) bind(c, name='ferry_restore')
+      import
+      character(kind=c_char), intent(in) :: path(*)
+      type(ferry_segment), intent(out) :: segment
     end function
     integer(c_int) function c_accumulate_begin(segment) bind(c, name='ferry_accumulate_begin')
       import

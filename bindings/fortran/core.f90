@@ -150,6 +150,20 @@ contains
     call report(c_unseal(segment), stat)
   end subroutine
 
+  subroutine ferry_save(segment, path, stat)
+    type(ferry_segment), intent(in) :: segment
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+    call report(c_save(segment, trim(path)//c_null_char), stat)
+  end subroutine
+
+  subroutine ferry_restore(path, segment, stat)
+    character(*), intent(in) :: path
+    type(ferry_segment), intent(out) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_restore(trim(path)//c_null_char, segment), stat)
+  end subroutine
+
   subroutine ferry_accumulate_begin(segment, stat)
     type(ferry_segment), intent(in) :: segment
     integer, intent(out), optional :: stat

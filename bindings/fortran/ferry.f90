@@ -12,11 +12,12 @@ module ferry
   use ferry_core, only: ferry_segment, ferry_request, ferry_address, ferry_piece, ferry_bootstrap, ferry_counters, &
     FERRY_OK, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, FERRY_ERR_UNREACHABLE, &
     FERRY_ERR_TIMEOUT, FERRY_ERR_UNPROTECTED, FERRY_ERR_INEXACT, FERRY_ERR_RANKS_FAILED, FERRY_ERR_LOST, &
-    FERRY_ERR_EXPELLED, FERRY_INT32, FERRY_INT64, FERRY_SUM, FERRY_MIN, FERRY_MAX, FERRY_READ, FERRY_WRITE, &
+    FERRY_ERR_EXPELLED, FERRY_ERR_DISK, &
+    FERRY_INT32, FERRY_INT64, FERRY_SUM, FERRY_MIN, FERRY_MAX, FERRY_READ, FERRY_WRITE, &
     FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED, &
     ferry_status_name, ferry_last_error, ferry_init, ferry_init_with, ferry_finalize, ferry_rank, ferry_size, &
     ferry_node_of, ferry_alloc, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, &
-    ferry_accumulate_begin, ferry_accumulate_end, &
+    ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters

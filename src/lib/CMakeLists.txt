@@ -8,6 +8,7 @@ add_library(ferry SHARED
   rma/spill.cpp rma/write.cpp
   collectives/allocation.cpp collectives/rounds.cpp
   partial_sums/fold.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
+  saves/file.cpp saves/format.cpp saves/restore.cpp saves/save.cpp saves/steps.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/segments.cpp api/transfers.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

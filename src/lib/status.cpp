@@ -23,6 +23,7 @@ constexpr Words kWords[] = {
     {"FERRY_ERR_RANKS_FAILED", "done, but ranks have failed; ferry_rank_failed tells which"},
     {"FERRY_ERR_LOST", "every copy of that memory is gone"},
     {"FERRY_ERR_EXPELLED", "this node's agent has ended, or the job has gone on without it; this rank should exit"},
+    {"FERRY_ERR_DISK", "any earlier save is still whole, and no segment was made"},
 };
 
 thread_local std::pair<Status, std::string> explanation;

@@ -170,5 +170,9 @@ contains
     call ferry_put(there, 1, stat=stat)
     call expect(stat == FERRY_ERR_STATE, 'an accumulate-only phase')
     call ferry_accumulate_end(segment)
+    call ferry_save(segment, 'fortran-save  ')
+    call ferry_restore('fortran-save', segment)
+    call ferry_restore('no-such-save', segment, stat)
+    call expect(stat == FERRY_ERR_DISK, 'a missing save')
   end subroutine
 end program

@@ -2,6 +2,7 @@
 import copy
 import os
 import random
+import shutil
 import signal
 import unittest
 
@@ -80,6 +81,24 @@ class LikeNumPy(unittest.TestCase):
                     count = sum(elements.size for _, elements in tiles)
                 self.assertEqual(ferry.allreduce(count), model.size)
                 assert_array_equal(a, model)
+
+    def test_save_and_load(self):
+        folder = f"saved-{os.getppid()}"
+        model = np.arange(210, dtype=np.complex64).reshape(5, 6, 7)
+        with ferry.array(model, tile=(2, 3, 4)) as a:
+            a.seal()
+            a.save(folder)
+        with ferry.load(folder) as a:
+            self.assert_same(np.asarray(a), model)
+        with ferry.alloc((1 + ferry.rank(), 3), np.int32) as segment:
+            segment[ferry.rank()].put(ferry.rank())
+            segment.save(folder)
+        self.assertRaisesRegex(ValueError, "not a global array", ferry.load, folder)
+        with ferry.restore(folder, (0, 3), np.int32) as segment:
+            assert_array_equal(segment[2], np.full((3, 3), 2))
+        if ferry.rank() == 0:
+            shutil.rmtree(folder)
+        self.assertRaisesRegex(ferry.DiskError, "no finished save", ferry.load, folder)
 
     def test_what_it_cannot_do_raises(self):
         with ferry.zeros((4, 4), np.int64) as a:

@@ -3,10 +3,9 @@ add_library(resets MODULE resets.cpp)
 target_include_directories(resets PRIVATE ..)
 target_link_libraries(resets PRIVATE ${CMAKE_DL_LIBS})
 
-add_executable(faults_test cluster.cpp job.cpp load.cpp steps.cpp connections.cpp crashes.cpp halcyon.cpp
-               direct_gets.cpp groups.cpp overlaps.cpp phases.cpp returns.cpp room.cpp stopped_holders.cpp timeouts.cpp unlaunched.cpp
-               writes_without_memory.cpp unprotected_unlock.cpp)
-target_sources(faults_test PRIVATE damage.cpp)
+file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
+list(FILTER scenarios EXCLUDE REGEX /resets.cpp$)
+add_executable(faults_test ${scenarios})
 target_include_directories(faults_test PRIVATE ..)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            RESETS_LIBRARY="$<TARGET_FILE:resets>")

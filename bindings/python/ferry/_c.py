@@ -88,6 +88,8 @@ _PARAMETERS = {
     "alloc": [c_size_t, POINTER(AllocOptions), _handle],
     "alloc_group": [POINTER(c_int), c_int, c_size_t, POINTER(AllocOptions), _handle],
     "free": [Handle],
+    "save": [Handle, c_char_p],
+    "restore": [c_char_p, _handle],
     "seal": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],

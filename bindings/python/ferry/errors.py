@@ -55,8 +55,12 @@ class Expelled(Error):
     """The job went on without this node."""
 
 
+class DiskError(Error):
+    """A file cannot be written or read, or a save is missing, cut short or altered. An earlier save is still whole."""
+
+
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
-              RanksFailed, Lost, Expelled]
+              RanksFailed, Lost, Expelled, DiskError]
 UNREACHABLE = _BY_STATUS.index(Unreachable)
 
 

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import ast
 import contextlib
 import math
 import operator
+import os
 import zlib
 from typing import Any, Iterator, Sequence
 
@@ -12,11 +14,15 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, job, segment, survival
+from .remote import RemoteArray
 from .selection import Selection
 from .tiling import Tiling, even_tile
 from .values import NoValue, converted
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
+# Each part begins with a description of the array, in text, so that a save holds all that load() needs.
+LABEL_BYTES = 4096
+LABEL_MARK = b"ferry global array "
 WINDOW = 256  # Gets under way at a time.
 
 
@@ -32,8 +38,8 @@ class GlobalArray(NoValue):
     __array_ufunc__ = __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = NoValue._refuse
     __truediv__ = __rtruediv__ = __matmul__ = __rmatmul__ = __pow__ = __neg__ = NoValue._refuse
 
-    def __init__(self, memory: segment.Segment, tiling: Tiling, owners: Sequence[int]) -> None:
-        self._segment, self._tiling, self._owners = memory, tiling, owners
+    def __init__(self, memory: segment.Segment, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
+        self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -46,7 +52,7 @@ class GlobalArray(NoValue):
 
     @property
     def dtype(self) -> np.dtype:
-        return self._segment.dtype
+        return self._dtype
 
     @property
     def ndim(self) -> int:
@@ -132,6 +138,10 @@ class GlobalArray(NoValue):
     def unseal(self) -> None:
         survival.collective(self._segment.unseal)
 
+    def save(self, path: str | os.PathLike) -> None:
+        """Writes the array under a folder that all machines share, in place of its last save. load() reads it."""
+        survival.collective(self._segment.save, path)
+
     def free(self) -> None:
         survival.collective(self._segment.free)
 
@@ -146,7 +156,9 @@ class GlobalArray(NoValue):
 
     def _part(self, holder: int) -> Any:
         """One holder's tiles, as a remote array whose first axis counts them."""
-        return self._segment[self._owners[holder]]
+        shape = (len(self._tiling.tiles_of(holder)), *self.tile)
+        address = _c.Address(self._segment._handle, self._owners[holder], LABEL_BYTES)
+        return RemoteArray(address, self.dtype, shape, segment.strides_of(shape, self.dtype))
 
     def _pieces(self, selection: Selection) -> Iterator[tuple[Any, tuple]]:
         for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
@@ -184,11 +196,15 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
     while True:
         owners = survival.survivors()
         tiling = Tiling(lengths, even_tile(lengths, len(owners)) if tile is None else tile, len(owners))
-        mine = len(tiling.tiles_of(owners.index(job.rank())))
-        memory = survival.collective(segment.alloc, (mine, *tiling.tile), element, mirrored=mirrored, sums=sums,
+        label = LABEL_MARK + repr((lengths, np.lib.format.dtype_to_descr(element), tiling.tile)).encode()
+        if len(label) > LABEL_BYTES:
+            raise TypeError("that type is too complicated for a global array")
+        mine = len(tiling.tiles_of(owners.index(job.rank()))) * math.prod(tiling.tile) * element.itemsize
+        memory = survival.collective(segment.alloc, LABEL_BYTES + mine, np.uint8, mirrored=mirrored, sums=sums,
                                      quantum=quantum)
         if survival.survivors() == owners:
-            return GlobalArray(memory, tiling, owners)
+            survival.finished(survival.started(memory[job.rank()][:len(label)].put, np.frombuffer(label, np.uint8)))
+            return GlobalArray(memory, element, tiling, owners)
         survival.collective(memory.free)
 
 
@@ -204,6 +220,20 @@ def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> 
 
     survival.share_out(len(result._owners), store)
     return result
+
+
+def load(path: str | os.PathLike) -> GlobalArray:
+    """Collective, in a job of as many ranks as the one that saved it. The array that a.save(path) wrote."""
+    memory = survival.collective(segment.restore, path, dtype=np.uint8)
+    owners = [part.rank for part in memory if part.size > 0]
+    for owner in owners:  # One that failed early may have left no label, or half of one.
+        label = survival.finished(survival.started(memory[owner][:LABEL_BYTES].get)).tobytes().rstrip(b"\0")
+        if label.startswith(LABEL_MARK):
+            with contextlib.suppress(SyntaxError, ValueError):
+                shape, descr, tile = ast.literal_eval(label[len(LABEL_MARK):].decode())
+                return GlobalArray(memory, np.lib.format.descr_to_dtype(descr), Tiling(shape, tile, len(owners)), owners)
+    survival.collective(memory.free)
+    raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
 
 
 def _require_agreement(*description: Any) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import math
 import operator
+import os
 import weakref
 from typing import Iterator, Sequence
 
@@ -31,11 +32,11 @@ class Segment(NoValue):
     def __getitem__(self, rank: int) -> RemoteArray:
         rank, nbytes = _c.integer(rank), ctypes.c_size_t()
         check(lib.ferry_segment_size(self._handle, rank, nbytes))
-        strides = [math.prod(self._shape[axis + 1:]) * self.dtype.itemsize for axis in range(len(self._shape))]
+        strides = strides_of(self._shape, self.dtype)
         shape = self._shape
         if shape and strides[0]:
             shape = (nbytes.value // strides[0], *shape[1:])
-        return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, tuple(strides))
+        return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
 
     def __iter__(self) -> Iterator[RemoteArray]:
         return (self[rank] for rank in range(lib.ferry_size()))
@@ -56,6 +57,10 @@ class Segment(NoValue):
         """Collective. Makes the sums visible."""
         check(lib.ferry_accumulate_end(self._handle))
 
+    def save(self, path: str | os.PathLike) -> None:
+        """Collective. Writes every rank's array under a folder that all machines share, in place of its last save."""
+        check(lib.ferry_save(self._handle, os.fsencode(path)))
+
     def free(self) -> None:
         """Collective."""
         check(lib.ferry_free(self._handle))
@@ -66,6 +71,10 @@ class Segment(NoValue):
     def __exit__(self, kind, *_):
         if kind is None:  # The other ranks may not have met the exception, and would not be freeing.
             self.free()
+
+
+def strides_of(shape, dtype):
+    return tuple(math.prod(shape[axis + 1:]) * dtype.itemsize for axis in range(len(shape)))
 
 
 def layout(shape, dtype):
@@ -93,6 +102,13 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
         return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
     ranks = (ctypes.c_int * len(group))(*map(_c.integer, group))
     return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
+
+
+def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTypeLike = float) -> Segment:
+    """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
+    shape[0] does not matter, since each rank's follows from the size of its part."""
+    segment = Segment(*layout(shape, dtype)[:2])
+    return check(lib.ferry_restore(os.fsencode(path), segment._handle), segment)
 
 
 def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:

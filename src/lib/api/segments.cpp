@@ -1,9 +1,11 @@
-// The C interface: the collectives that make, free, seal and open segments.
+// The C interface: the collectives that make, free, seal, open, save and restore segments.
 #include <cmath>
 
 #include "lib/api/collective.h"
 #include "lib/collectives/allocation.h"
 #include "lib/partial_sums/fold.h"
+#include "lib/saves/restore.h"
+#include "lib/saves/save.h"
 
 namespace ferry {
 namespace {
@@ -78,6 +80,15 @@ Exposure& exposure_of(Client& client, const Segment& segment) {
   return client.attachment.memory().local_rank(client.attachment.local_rank()).exposure[segment.unmirrored];
 }
 
+// Counts a new segment as the user's, and gives its handle.
+ferry_segment expose(Client& client, const Segment& segment) {
+  const std::uint64_t bytes = segment.sizes.of(client.attachment.rank());
+  client.attachment.memory().header().exposed += bytes;
+  exposure_of(client, segment).bytes += bytes;
+  exposure_of(client, segment).ever = true;
+  return {raw(segment.id.load())};
+}
+
 Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
                 ferry_segment* handle) {
   ferry_alloc_options options;
@@ -90,10 +101,7 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
         if (const Status status =
                 create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
           return status;
-        client.attachment.memory().header().exposed += bytes;
-        exposure_of(client, *segment).bytes += bytes;
-        exposure_of(client, *segment).ever = true;
-        handle->id = raw(segment->id.load());
+        *handle = expose(client, *segment);
         return FERRY_OK;
       });
 }
@@ -169,6 +177,40 @@ Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
                     [&](Rounds& rounds) { return (begin ? begin_phase : end_phase)(client, rounds, *segment); });
 }
 
+Status check_path(const char* path) { return require(path != nullptr && *path != 0, "the path is empty"); }
+std::uint64_t hash_of(const char* path) { return std::hash<std::string_view>{}(path ? path : ""); }
+
+Status save(Client& client, ferry_segment handle, const char* path) {
+  Segment* segment;
+  if (const Status status = find_together(client, handle, segment)) return status;
+  return collective(client, segment->team, signature_of("save", handle.id, hash_of(path)), [&](Rounds& rounds) {
+    rounds.refuse(check_path(path));
+    if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
+    if (segment->lost) rounds.refuse(explain(FERRY_ERR_LOST, "partial sums of the segment"));
+    refuse_while_writing(client, rounds, *segment);
+    if (const Status status = rounds.run()) return status;
+    return save_segment(client.attachment, client.rma, rounds, *segment, SaveFolder(path));
+  });
+}
+
+Status restore(Client& client, const char* path, ferry_segment* handle) {
+  return collective(client, client.world, signature_of("restore", hash_of(path)), [&](Rounds& rounds) {
+    rounds.refuse(std::max(check_path(path), require(handle, "the pointer to the segment is null")));
+    if (const Status status = rounds.run()) return status;
+    Restore restore(client.attachment, client.rma, rounds, client.world, SaveFolder(path));
+    if (const Status status = restore.open()) return status;
+
+    const auto& [saved, sizes] = restore.manifest();
+    const Kind kind{saved.unmirrored != 0, ferry_sums(saved.sums), saved.quantum_exponent};
+    Segment* segment;
+    if (const Status status = create(client, client.world, rounds, kind, sizes[ferry_rank()], segment)) return status;
+    const Status status = restore.fill(*segment);
+    if (status == FERRY_OK) *handle = expose(client, *segment);
+    if (status != FERRY_OK && status != FERRY_ERR_EXPELLED) destroy(client, rounds, *segment);
+    return status;
+  });
+}
+
 }  // namespace
 }  // namespace ferry
 
@@ -229,4 +271,12 @@ ferry_status ferry_accumulate_begin(ferry_segment segment) {
 
 ferry_status ferry_accumulate_end(ferry_segment segment) {
   return in_job(__func__, [&](Client& client) { return set_accumulating(client, segment, false); });
+}
+
+ferry_status ferry_save(ferry_segment segment, const char* path) {
+  return in_job(__func__, [&](Client& client) { return save(client, segment, path); });
+}
+
+ferry_status ferry_restore(const char* path, ferry_segment* segment) {
+  return in_job(__func__, [&](Client& client) { return restore(client, path, segment); });
 }

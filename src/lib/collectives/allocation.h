@@ -14,10 +14,11 @@ class Allocation {
   // Only the first `backed` bytes of each part are reserved.
   Status create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed);
   Status destroy(SegmentId id, const Segment& segment);
+  // Not collective: gives one shard its part.
+  Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
  private:
   Status admit(const Segment& segment) const;
-  Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
   const Attachment& attachment_;
   Rma& rma_;

@@ -1,0 +1,61 @@
+#include "lib/saves/file.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kMostUnwritten =
+    32 * MiB;  // Of one file in the page cache, which the job's memory competes with.
+
+}  // namespace
+
+File::File(std::filesystem::path path, int flags, const char* verb) : path_(std::move(path)) {
+  fd_ = Fd(
+      or_throw(::open(path_.c_str(), flags | O_CLOEXEC, 0666), std::string("cannot ") + verb + ' ' + path_.string()));
+}
+
+File File::create(std::filesystem::path path, std::uint64_t bytes) {
+  // Writing beyond this limit would end the process with a signal.
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur)
+    throw std::runtime_error(path.string() + " would be larger than ulimit -f allows");
+  return File(std::move(path), O_WRONLY | O_CREAT | O_EXCL, "create");
+}
+
+File File::open(std::filesystem::path path) { return File(std::move(path), O_RDONLY, "read"); }
+
+void File::append(Bytes bytes) {
+  const std::string complaint = "cannot write " + path_.string();
+  const std::uint64_t start = written_;
+  for (Bytes rest = bytes; !rest.empty();)
+    rest = rest.subspan(or_throw(TEMP_FAILURE_RETRY(write(fd_.get(), rest.data(), rest.size())), complaint));
+  written_ += bytes.size();
+
+  // Not every file system can do this, and it is only for speed. But an error that it takes, fsync no longer reports.
+  const auto write_out = [&](std::uint64_t from, std::uint64_t to, unsigned flags) {
+    const int result = sync_file_range(fd_.get(), from, to - from, flags);
+    if (result != 0 && errno != ENOSYS && errno != EINVAL && errno != ESPIPE) or_throw(result, complaint);
+  };
+  write_out(start, written_, SYNC_FILE_RANGE_WRITE);
+  if (written_ <= kMostUnwritten) return;
+  const std::uint64_t old_from = start - std::min(start, kMostUnwritten), old_to = written_ - kMostUnwritten;
+  write_out(old_from, old_to, SYNC_FILE_RANGE_WAIT_BEFORE);
+  posix_fadvise(fd_.get(), old_from, old_to - old_from, POSIX_FADV_DONTNEED);
+}
+
+void File::sync() { or_throw(TEMP_FAILURE_RETRY(fsync(fd_.get())), "cannot write " + path_.string()); }
+
+std::uint64_t File::size() const { return std::filesystem::file_size(path_); }
+
+void File::read(MutableBytes into) {
+  while (!into.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::read(fd_.get(), into.data(), into.size()));
+    if (or_throw(count, "cannot read " + path_.string()) == 0) reject("is cut short");
+    into = into.subspan(count);
+  }
+}
+
+void sync_folder(const std::filesystem::path& folder) { File::open(folder).sync(); }
+
+}  // namespace ferry

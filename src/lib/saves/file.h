@@ -1,0 +1,36 @@
+// One file of a save. Whatever goes wrong throws a std::runtime_error that names the file.
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/fd.h"
+
+namespace ferry {
+
+class File {
+ public:
+  static File create(std::filesystem::path path, std::uint64_t bytes);  // It must not exist, and will be that long.
+  static File open(std::filesystem::path path);
+
+  // The disk starts on these bytes at once, so that it works while the caller prepares the next.
+  void append(Bytes bytes);
+  void sync();
+
+  std::uint64_t size() const;
+  void read(MutableBytes into);
+
+  [[noreturn]] void reject(const std::string& fault) const { throw std::runtime_error(path_.string() + ' ' + fault); }
+
+ private:
+  File(std::filesystem::path path, int flags, const char* verb);
+
+  std::filesystem::path path_;
+  Fd fd_;
+  std::uint64_t written_ = 0;
+};
+
+// A new or renamed file outlasts a power cut only once its folder has been synced.
+void sync_folder(const std::filesystem::path& folder);
+
+}  // namespace ferry

@@ -1,0 +1,122 @@
+#include "lib/saves/format.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/checksum.h"
+#include "ferry.h"
+#include "lib/saves/file.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPrefix = "save-";
+
+// A folder that this makes outlasts a power cut.
+void make_folder(const fs::path& folder) {
+  if (fs::is_directory(folder)) return;
+  make_folder(folder.parent_path());
+  std::error_code error;
+  fs::create_directory(folder, error);
+  if (error) throw std::system_error(error, "cannot make the folder " + folder.string());
+  sync_folder(folder.parent_path());
+}
+
+}  // namespace
+
+void PartChecksum::add(Bytes chunk) { value_ = scramble(value_ + checksum_of(chunk)); }
+
+fs::path SaveFolder::folder_of(std::uint64_t attempt) const {
+  return path_ / (std::string(kPrefix) + std::to_string(attempt));
+}
+
+fs::path SaveFolder::part(std::uint64_t attempt, Rank rank) const {
+  return folder_of(attempt) / ("rank-" + std::to_string(raw(rank)));
+}
+
+std::vector<std::uint64_t> SaveFolder::attempts() const {
+  std::vector<std::uint64_t> found;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    const std::string name = entry.path().filename();
+    std::uint32_t number = 0;
+    if (name.starts_with(kPrefix)) std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
+    if (number != 0 && folder_of(number).filename() == name) found.push_back(number);
+  }
+  std::ranges::sort(found, std::greater{});
+  return found;
+}
+
+// ---- Saving ----
+
+std::uint64_t SaveFolder::begin_attempt() const {
+  make_folder(fs::absolute(path_));
+  const std::vector<std::uint64_t> earlier = attempts();
+  // What a crash left unfinished may be all that keeps this attempt from fitting on the disk. Its folder stays until
+  // a higher one exists, so that its number is not used again.
+  const std::uint64_t attempt = earlier.empty() ? 1 : earlier.front() + 1;
+  make_folder(fs::absolute(folder_of(attempt)));
+  for (const std::uint64_t other : earlier)
+    if (!fs::exists(folder_of(other) / "manifest")) discard(other);
+  return attempt;
+}
+
+void SaveFolder::commit(std::uint64_t attempt, const Manifest& manifest) const {
+  std::vector<std::byte> bytes;
+  const auto append = [&](Bytes more) { std::ranges::copy(more, std::back_inserter(bytes)); };
+  append(bytes_of(manifest.header));
+  append(std::as_bytes(std::span(manifest.sizes)));
+  append(bytes_of(checksum_of(bytes)));
+
+  const fs::path folder = folder_of(attempt);
+  File file = File::create(folder / "manifest.new", bytes.size());
+  file.append(bytes);
+  file.sync();
+  sync_folder(folder);  // The names of the parts must be on the disk before that of the manifest.
+  fs::rename(folder / "manifest.new", folder / "manifest");
+  sync_folder(folder);
+
+  for (const std::uint64_t other : attempts())
+    if (other < attempt) discard(other);
+}
+
+// The manifest goes first, so that what is left of a save is never taken for one.
+void SaveFolder::discard(std::uint64_t attempt) const noexcept try {
+  fs::remove(folder_of(attempt) / "manifest.new");
+  fs::remove(folder_of(attempt) / "manifest");
+  fs::remove_all(folder_of(attempt));
+} catch (const std::exception&) {
+  // It takes room until the next save, and does no other harm.
+}
+
+// ---- Restoring ----
+
+std::uint64_t SaveFolder::newest_save() const {
+  if (fs::is_directory(path_))
+    for (const std::uint64_t attempt : attempts())
+      if (fs::exists(folder_of(attempt) / "manifest")) return attempt;
+  throw std::runtime_error("there is no finished save in " + path_.string());
+}
+
+Manifest SaveFolder::read_manifest(std::uint64_t attempt) const {
+  File file = File::open(folder_of(attempt) / "manifest");
+  constexpr std::size_t kWord = sizeof(std::uint64_t), kFixedBytes = sizeof(Manifest::Header) + kWord;
+  const std::uint64_t size = file.size();
+  if (size < kFixedBytes || size > kFixedBytes + kMaxRanks * kWord) file.reject("is cut short or altered");
+  std::vector<std::byte> bytes(size);
+  file.read(bytes);
+  const Bytes body = Bytes(bytes).first(size - kWord);
+  if (checksum_of(body) != load<std::uint64_t>(&bytes[body.size()])) file.reject("is cut short or altered");
+
+  Manifest manifest{load<Manifest::Header>(body.data())};
+  const Manifest::Header& header = manifest.header;
+  if (header.format != Manifest::Header{}.format || size != kFixedBytes + header.ranks * kWord ||
+      header.sums > FERRY_SUMS_RELAXED)
+    file.reject("is of another version of ferry");
+  for (std::size_t at = sizeof header; at < body.size(); at += kWord)
+    manifest.sizes.push_back(load<std::uint64_t>(&body[at]));
+  return manifest;
+}
+
+}  // namespace ferry

@@ -1,0 +1,46 @@
+#include "lib/saves/steps.h"
+
+namespace ferry {
+
+Status Steps::together(const std::function<void()>& step) {
+  StepFailure mine{FERRY_OK};
+  try {
+    step();
+  } catch (const StepFailure& failure) {
+    mine = failure;
+  } catch (const std::bad_alloc&) {
+    mine = {FERRY_ERR_NO_MEMORY, "no room for a buffer"};
+  } catch (const std::exception& error) {
+    mine = {FERRY_ERR_DISK, error.what()};
+  }
+  if (mine.status == FERRY_ERR_EXPELLED) return mine.status;
+  if (const Status status = rounds_.fence()) return status;
+
+  // The rank is in the high half, so the least of these names the lowest rank that failed, and its status.
+  const std::int64_t verdict =
+      mine.status == FERRY_OK ? INT64_MAX : std::int64_t{raw(attachment_.rank())} << 32 | mine.status;
+  std::int64_t least = verdict;
+  if (const Status status = rounds_.run(Combine::min, std::as_writable_bytes(std::span(&least, 1)))) return status;
+  if (least == INT64_MAX) return FERRY_OK;
+
+  char reason[1024] = {};
+  if (least == verdict) mine.reason.copy(reason, sizeof reason - 1);
+  if (const Status status = spread(std::as_writable_bytes(std::span(reason)))) return status;
+  return explain(Status(std::uint32_t(least)), "on rank " + std::to_string(least >> 32) + ", " + reason);
+}
+
+void Steps::deal() {
+  survivors_.clear();
+  std::vector<Rank> failed;
+  for (const RankRun& run : team_.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
+      const std::uint32_t failed_at = attachment_.memory().entry(Rank{rank}).failed_at;
+      (failed_at != 0 && failed_at <= rounds_.failures() ? failed : survivors_).push_back(Rank{rank});
+    }
+  // Spread evenly, since neighbouring ranks share a machine and its link.
+  parts_ = {attachment_.rank()};
+  for (std::size_t i = 0; i < failed.size(); ++i)
+    if (survivors_[i * survivors_.size() / failed.size()] == attachment_.rank()) parts_.push_back(failed[i]);
+}
+
+}  // namespace ferry

@@ -1,0 +1,205 @@
+// Saves to disk, and what becomes of them when ranks die, disks fill up and files are damaged.
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+// What this rank's disk does once a save has written its first bytes. libferry finds this function before libc's.
+static enum class Disk { works, stops_process, full } disk;
+
+extern "C" [[gnu::visibility("default")]] int sync_file_range(int fd, off64_t offset, off64_t bytes, unsigned flags) {
+  if (disk == Disk::stops_process) std::raise(SIGSTOP);
+  if (disk != Disk::full) return syscall(SYS_sync_file_range, fd, offset, bytes, flags);
+  errno = ENOSPC;
+  return -1;
+}
+
+namespace ferry::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Uneven, and neither whole pages nor whole chunks. Rank 1 has nothing.
+size_t size_of_part(int rank) { return rank == 1 ? 0 : rank * 1100 * KiB + 40; }
+
+class Saves : public testing::Test {
+ protected:
+  struct Path {
+    char text[64] = "/tmp/ferry-saves-XXXXXX";
+  };
+
+  Saves() { mkdtemp(path.text); }
+  ~Saves() { fs::remove_all(path.text); }
+
+  static ferry_segment allocate(Job& job, ferry_alloc_options options = {}) {
+    job.start_all([=] {
+      ferry_segment segment{};
+      EXPECT_OK(ferry_alloc(size_of_part(ferry_rank()), &options, &segment));
+      return segment.id;
+    });
+    return {finish_alike(job)};
+  }
+
+  static void write(Job& job, ferry_segment segment, uint64_t identity) {
+    job.on(job.survivors().front(), [=] {
+      for (int rank = 0; rank < ferry_size(); ++rank)
+        if (size_of_part(rank) > 0) put_pattern({segment, rank, 0}, size_of_part(rank), identity + rank);
+    });
+  }
+
+  void start_saving(Job& job, ferry_segment segment) {
+    job.start_all([=, path = path] { return ferry_save(segment, path.text); });
+  }
+  ferry_status save(Job& job, ferry_segment segment) {
+    start_saving(job, segment);
+    return ferry_status(finish_alike(job));
+  }
+
+  ferry_segment expect_restored(Job& job, uint64_t identity) {
+    job.start_all([=, path = path] {
+      ferry_segment segment{};
+      EXPECT_PRED1(is_done, ferry_restore(path.text, &segment)) << ferry_last_error();
+      for (int rank = 0; rank < ferry_size(); ++rank) {
+        size_t bytes = 1;
+        EXPECT_OK(ferry_segment_size(segment, rank, &bytes));
+        EXPECT_EQ(bytes, size_of_part(rank));
+        EXPECT_TRUE(bytes == 0 || holds_pattern({segment, rank, 0}, bytes, identity + rank)) << "rank " << rank;
+      }
+      return segment.id;
+    });
+    return {finish_alike(job)};
+  }
+
+  void expect_refused(Job& job, ferry_status expected, Path words) {
+    job.on_all([=, path = path] {
+      ferry_segment segment{};
+      EXPECT_STATUS(ferry_restore(path.text, &segment), expected);
+      EXPECT_THAT(ferry_last_error(), testing::HasSubstr(words.text));
+      EXPECT_EQ(segment.id, 0u);
+    });
+  }
+
+  static uint64_t finish_alike(Job& job) {
+    std::set<uint64_t> results;
+    for (const int rank : job.survivors()) results.insert(job.finish(rank));
+    EXPECT_EQ(results.size(), 1u);
+    return *results.begin();
+  }
+
+  fs::path file(const std::string& name) const { return fs::path(path.text) / name; }
+  size_t folders() const { return std::ranges::distance(fs::directory_iterator(path.text)); }
+
+  Path path;
+};
+
+TEST_F(Saves, AreRestoredOnOtherNodesWithTheirOptions) {
+  {
+    Job job({.nodes = 2, .ranks_per_node = 2});
+    const ferry_segment segment = allocate(job, {.sums = FERRY_SUMS_EXACT, .quantum = 0.25});
+    for (const uint64_t identity : {10, 20}) {
+      write(job, segment, identity);
+      EXPECT_EQ(save(job, segment), FERRY_OK);
+    }
+    EXPECT_EQ(folders(), 1u);
+  }
+  Job later({.nodes = 4, .ranks_per_node = 1});
+  const ferry_segment segment = expect_restored(later, 20);
+  later.on(0, [=] {
+    double value = 0, term = 1.3;
+    EXPECT_OK(ferry_put({segment, 2, 0}, &value, 8, nullptr));
+    EXPECT_OK(ferry_accumulate({segment, 2, 0}, &term, 8, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_OK(ferry_get(&value, {segment, 2, 0}, 8, nullptr));
+    EXPECT_EQ(value, 1.25);
+  });
+  Job smaller({.nodes = 3, .ranks_per_node = 1});
+  expect_refused(smaller, FERRY_ERR_ARGUMENT, {"of 4 ranks"});
+}
+
+TEST_F(Saves, IncludeThePartsOfFailedRanksAndRestoreThem) {
+  Job job({.nodes = 4, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  job.on(0, [] { EXPECT_OK(ferry_fence()); });
+  job.crash_node(2);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_RANKS_FAILED);
+  const ferry_segment restored = expect_restored(job, 10);
+  job.on_all([=] { EXPECT_OK(ferry_free(restored)); });
+}
+
+// The first rank also numbers the attempt, and commits it.
+TEST_F(Saves, BeginAgainWhenTheFirstRankDiesInTheMiddle) {
+  Job job({.nodes = 4, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  write(job, segment, 20);
+  job.on(0, [] { EXPECT_OK(ferry_fence()); });
+  job.on(0, [] { disk = Disk::stops_process; });
+  start_saving(job, segment);
+  job.await_paused(0);
+  {
+    Job meanwhile({.nodes = 2, .ranks_per_node = 2});  // What a job would find if all of this one died now.
+    expect_restored(meanwhile, 10);
+  }
+  job.crash_node(0);
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_RANKS_FAILED);
+  expect_restored(job, 20);
+  EXPECT_EQ(folders(), 1u);
+}
+
+TEST_F(Saves, LeaveTheEarlierOneWhenAFileCannotBeWritten) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  write(job, segment, 20);
+  job.on(3, [] { disk = Disk::full; });
+  job.on_all([=, path = path] {
+    EXPECT_STATUS(ferry_save(segment, path.text), FERRY_ERR_DISK);
+    EXPECT_THAT(ferry_last_error(), testing::ContainsRegex("rank-3: No space left"));
+  });
+  EXPECT_EQ(folders(), 1u);
+  expect_restored(job, 10);
+}
+
+TEST_F(Saves, ThatAreMissingCutShortOrAlteredAreRefused) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  expect_refused(job, FERRY_ERR_DISK, {"no finished save"});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::copy(file("save-1/rank-2"), file("older"));
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+
+  const auto with_damage = [&](const std::string& name, auto damage, Path words) {
+    const fs::path victim = file("save-2/" + name);
+    fs::copy(victim, file("spare"));
+    damage(victim);
+    expect_refused(job, FERRY_ERR_DISK, words);
+    fs::rename(file("spare"), victim);
+  };
+  const auto flip = [](const fs::path& victim) {
+    std::fstream bytes(victim, std::ios::in | std::ios::out | std::ios::binary);
+    const auto middle = fs::file_size(victim) / 2;
+    const int old = bytes.seekg(middle).get();
+    bytes.seekp(middle).put(old ^ 1);
+  };
+  const auto cut = [](const fs::path& victim) { fs::resize_file(victim, fs::file_size(victim) - 8); };
+  const auto remove = [](const fs::path& victim) { fs::remove(victim); };
+  with_damage("rank-3", flip, {"rank-3 is altered"});
+  with_damage("rank-0", cut, {"rank-0 is cut short"});
+  with_damage("rank-2", remove, {"rank-2: No such file"});
+  with_damage("rank-2", [&](const fs::path& victim) { fs::rename(file("older"), victim); }, {"rank-2 is altered"});
+  with_damage("manifest", flip, {"manifest is cut short or altered"});
+  with_damage("manifest", cut, {"manifest is cut short or altered"});
+  with_damage("manifest", remove, {"no finished save"});
+  expect_restored(job, 10);
+}
+
+}  // namespace
+}  // namespace ferry::test
