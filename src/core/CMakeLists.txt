@@ -1,6 +1,6 @@
 add_library(ferry_core STATIC
   collectives/collectives.cpp collectives/contribution.cpp
-  conductor/checkup.cpp conductor/conductor.cpp conductor/failover.cpp conductor/liveness.cpp conductor/paths.cpp
+  conductor/checkup.cpp conductor/conductor.cpp conductor/failover.cpp conductor/liveness.cpp conductor/paths.cpp conductor/strays.cpp
   conductor/room.cpp
   lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/trials.cpp
   replication/mirror.cpp replication/primary.cpp replication/repair.cpp replication/replica.cpp

@@ -16,8 +16,9 @@ enum class Kind : std::uint32_t {
   log_end,     // The repair is complete.
   probe,       // It makes a connection that the other end has forgotten fail. A payload is sent back in an echo.
   ping,        // `index` is the sender's time. `attempt` is set in a repeat, and in the pong to one.
-               // `acked` is set if the sender is examining itself, and wants the path to it tried. In pings and pongs,
-               // `epoch` is for how many sixteenths of a lease the sender's trial of that path has stood still.
+               // `acked` is set if the sender is examining itself, and wants the path to it tried with at least that
+               // many bytes. In pings and pongs, `epoch` is for how many sixteenths of a lease the sender's trial of
+               // that path has stood still.
   arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
   query,       // Has that round finished? The payload may list a group's members. In all three, `acked` is the era.
   outcome,     // It has. The payload is a Tally and values.
@@ -29,7 +30,8 @@ enum class Kind : std::uint32_t {
   log_retry,  // As retry, for the log.
   echo,       // The payload of a probe.
   pong,       // `index` is the ping's. If result.value is set, a lease for whoever has seen view `sequence`.
-              // `acked` is set if the sender's lanes are following the event log.
+              // `acked` is set if the sender's lanes are following the event log, and result.status if the store
+              // does not answer it.
 };
 constexpr bool is_reply(Kind kind) { return kind >= Kind::data; }
 

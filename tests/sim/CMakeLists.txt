@@ -18,5 +18,5 @@ add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 
 add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
                stalled_ranks_test.cpp traps_test.cpp)
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
-target_sources(sim_scenarios PRIVATE half_failures_test.cpp lending_test.cpp)
+target_sources(sim_scenarios PRIVATE blame_test.cpp half_failures_test.cpp lending_test.cpp)
 add_test(NAME sim.scenarios COMMAND sim_scenarios --gtest_brief=1)

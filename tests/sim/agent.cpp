@@ -90,7 +90,7 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), pool(agent.memory, agent.heap) {
   LaneLimits limits = around_.config.limits;
   limits.lend_from = 1;
-  limits.trial_bytes = 2 * KiB;
+  limits.trial_bytes = around_.config.trial_bytes;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }
 

@@ -15,6 +15,7 @@ struct Config {
   std::uint32_t nodes_per_machine = 1;
   JobRules rules{.lanes = 1, .mirror_width = 16, .lease = kLease, .expel = 24 * kLease};
   LaneLimits limits;
+  std::size_t trial_bytes = 2 * KiB;  // In place of that of the limits.
   Duration latency = 200us;           // The most that a message usually takes.
   Duration store_latency = 1ms;       // The same to and from the event log.
   Duration replay = 4 * kLease;       // The latest that a stray copy of a datagram arrives.

@@ -44,7 +44,8 @@ struct Order {
   bool mergeable = true;
   bool relayed = false;  // Even where the shared-memory path is open.
   Duration duration{};
-  RankSet team = 0;  // Of an allreduce; 0 is everybody.
+  RankSet team = 0;         // Of an allreduce; 0 is everybody.
+  std::size_t padding = 0;  // Bytes that make its messages larger.
 };
 
 // Where a rank can be stopped or killed on the shared-memory path.

@@ -112,7 +112,8 @@ Task Process::execute(Order order) {
   if (order.what == Order::think)
     for (const Time until = world_.now() + order.duration; world_.now() < until; reap()) co_await wait(until);
   if (order.what == Order::fence) co_await fence();
-  if (order.what == Order::allreduce) co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK);
+  if (order.what == Order::allreduce)
+    co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK, order.padding);
   if (order.what == Order::alloc) co_await allocate(order.segment);
   if (order.what == Order::free) co_await release(order.segment);
   if (order.what == Order::seal || order.what == Order::unseal) {

@@ -94,7 +94,7 @@ class Process : public Actor {
   bool has_relayed_writes(ShardId shard) const;
 
   // process_collectives.cpp
-  Task agree(RankSet team, RankSet holders, std::uint32_t refusal);
+  Task agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding = 0);
   Task allocate(Segment segment);
   Task release(Segment segment);
   Task manage(Segment segment, Verb verb, ferry_status& status);

@@ -5,7 +5,7 @@
 namespace ferry::sim {
 
 // Ors together who is present, and who holds a part of the segment being allocated.
-Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal) {
+Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding) {
   co_await fence();
   std::vector<RankRun> runs;
   for (std::uint32_t member = 0; member < kMostRanks; ++member)
@@ -21,7 +21,7 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal) {
   const std::array<RankSet, 2> values{set_of(rank), holders};
   const std::size_t values_at = sizeof call + runs.size() * sizeof(RankRun);
 
-  Slot& slot = prepare(ShardId{}, {.bytes = std::uint32_t(values_at + sizeof values)});
+  Slot& slot = prepare(ShardId{}, {.bytes = std::uint32_t(values_at + sizeof values + padding)});
   std::byte* const payload = memory_.at(slot.op->payload);
   std::memcpy(payload, &call, sizeof call);
   std::memcpy(payload + sizeof call, runs.data(), runs.size() * sizeof(RankRun));

@@ -234,7 +234,7 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
 }
 
 void Collectives::send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload) {
-  if (payload.size() >= kLargeFrom) large_receivers_.insert(to);
+  if (payload.size() >= kLargeFrom) large_receivers_[to] = std::max(large_receivers_[to], payload.size());
   outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .acked = id.era, .index = id.team},
                payload);
 }

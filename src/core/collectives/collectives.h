@@ -34,8 +34,8 @@ class Collectives {
   // This node arrives only once the view's failures are `settled`: nothing that the failed do can matter here any more.
   void poll(Instant now, bool settled);
   void add_partners(std::set<NodeId>& partners) const;
-  // Those that have been sent more than a small packet holds, since the last call.
-  std::set<NodeId> take_large_receivers() { return std::exchange(large_receivers_, {}); }
+  // Those that have been sent more than a small packet holds, since the last call, and the most that each was sent.
+  std::map<NodeId, std::size_t> take_large_receivers() { return std::exchange(large_receivers_, {}); }
 
  private:
   struct Series {
@@ -100,7 +100,7 @@ class Collectives {
   // By team, the survivors of groups that have reported a failure, so that no later era reports it again.
   std::map<std::uint64_t, std::uint32_t> survivors_;
   std::map<SegmentId, Table> tables_;
-  std::set<NodeId> large_receivers_;
+  std::map<NodeId, std::size_t> large_receivers_;
 };
 
 }  // namespace ferry

@@ -45,13 +45,19 @@ void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
   if (!is_member() || !view_.is_live(from)) return;
   if (message.kind == Kind::ping || message.kind == Kind::pong) paths_.on_ping_or_pong(from, message, outbox_.now());
   if (message.kind == Kind::ping) on_ping(from, message);
-  if (message.kind == Kind::pong && !paths_.is_blocked(from)) liveness_.on_pong(from, message);
+  if (message.kind == Kind::pong) on_pong(from, message);
   if (message.kind >= Kind::arrive && message.kind <= Kind::outcome) collectives_.on_message(from, message, payload);
 }
 
 void Conductor::on_ping(NodeId from, const Message& ping) {
   if (!checkup_.is_unfit() && paths_.may_answer(from))
-    liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log());
+    liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
+}
+
+void Conductor::on_pong(NodeId from, const Message& pong) {
+  const Instant now = outbox_.now();
+  const bool is_astray = strays_.on_pong(from, pong.result.status != FERRY_OK, store_is_up(now), now);
+  if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
 }
 
 void Conductor::on_rank_exit(std::uint32_t local_rank) {
@@ -78,7 +84,7 @@ void Conductor::poll(Instant now) {
     liveness_.set_partners(partners, now, paths_.on_trial());
   }
   liveness_.poll(now, lanes_at);
-  if (tick) failover_.poll(now, now - confirmed_at_ < lease);
+  if (tick) failover_.poll(now, store_is_up(now));
   if (tick) room_offers_.poll(now);
   if (failover_.is_alone_for_good()) memory_.header().expelled = true;
 
@@ -93,7 +99,7 @@ void Conductor::poll(Instant now) {
 
 void Conductor::watch_progress(Instant now) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(watched_at_, now), view_.rules().lease / 4);
-  for (NodeId node : collectives_.take_large_receivers()) paths_.on_large_message(node, now);
+  for (const auto& [node, bytes] : collectives_.take_large_receivers()) paths_.on_large_message(node, bytes, now);
   paths_.poll(now, elapsed);
   checkup_.poll(now, elapsed);
   if (paths_.take_new_trials()) checkup_.call_roll(now);
@@ -111,9 +117,7 @@ std::uint64_t Conductor::lanes_version() const {
 }
 
 // A shard that was sent home to a node that does not would serve nothing until it did.
-bool Conductor::follows_log() const {
-  return outbox_.now() - confirmed_at_ < view_.rules().lease && lanes_version() >= view_.version();
-}
+bool Conductor::follows_log() const { return store_is_up(outbox_.now()) && lanes_version() >= view_.version(); }
 
 void Conductor::publish_view() {
   NodeHeader& header = memory_.header();

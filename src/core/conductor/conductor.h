@@ -6,6 +6,7 @@
 #include "core/collectives/collectives.h"
 #include "core/conductor/failover.h"
 #include "core/conductor/room.h"
+#include "core/conductor/strays.h"
 
 namespace ferry {
 
@@ -35,8 +36,10 @@ class Conductor {
 
  private:
   std::uint64_t lanes_version() const;
+  bool store_is_up(Instant now) const { return now - confirmed_at_ < view_.rules().lease; }
   bool follows_log() const;
   void on_ping(NodeId from, const Message& ping);
+  void on_pong(NodeId from, const Message& pong);
   void watch_progress(Instant now);
   void publish_view();
   bool settle_failures(Instant now);
@@ -50,6 +53,7 @@ class Conductor {
   Liveness liveness_;
   Paths paths_{memory_, view_, liveness_};
   Checkup checkup_{memory_, view_};
+  Strays strays_{view_, liveness_};
   Failover failover_;
   RoomOffers room_offers_;
   Collectives collectives_;

@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace ferry {
+namespace {
+
+constexpr int kLeasesToRecover =
+    4;  // After a fault has ended, its connections must still time out and be dialled anew.
+
+}  // namespace
 
 void Failover::on_view() {
   shards_.clear();
@@ -55,15 +61,18 @@ bool Failover::may_grant(NodeId node) const {
 
 void Failover::poll(Instant now, bool store_is_up) {
   const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
-  const bool trusted = hears && !may_be_at_fault(now);
+  const bool suspect = may_be_at_fault(now), trusted = hears && !suspect;
+  if (suspect) suspect_until_ = now + kLeasesToRecover * view_.rules().lease;
   alone_for_good_ |= checkup_.is_hopeless();
   if (alone_for_good_) return expel(self_);
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
-  if (!hears || paths_.are_mending(now)) return;
+  if (!hears || paths_.are_mending(now) || now < deaf_until_) return;
   for (NodeId node : liveness_.watched()) {
+    if (!is_overdue(node, now)) continue;
+    // A sick path still moves a little now and then, so one good moment does not clear this node of a blocked one.
     // Only copies are worth keeping even on a sick node, unless that sickness is why the other is silent.
-    if (is_overdue(node, now) && (trusted || (!paths_.is_blocked(node) && view_.holds_only_copy(self_)))) expel(node);
+    if (paths_.is_blocked(node) ? now >= suspect_until_ : trusted || view_.holds_only_copy(self_)) expel(node);
   }
 }
 
@@ -77,13 +86,16 @@ bool Failover::is_overdue(NodeId node, Instant now) const {
 bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
   const JobRules& rules = view_.rules();
   const std::vector<NodeId> partners = liveness_.partners();
+  // The others give a node with only copies twice as long (is_overdue), so it must not give up before they do.
+  const Duration patience = sole_holders_.contains(self_) ? 2 * rules.expel : rules.expel;
   std::size_t silent = 0, long_silent = 0;
   for (NodeId node : partners) {
     silent += liveness_.is_silent(node, now);
-    long_silent += liveness_.silence(node, now) >= rules.expel;
+    long_silent += liveness_.silence(node, now) >= patience;
   }
   const bool several = partners.size() > 1;
   alone_for_good_ |= !partners.empty() && long_silent == partners.size() && (several || !store_is_up);
+  if (several && silent == partners.size()) deaf_until_ = now + kLeasesToRecover * rules.lease;
   if (several && 2 * silent > partners.size()) {
     doubt_from_ = std::min(doubt_from_, now);
     doubt_until_ = now + rules.lease;  // When a cut heals, partners do not all answer at once.

@@ -68,6 +68,8 @@ class Failover {
   std::set<std::pair<NodeId, Incarnation>> accused_;
   std::set<NodeId> sole_holders_;  // The primaries of all shards that have no second copy.
   Instant doubt_from_ = kNever, doubt_until_;
+  Instant suspect_until_;  // Until then, a blocked path may be this node's own fault.
+  Instant deaf_until_;     // It has heard nobody lately, and until then any silence may be what is left of that.
   bool alone_for_good_ = false;
 };
 

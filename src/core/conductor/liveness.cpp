@@ -69,7 +69,7 @@ void Liveness::ping(NodeId node, Instant now, bool repeat) {
                {});
 }
 
-void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log) {
+void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log, bool store_is_up) {
   Peer& pinger = peer(from);
   const Instant now = outbox_.now();
   // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
@@ -84,7 +84,7 @@ void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool fo
                 .sequence = pinger.must_have_seen,
                 .acked = follows_log,
                 .index = ping.index,
-                .result = {grant}},
+                .result = {grant, store_is_up ? FERRY_OK : FERRY_ERR_UNREACHABLE}},
                {});
 }
 

@@ -29,10 +29,10 @@ class Liveness {
   void set_partners(const std::set<NodeId>& partners, Instant now, const std::set<NodeId>& others = {});
   // What pings and pongs tell their receivers on behalf of Paths.
   void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
-  void set_examining(bool examining) { examining_ = examining; }
+  void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
-  void on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log);
+  void on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log, bool store_is_up);
   void on_pong(NodeId from, const Message& pong);
 
   // After a takeover, a grant is good only for a node that knows which shards it has lost.
@@ -69,7 +69,7 @@ class Liveness {
   const View& view_;
   Outbox& outbox_;
   std::map<NodeId, Peer> peers_;
-  bool examining_ = false;
+  std::uint32_t examining_ = 0;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };

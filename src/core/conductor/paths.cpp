@@ -17,13 +17,14 @@ void Paths::poll(Instant now, Duration elapsed) {
   });
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
     if (memory_.entry(node).on_trial != 0 && view_.is_live(node)) path(node);
+  examine_bytes_ = 1;
   for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
 
-  liveness_.set_examining(now < examine_until_);
+  liveness_.set_examining(now < examine_until_ ? examine_bytes_ : 0);
   mostly_blocked_ = false;
   if (now >= examine_until_) return;
   const std::vector<NodeId> partners = liveness_.partners();
-  for (NodeId node : partners) ask_for_trials(node, now, rest());
+  for (NodeId node : partners) ask_for_trials(node, examine_bytes_, now, rest());
   const std::size_t blocked = std::ranges::count_if(partners, [this](NodeId node) { return is_blocked(node); });
   mostly_blocked_ = partners.size() > 1 && 2 * blocked > partners.size();
 }
@@ -47,27 +48,39 @@ void Paths::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
   // A large message that is stuck holds up the pings behind it, and then no time is counted.
   const bool holds_up_pings = open != 0 && now - path.open_since >= lease / 2 && now - path.large_at < lease;
   if (stalled_for(node) >= lease || holds_up_pings) examine_self(now);
+
+  // The fault may spare all but the largest messages. Those are dear, so they are tried only when it has lasted.
+  if (open == 0) entry.largest_probe = 0;
+  if (stalled_for(node) >= stall_limit(view_.rules()) / 2)
+    examine_bytes_ = std::max({examine_bytes_, entry.largest_probe.load(), path.reported_bytes});
 }
 
 void Paths::on_ping_or_pong(NodeId from, const Message& message, Instant now) {
-  if (message.kind == Kind::ping && (message.acked != 0 || mostly_blocked_)) ask_for_trials(from, now, rest());
+  const bool is_ping = message.kind == Kind::ping;
+  const std::uint32_t wanted = std::min<std::uint64_t>(message.acked, kMaxPayload);
+  if (is_ping && (wanted != 0 || mostly_blocked_)) ask_for_trials(from, wanted, now, rest());
   // A datagram may be a replay.
   if (is_datagram(message) || (message.epoch == 0 && !paths_.contains(from))) return;
   path(from).reported = std::min(message.epoch, 1024u) * sixteenth();
   path(from).reported_at = now;
+  if (is_ping) path(from).reported_bytes = wanted;
 }
 
-void Paths::on_large_message(NodeId to, Instant now) {
+void Paths::on_large_message(NodeId to, std::size_t bytes, Instant now) {
   if (!view_.is_live(to)) return;
   path(to).large_at = now;
-  ask_for_trials(to, now, view_.rules().lease);
+  ask_for_trials(to, std::min<std::size_t>(bytes, kMaxPayload), now, view_.rules().lease);
 }
 
-void Paths::ask_for_trials(NodeId node, Instant now, Duration least_gap) {
+// A trial that was passed says nothing about larger messages.
+void Paths::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap) {
   Path& known = path(node);
-  if (known.open_since != kNever || (known.asked_at != Instant{} && now - known.asked_at < least_gap)) return;
+  NodeEntry& entry = memory_.entry(node);
+  const bool tried_lately = known.asked_at != Instant{} && now - known.asked_at < least_gap;
+  if (known.open_since != kNever || (tried_lately && bytes <= std::max(entry.wanted_probe.load(), 1u))) return;
+  entry.wanted_probe = bytes;
   known.asked_at = known.open_since = now;
-  memory_.entry(node).on_trial |= 1;  // The first lane stands for all. Checkup finds one that is stuck.
+  entry.on_trial |= 1;  // The first lane stands for all. Checkup finds one that is stuck.
   new_trials_ = true;
 }
 

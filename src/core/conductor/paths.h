@@ -30,7 +30,7 @@ class Paths {
   void poll(Instant now, Duration elapsed);
   void on_ping_or_pong(NodeId from, const Message& message, Instant now);
   // The conductor has sent a large message. Its own connection is left to pings, so the lanes try the path for it.
-  void on_large_message(NodeId to, Instant now);
+  void on_large_message(NodeId to, std::size_t bytes, Instant now);
   bool take_new_trials() { return std::exchange(new_trials_, false); }  // If so, the lanes must be called.
 
   std::set<NodeId> on_trial() const;  // These must be pinged.
@@ -50,6 +50,7 @@ class Paths {
     Instant large_at;                           // When it last sent a large message.
     Duration reported{};                        // The longest stall at the other end,
     Instant reported_at;                        // and when we heard of it.
+    std::uint32_t reported_bytes = 0;           // Of the probes with which the other end examines itself.
     bool was_blocked = false;
     bool passed = false;  // Its trials have ended with echoes.
 
@@ -60,7 +61,7 @@ class Paths {
   Duration rest() const { return 4 * view_.rules().lease; }  // Between the trials of examinations.
   Duration sixteenth() const { return view_.rules().lease / 16; }
   void follow(NodeId node, Path& path, Instant now, Duration elapsed);
-  void ask_for_trials(NodeId node, Instant now, Duration least_gap);
+  void ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap);
   void examine_self(Instant now) { examine_until_ = now + 2 * view_.rules().lease; }
 
   NodeMemory memory_;
@@ -68,6 +69,7 @@ class Paths {
   Liveness& liveness_;
   std::map<NodeId, Path> paths_;
   Instant examine_until_, mending_until_;
+  std::uint32_t examine_bytes_ = 1;  // The least in an examination's probes.
   bool new_trials_ = false, mostly_blocked_ = false;
 };
 

@@ -21,8 +21,10 @@ void Trials::answer_roll_call() {
   const std::uint32_t call = context_.memory.header().roll_call;
   if (call == context_.inbox.answered_call.load(std::memory_order_relaxed)) return;
   context_.inbox.answered_call = call;
-  for (NodeId node{0}; raw(node) < context_.view->layout().nodes(); node = NodeId{raw(node) + 1})
-    if ((context_.memory.entry(node).on_trial & bit_) != 0 && !open_.contains(node)) open(node, 0);
+  for (NodeId node{0}; raw(node) < context_.view->layout().nodes(); node = NodeId{raw(node) + 1}) {
+    const NodeEntry& entry = context_.memory.entry(node);
+    if ((entry.on_trial & bit_) != 0 && !open_.contains(node)) open(node, entry.wanted_probe);
+  }
 }
 
 void Trials::on_round(const Survey& survey) {
@@ -36,6 +38,8 @@ void Trials::on_round(const Survey& survey) {
     const std::size_t ahead = backlogs[node].requests;
     const bool answered = ahead < std::exchange(trial.ahead, ahead);
     if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
+    std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
+    if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.lost ? send_probe(node, trial) : context_.send(node, {.kind = Kind::probe});
   }
   for (const auto& [node, backlog] : backlogs)

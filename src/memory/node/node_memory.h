@@ -80,6 +80,8 @@ struct NodeEntry {
   // A bit for each lane (core/lane/trials.h). The conductor and the lane both set the first, and only the lane clears
   // it. The lane sets the second, and the conductor clears it.
   std::atomic<std::uint32_t> on_trial, moved;
+  // Bytes of probes: the least that the conductor wants in the trial that it asks for, and the most in an open trial.
+  std::atomic<std::uint32_t> wanted_probe, largest_probe;
 };
 
 struct NodeShape {
