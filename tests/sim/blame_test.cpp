@@ -36,6 +36,14 @@ TEST_P(Blame, ANodeThatWasInDoubtJustNowBlamesNobody) {
   EXPECT_EQ(job->view().failed_at(r2), 0);
 }
 
+TEST_P(Blame, OfTwoNodesTheOneThatWentOnAloneStays) {
+  start({.node_of = {0, 1}, .rules = {.lease = kLease, .expel = 2 * kLease}});
+  job->half_fail(n0, loses_large, Cluster::kForGood, {});
+  issue(r1, get);
+  EXPECT_TRUE(job->run_until([&] { return job->view().failures() > 0; }));
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
 // Its mirror crashes just as it is cut off, so n0 has the only copy of its shard. Its links heal one by one.
 TEST_P(Blame, ANodeWithOnlyCopiesOutlastsACutOfLessThanTwiceTheLimit) {
   const Duration expel = 8 * kLease;

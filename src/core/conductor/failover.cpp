@@ -70,9 +70,12 @@ void Failover::poll(Instant now, bool store_is_up) {
   if (!hears || paths_.are_mending(now) || now < deaf_until_) return;
   for (NodeId node : liveness_.watched()) {
     if (!is_overdue(node, now)) continue;
-    // A sick path still moves a little now and then, so one good moment does not clear this node of a blocked one.
-    // Only copies are worth keeping even on a sick node, unless that sickness is why the other is silent.
-    if (paths_.is_blocked(node) ? now >= suspect_until_ : trusted || view_.holds_only_copy(self_)) expel(node);
+    // A sick path still moves a little now and then, so one good moment does not clear this node of a blocked one. But
+    // a node with only copies must expel before it is expelled. Those are worth keeping even on a sick node, unless
+    // that sickness is why the other is silent.
+    const bool has_only_copy = view_.holds_only_copy(self_);
+    const bool is_cleared = trusted && (has_only_copy || now >= suspect_until_);
+    if (paths_.is_blocked(node) ? is_cleared : trusted || has_only_copy) expel(node);
   }
 }
 
