@@ -24,6 +24,7 @@ SHORT_RUNS = {
         ["reset_connections", "pause_agent", "pause_rank", "pause_node", "kill_rank", "kill_node", "kill_agent"],
         ["pause_in_phase", "kill_in_phase", "pause_in_phase", "kill_in_phase"],
         ["wake_holder_late", "pause_under_open_access", "kill_process_group"],
+        ["crash_after_tight_pause"],
     ],
     "machines": [
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],

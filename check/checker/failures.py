@@ -10,11 +10,11 @@ ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", 
 def check_statuses(history: History):
     for note in history.notes["alone"]:
         lost = {call.target for call in history.of("read") if call.status == "LOST" and call.segment == "mirrored"}
-        for call in history.of("flush", "fence", "collective"):
+        for call in history.of("flush", "fence", "unlock", "collective"):
             if call.status == "OK" and call.start > note["t"] and call.target not in lost:
                 yield Violation("unprotected", "no second node was left, and it did not warn", (call,))
     for note in history.notes["no_room"]:
-        for call in history.of("fence", "collective"):
+        for call in history.of("fence", "unlock", "collective"):
             if call.status == "OK" and call.start > note["t"]:
                 yield Violation("unprotected", "there was no room for mirrors, and it did not warn", (call,))
     for call in history.calls:

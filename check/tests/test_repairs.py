@@ -60,3 +60,8 @@ class Repairs(Story):
         self.breaks()
         self.collective(5, index=2, failed=[3])
         self.breaks("unprotected")
+
+    def test_and_so_do_unlocks(self):
+        self.note("no_room", 3)
+        self.call(0, "unlock", 4, 5)
+        self.breaks("unprotected")
