@@ -21,6 +21,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [launcher](launcher.md) | Leaving no process behind |
 | [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
+| [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
+| [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |
 | [counters](counters.md) | Reading a job from outside, and what that costs |
 
 | Speed | |

@@ -53,12 +53,8 @@ std::vector<std::uint64_t> SaveFolder::attempts() const {
 std::uint64_t SaveFolder::begin_attempt() const {
   make_folder(fs::absolute(path_));
   const std::vector<std::uint64_t> earlier = attempts();
-  // What a crash left unfinished may be all that keeps this attempt from fitting on the disk. Its folder stays until
-  // a higher one exists, so that its number is not used again.
   const std::uint64_t attempt = earlier.empty() ? 1 : earlier.front() + 1;
   make_folder(fs::absolute(folder_of(attempt)));
-  for (const std::uint64_t other : earlier)
-    if (!fs::exists(folder_of(other) / "manifest")) discard(other);
   return attempt;
 }
 
@@ -76,18 +72,30 @@ void SaveFolder::commit(std::uint64_t attempt, const Manifest& manifest) const {
   sync_folder(folder);  // The names of the parts must be on the disk before that of the manifest.
   fs::rename(folder / "manifest.new", folder / "manifest");
   sync_folder(folder);
-
-  for (const std::uint64_t other : attempts())
-    if (other < attempt) discard(other);
 }
 
-// The manifest goes first, so that what is left of a save is never taken for one.
-void SaveFolder::discard(std::uint64_t attempt) const noexcept try {
-  fs::remove(folder_of(attempt) / "manifest.new");
-  fs::remove(folder_of(attempt) / "manifest");
-  fs::remove_all(folder_of(attempt));
+void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
+  bool has_kept_one = false;
+  for (const std::uint64_t other : attempts()) {
+    if (other > attempt) continue;
+    if (!has_kept_one && fs::exists(folder_of(other) / "manifest")) {
+      sync_folder(folder_of(other));  // Whoever committed it may have failed before this.
+      has_kept_one = true;
+    } else if (other < attempt) {
+      discard(other);
+    }
+  }
 } catch (const std::exception&) {
-  // It takes room until the next save, and does no other harm.
+  // What is left takes room until the next save, and does no other harm.
+}
+
+// The folder is renamed first, so that nobody can commit it, or take it for a save, while it is half removed.
+void SaveFolder::discard(std::uint64_t attempt) const {
+  const fs::path discarded = path_ / "save-discarded";
+  std::error_code ignored;
+  fs::remove_all(discarded, ignored);
+  fs::rename(folder_of(attempt), discarded, ignored);
+  fs::remove_all(discarded, ignored);
 }
 
 // ---- Restoring ----

@@ -51,7 +51,10 @@ class SaveFolder {
   std::uint64_t begin_attempt() const;
   // Every part must have been synced. Once this returns, the attempt is the save, whatever happens.
   void commit(std::uint64_t attempt, const Manifest& manifest) const;
-  void discard(std::uint64_t attempt) const noexcept;
+  // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
+  // two at any later time, so a round of the collective must have shown that `attempt` was the job's current one.
+  void remove_obsolete(std::uint64_t attempt) const noexcept;
+  void discard(std::uint64_t attempt) const;
 
   std::uint64_t newest_save() const;
   Manifest read_manifest(std::uint64_t attempt) const;

@@ -58,6 +58,13 @@ Status save_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, cons
     if (status != FERRY_OK) return status;
     if (steps.must_deal_again()) continue;
 
+    // What a crash left behind may be all that keeps this attempt from fitting on the disk.
+    const auto tidy = [&] {
+      if (steps.is_first()) folder.remove_obsolete(attempt.number);
+    };
+    status = steps.together(tidy);
+    if (status != FERRY_OK) return status;
+
     status = steps.together([&] {
       for (const Rank rank : steps.parts()) write_part(rma, segment, rank, folder, attempt);
     });
@@ -71,7 +78,8 @@ Status save_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, cons
     status = steps.together([&] {
       if (steps.is_first()) folder.commit(attempt.number, describe(segment, attachment.ranks(), attempt));
     });
-    if (status != FERRY_OK || !steps.must_deal_again()) return status;
+    if (status != FERRY_OK) return status;
+    if (!steps.must_deal_again()) return steps.together(tidy);
   }
 }
 
