@@ -1,25 +1,52 @@
-# One libarmci for each MPI that is installed, since their communicators differ in size and meaning.
-pkg_check_modules(openmpi QUIET IMPORTED_TARGET GLOBAL ompi-c)
-pkg_check_modules(mpich QUIET IMPORTED_TARGET GLOBAL mpich)
+# One libarmci for each MPI, since their communicators differ in size and meaning: ferry-armci for the MPI of the
+# `mpicc` on the path (or of -DMPI_C_COMPILER), and ferry-armci-openmpi and -mpich for those that pkg-config knows.
 
-foreach(mpi openmpi mpich)
-  if(NOT ${mpi}_FOUND)
-    message(STATUS "No ${mpi}, so no libferry-armci-${mpi}")
-    continue()
-  endif()
-  set(target ferry-armci-${mpi})
-  add_library(${target} SHARED atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp
-                               spares.cpp transfers.cpp waiting.cpp watch.cpp)
-  target_include_directories(${target} PUBLIC include)
-  target_compile_definitions(${target} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-  target_link_libraries(${target} PUBLIC PkgConfig::${mpi} PRIVATE ferry ferry_base)
-  target_link_options(${target} PRIVATE LINKER:--no-undefined)
-  set_target_properties(${target} PROPERTIES SOVERSION 0 INSTALL_RPATH $ORIGIN)
+# add_armci(SUFFIX MPI_TARGET MPI_PKG_CONFIG_MODULE)
+function(add_armci suffix mpi_target mpi_module)
+  set(target ferry-armci${suffix})
+  add_library(${target}-objects OBJECT
+    atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp misaligned.cpp spares.cpp
+    transfers.cpp waiting.cpp watch.cpp)
+  target_link_libraries(${target}-objects PRIVATE ferry_base)
 
-  set(mpi_module ${${mpi}_MODULE_NAME})
+  # Global Arrays' --with-armci=PREFIX links with -larmci, and records no path for the loader. So the libarmci.so in
+  # that prefix is a linker script that names a copy without a soname, which programs then know by its full path.
+  add_library(${target} SHARED $<TARGET_OBJECTS:${target}-objects>)
+  add_library(${target}-by-path SHARED $<TARGET_OBJECTS:${target}-objects>)
+  foreach(library ${target}-objects ${target} ${target}-by-path)
+    target_include_directories(${library} PUBLIC include)
+    target_compile_definitions(${library} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+    target_link_libraries(${library} PUBLIC ${mpi_target} PRIVATE ferry ferry_base)
+    target_link_options(${library} PRIVATE LINKER:--no-undefined)
+    set_target_properties(${library} PROPERTIES INSTALL_RPATH $ORIGIN INSTALL_RPATH_USE_LINK_PATH ON)
+  endforeach()
+  set_target_properties(${target} PROPERTIES SOVERSION 0)
+  set_target_properties(${target}-by-path PROPERTIES NO_SONAME ON)
+
   file(RELATIVE_PATH prefix_from_pkgconfig /${CMAKE_INSTALL_LIBDIR}/pkgconfig /)
   configure_file(ferry-armci.pc.in ${target}.pc @ONLY)
-  install(TARGETS ${target})
+  install(TARGETS ${target} ${target}-by-path)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${target}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
   install(DIRECTORY include/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/ferry-armci)
+  install(DIRECTORY include DESTINATION armci${suffix})
+  install(CODE "
+    get_filename_component(prefix \"\${CMAKE_INSTALL_PREFIX}\" ABSOLUTE)
+    get_filename_component(libdir \"${CMAKE_INSTALL_LIBDIR}\" ABSOLUTE BASE_DIR \"\${prefix}\")
+    file(WRITE \"\$ENV{DESTDIR}\${prefix}/armci${suffix}/lib/libarmci.so\"
+         \"INPUT(\\\"\${libdir}/lib${target}-by-path.so\\\")\\n\")")
+endfunction()
+
+find_package(MPI QUIET COMPONENTS C)
+if(MPI_C_FOUND)
+  add_armci("" MPI::MPI_C "")
+else()
+  message(STATUS "No mpicc, so no libferry-armci")
+endif()
+
+pkg_check_modules(openmpi QUIET IMPORTED_TARGET GLOBAL ompi-c)
+pkg_check_modules(mpich QUIET IMPORTED_TARGET GLOBAL mpich)
+foreach(mpi openmpi mpich)
+  if(${mpi}_FOUND)
+    add_armci(-${mpi} PkgConfig::${mpi} ${${mpi}_MODULE_NAME})
+  endif()
 endforeach()

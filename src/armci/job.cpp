@@ -11,6 +11,7 @@
 #include "armci/completion.h"
 #include "armci/meeting.h"
 #include "armci/memory.h"
+#include "armci/misaligned.h"
 #include "armci/waiting.h"
 #include "armci/watch.h"
 #include "ferry_mpi.h"
@@ -82,11 +83,13 @@ int start(MPI_Comm comm) {
   job.domain = split_world(job.world.rank / job.domain_size);
   job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
   open_meeting_place();
+  create_accumulate_mutexes();
   return 0;
 }
 
 void stop() {
   barrier(job.world);
+  destroy_accumulate_mutexes();
   stop_watching();
   close_meeting_place();
   forget_memory();
@@ -103,6 +106,7 @@ int ARMCI_Init() { return start(MPI_COMM_WORLD); }
 int ARMCI_Init_args(int*, char***) { return start(MPI_COMM_WORLD); }
 int ARMCI_Init_thread(int) { return start(MPI_COMM_WORLD); }
 int ARMCI_Init_thread_comm(int, MPI_Comm world) { return start(world); }
+int ARMCI_Init_mpi_comm(MPI_Comm world) { return start(world) == 0; }
 int ARMCI_Initialized() { return job.depth > 0; }
 
 int ARMCI_Finalize() {

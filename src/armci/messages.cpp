@@ -145,6 +145,12 @@ void armci_msg_group_gop_scope(int scope, void* values, int count, const char* o
                                ARMCI_Group* group) {
   reduce(in_scope(scope, *group), values, count, operation, type);
 }
+void armci_msg_reduce(void* values, int count, const char* operation, int type) {
+  reduce(job.world, values, count, operation, type);
+}
+void armci_msg_reduce_scope(int scope, void* values, int count, const char* operation, int type) {
+  reduce(in_scope(scope, job.world), values, count, operation, type);
+}
 
 #define FERRY_ARMCI_REDUCTIONS(name, Value, type)                                                    \
   void armci_msg_##name(Value* values, int count, const char* operation) {                           \

@@ -6,6 +6,7 @@
 
 #include "armci/completion.h"
 #include "armci/memory.h"
+#include "armci/misaligned.h"
 #include "armci/waiting.h"
 
 namespace ferry::armci {
@@ -15,6 +16,8 @@ struct Operation {
   enum { kPut, kGet, kAccumulate } kind;
   ferry_type type;
   const void* scale;
+
+  bool is_misaligned_at(std::size_t offsets) const { return kind == kAccumulate && is_misaligned(type, offsets); }
 };
 constexpr Operation kPut{Operation::kPut}, kGet{Operation::kGet};
 
@@ -51,10 +54,25 @@ int issue(const Operation& operation, int rank, Completion completion, auto put,
                                              int rank, Completion when) {
   if (bytes == 0) return 0;
   const ferry_address at = locate(remote, rank);
+  if (operation.is_misaligned_at(at.offset)) {
+    accumulate_misaligned(at, local, bytes, operation.type, operation.scale);
+    return 0;
+  }
   return issue(
       operation, rank, when, [&](ferry_request* out) { return ferry_put(at, local, bytes, out); },
       [&](ferry_request* out) { return ferry_get(local, at, bytes, out); },
       [&](ferry_request* out) { return ferry_accumulate(at, local, bytes, operation.type, operation.scale, out); });
+}
+
+void row_by_row(const Operation& operation, char* local, const char* remote, const ferry_shape& shape, int dimension,
+                int rank) {
+  if (dimension == 0) {
+    contiguous(operation, local, remote, shape.count[0], rank, kNow);
+    return;
+  }
+  for (std::size_t i = 0; i < shape.count[dimension]; ++i)
+    row_by_row(operation, local + i * shape.local_stride[dimension], remote + i * shape.remote_stride[dimension], shape,
+               dimension - 1, rank);
 }
 
 int strided(const Operation& operation, void* local, const int* local_stride, const void* remote,
@@ -63,15 +81,22 @@ int strided(const Operation& operation, void* local, const int* local_stride, co
   if (levels < 0 || levels >= std::ssize(shape.count)) fail("a patch with " + std::to_string(levels) + " levels");
   shape.dimensions = 1;
   shape.count[0] = count[0];
+  std::size_t strides = 0;  // Or-ed together.
   for (int level = 0; level < levels; ++level) {
     if (count[level + 1] == 0) return 0;
     if (count[level + 1] == 1) continue;
     shape.count[shape.dimensions] = count[level + 1];
     shape.local_stride[shape.dimensions] = local_stride[level];
     shape.remote_stride[shape.dimensions++] = remote_stride[level];
+    strides |= remote_stride[level];
   }
   if (shape.dimensions == 1 || count[0] == 0) return contiguous(operation, local, remote, count[0], rank, when);
   const ferry_address at = locate(remote, rank);
+  if (operation.is_misaligned_at(at.offset | strides)) {
+    row_by_row(operation, static_cast<char*>(local), static_cast<const char*>(remote), shape, shape.dimensions - 1,
+               rank);
+    return 0;
+  }
   return issue(
       operation, rank, when, [&](ferry_request* out) { return ferry_put_strided(at, local, &shape, out); },
       [&](ferry_request* out) { return ferry_get_strided(local, at, &shape, out); },
@@ -99,6 +124,10 @@ int vector(const Operation& operation, const armci_giov_t* vectors, int count, i
     if (operation.kind == Operation::kGet) std::swap(local, remote);
     for (int i = 0; i < pieces.ptr_array_len && pieces.bytes != 0; ++i) {
       const ferry_address piece = locate(remote[i], rank);
+      if (operation.is_misaligned_at(piece.offset)) {
+        accumulate_misaligned(piece, local[i], pieces.bytes, operation.type, operation.scale);
+        continue;
+      }
       if (piece.segment.id != at.segment.id) issue_run();
       at.segment = piece.segment;
       run.push_back({local[i], piece.offset, static_cast<std::size_t>(pieces.bytes)});

@@ -24,6 +24,7 @@ int ARMCI_Init(void);
 int ARMCI_Init_args(int* argc, char*** argv);
 int ARMCI_Init_thread(int level);
 int ARMCI_Init_thread_comm(int level, MPI_Comm world);
+int ARMCI_Init_mpi_comm(MPI_Comm world); /* returns 1: Global Arrays takes 0 to mean that this rank has no part */
 int ARMCI_Initialized(void);
 int ARMCI_Finalize(void);
 void ARMCI_Cleanup(void);
@@ -76,7 +77,8 @@ void ARMCI_Set_shm_limit(unsigned long bytes);
 /* ---- Transfers ----
  *
  * A blocking call returns when its local buffer is free or filled. ARMCI_Wait marks that moment for all the calls that
- * were given a handle; those given NULL are waited for by ARMCI_WaitProc, ARMCI_WaitAll or a fence. */
+ * were given a handle; those given NULL are waited for by ARMCI_WaitProc, ARMCI_WaitAll or a fence.
+ * An accumulate's target need not be aligned, but each misaligned row then costs four round trips. */
 
 enum ARMCI_Acc_e { ARMCI_ACC_INT, ARMCI_ACC_LNG, ARMCI_ACC_FLT, ARMCI_ACC_DBL, ARMCI_ACC_CPL, ARMCI_ACC_DCP };
 
@@ -181,7 +183,8 @@ int ARMCI_Same_node(int rank);
 /* ---- Profiling: a tool may define ARMCI_X itself, and reach ours as PARMCI_X ---- */
 
 /* clang-format off */
-#define FERRY_ARMCI_JOB_CALLS(X) X(Init) X(Init_args) X(Init_thread) X(Init_thread_comm) X(Initialized) X(Finalize)
+#define FERRY_ARMCI_JOB_CALLS(X) \
+  X(Init) X(Init_args) X(Init_thread) X(Init_thread_comm) X(Init_mpi_comm) X(Initialized) X(Finalize)
 #define FERRY_ARMCI_MEMORY_CALLS(X) \
   X(Malloc) X(Free) X(Malloc_memdev) X(Malloc_group_memdev) X(Free_memdev) X(Malloc_local) X(Free_local) \
   X(Access_begin) X(Access_end)

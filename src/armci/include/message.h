@@ -49,6 +49,9 @@ void armci_msg_group_lgop(long* values, int count, const char* operation, ARMCI_
 void armci_msg_group_llgop(long long* values, int count, const char* operation, ARMCI_Group* group);
 void armci_msg_group_fgop(float* values, int count, const char* operation, ARMCI_Group* group);
 void armci_msg_group_dgop(double* values, int count, const char* operation, ARMCI_Group* group);
+/* ARMCI promises the result only on the scope's first rank. Here everyone gets it. */
+void armci_msg_reduce(void* values, int count, const char* operation, int type);
+void armci_msg_reduce_scope(int scope, void* values, int count, const char* operation, int type);
 
 /* Everyone gets the record whose first value is the "min" or "max" among those who contribute one. */
 void armci_msg_sel(void* record, int bytes, const char* operation, int type, int contribute);

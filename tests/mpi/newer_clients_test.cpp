@@ -1,0 +1,67 @@
+// What Global Arrays 5.9 and direct users of ARMCI ask for beyond Global Arrays 5.8.
+#include <armci.h>
+#include <gtest/gtest.h>
+
+#include <complex>
+#include <cstring>
+#include <vector>
+
+namespace {
+
+TEST(NewerClients, EachHalfOfTheWorldCanBeAJob) {
+  int rank;
+  MPI_Comm half;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_split(MPI_COMM_WORLD, rank % 2, rank, &half);
+  ASSERT_NE(ARMCI_Init_mpi_comm(half), 0);
+  EXPECT_EQ(armci_msg_nproc(), 2);
+  int sum = rank;
+  armci_msg_reduce(&sum, 1, "+", ARMCI_INT);
+  EXPECT_EQ(sum, rank % 2 == 0 ? 0 + 2 : 1 + 3);
+  ARMCI_Finalize();
+  MPI_Comm_free(&half);
+}
+
+// Every rank adds into the same three elements of every rank, in each form of call. Only the last is aligned.
+template <class Value>
+void add_misaligned(int type, Value scale) {
+  constexpr int kRanks = 4, kRounds = 5, kSize = sizeof(Value), kFirst = 2, kStride = 31;
+  void* bases[kRanks];
+  ARMCI_Malloc(bases, 128);
+  char* own = static_cast<char*>(bases[armci_msg_me()]);
+  std::memset(own, 0, 128);
+  ARMCI_Barrier();
+
+  Value terms[3] = {Value(1), Value(2), Value(3)};
+  for (int round = 0; round < kRounds; ++round)
+    for (int rank = 0; rank < kRanks; ++rank) {
+      char* first = static_cast<char*>(bases[rank]) + kFirst;
+      void *from[] = {terms, terms + 1, terms + 2}, *to[] = {first, first + kStride, first + 2 * kStride};
+      for (int i = 0; i < 3; ++i) ARMCI_NbAcc(type, &scale, from[i], to[i], kSize, rank, nullptr);
+      int from_stride[] = {kSize}, to_stride[] = {kStride}, count[] = {kSize, 3};
+      ARMCI_AccS(type, &scale, terms, from_stride, first, to_stride, count, 1, rank);
+      armci_giov_t pieces{from, to, kSize, 3};
+      ARMCI_AccV(type, &scale, &pieces, 1, rank);
+    }
+  ARMCI_Barrier();
+
+  for (int i = 0; i < 3; ++i) {
+    Value sum;
+    std::memcpy(&sum, own + kFirst + i * kStride, kSize);
+    EXPECT_EQ(sum, Value(3 * kRounds * kRanks) * scale * terms[i]) << "type " << type << ", element " << i;
+  }
+  ARMCI_Free(own);
+}
+
+TEST(NewerClients, MisalignedAccumulatesLoseNothing) {
+  ARMCI_Init();
+  add_misaligned(ARMCI_ACC_INT, -2);
+  add_misaligned(ARMCI_ACC_LNG, 1L << 40);
+  add_misaligned(ARMCI_ACC_FLT, 0.5f);
+  add_misaligned(ARMCI_ACC_DBL, 1.0);
+  add_misaligned(ARMCI_ACC_CPL, std::complex<float>(1, 2));
+  add_misaligned(ARMCI_ACC_DCP, std::complex<double>(0, -1));
+  ARMCI_Finalize();
+}
+
+}  // namespace
