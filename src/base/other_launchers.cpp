@@ -21,6 +21,13 @@ constexpr Sign kSigns[] = {{"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE"},
 
 }  // namespace
 
+bool is_one_per_machine_of_srun() {
+  for (const char* other : {"OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS", "SLURM_PTY_PORT"})
+    if (std::getenv(other) != nullptr) return false;
+  const char *tasks = std::getenv("SLURM_STEP_NUM_TASKS"), *machines = std::getenv("SLURM_STEP_NUM_NODES");
+  return tasks != nullptr && machines != nullptr && std::atoi(tasks) > 1 && std::atoi(tasks) == std::atoi(machines);
+}
+
 void refuse_to_be_one_of_several(const Settings& settings, std::string_view advice) {
   if (settings.separate_jobs) return;
   for (const Sign& sign : kSigns) {

@@ -1,9 +1,15 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-pkg_check_modules(ncurses REQUIRED IMPORTED_TARGET ncursesw)
-
-add_executable(ferry_cli
-  main.cpp bench.cpp etcd_options.cpp info.cpp metrics.cpp observer.cpp run.cpp status.cpp top.cpp)
+add_executable(ferry_cli main.cpp bench.cpp etcd_options.cpp info.cpp metrics.cpp observer.cpp run.cpp status.cpp)
 set_target_properties(ferry_cli PROPERTIES OUTPUT_NAME ferry)
 target_compile_definitions(ferry_cli PRIVATE VERSION="${PROJECT_VERSION}")
-target_link_libraries(ferry_cli PRIVATE ferry_launcher CLI11::CLI11 nlohmann_json::nlohmann_json
-  PkgConfig::httplib PkgConfig::ncurses)
+target_link_libraries(ferry_cli PRIVATE ferry_launcher CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+if(ncurses_FOUND)
+  target_sources(ferry_cli PRIVATE top.cpp)
+  target_link_libraries(ferry_cli PRIVATE PkgConfig::ncurses)
+else()
+  target_sources(ferry_cli PRIVATE without_top.cpp)
+endif()
+if(httplib_FOUND)
+  set_source_files_properties(metrics.cpp PROPERTIES COMPILE_DEFINITIONS FERRY_HAS_HTTPLIB)
+  target_link_libraries(ferry_cli PRIVATE PkgConfig::httplib)
+endif()

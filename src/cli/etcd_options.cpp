@@ -16,7 +16,11 @@ std::string read_secret(const std::string& path) {
 }
 
 CLI::Option* EtcdOptions::define_members(CLI::App& command, const char* meaning) {
+  const auto is_not_empty = [](const std::string& url) {
+    return url.empty() ? "it is empty. Is a variable not set?" : "";
+  };
   return command.add_option("--etcd", access_.urls, meaning)
+      ->check(is_not_empty)
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("URL,...");
@@ -38,7 +42,7 @@ EtcdAccess EtcdOptions::access() const {
   EtcdAccess access = access_;
   if (!password_file_.empty()) access.password = read_secret(password_file_);
   for (const std::string& url : access.urls)
-    if (url.empty() || url.find('@') != url.npos)
+    if (url.find('@') != url.npos)
       throw std::invalid_argument("--etcd takes plain URLs; credentials go in --etcd-user and --etcd-password-file");
   return access;
 }

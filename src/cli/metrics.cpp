@@ -1,5 +1,7 @@
 #include <fmt/format.h>
+#ifdef FERRY_HAS_HTTPLIB
 #include <httplib.h>
+#endif
 
 #include "cli/commands.h"
 #include "inspect/prometheus.h"
@@ -15,6 +17,7 @@ struct Options {
   std::string metrics() const { return inspect::prometheus_text(inspect::survey({job}).jobs); }
 };
 
+#ifdef FERRY_HAS_HTTPLIB
 int serve(const Options& options) {
   httplib::Server server;
   server.new_task_queue = [] { return new httplib::ThreadPool(4); };
@@ -35,6 +38,11 @@ int serve(const Options& options) {
   std::fflush(stdout);
   return server.listen_after_bind() ? 0 : 1;
 }
+#else
+int serve(const Options&) {
+  throw std::invalid_argument("this ferry was built without cpp-httplib, so it can only print the metrics");
+}
+#endif
 
 }  // namespace
 

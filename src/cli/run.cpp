@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/other_launchers.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
 #include "launcher/launcher.h"
@@ -30,24 +31,37 @@ std::optional<std::uint32_t> from_slurm(std::initializer_list<const char*> names
   return {};
 }
 
-void complete_for_etcd(Options& options) {
+void place_machine(Options& options) {
   Plan& plan = options.plan;
   if (const auto job = from_slurm({"SLURM_JOB_ID"}); job && plan.job.empty())
     plan.job = fmt::format("slurm-{}.{}", *job, from_slurm({"SLURM_STEP_ID"}).value_or(0));
   if (!options.machine) options.machine = from_slurm({"SLURM_NODEID"});
   if (!options.machines) options.machines = from_slurm({"SLURM_STEP_NUM_NODES", "SLURM_JOB_NUM_NODES", "SLURM_NNODES"});
   require(!plan.job.empty() && options.machine && options.machines,
-          "outside Slurm, --etcd needs --job, --machine and --machines");
+          "outside Slurm, a job on several machines needs --job, --machine and --machines, with or without --etcd");
   plan.machine = *options.machine;
   plan.machines = *options.machines;
   require(plan.machine < plan.machines,
           fmt::format("--machine counts from 0, so it must be less than --machines {}", plan.machines));
   require(std::ranges::all_of(plan.job, [](char c) { return c > ' ' && c <= '~' && c != '/'; }),
           "a job's name is printable ASCII, without spaces or slashes");
+}
 
+void complete_for_etcd(Options& options) {
+  Plan& plan = options.plan;
   // The file may hold any bytes, but they travel to the agents as JSON.
   for (unsigned char byte : read_secret(options.secret_file)) plan.secret += fmt::format("{:02x}", byte);
   plan.etcd = options.etcd.access();
+}
+
+// A job under Slurm needs no option to say that it spans machines. They nearly always share the home folder.
+void choose_meeting_place(Options& options) {
+  Plan& plan = options.plan;
+  if (options.etcd.is_given()) return complete_for_etcd(options);
+  const bool names_machine = !plan.job.empty() || options.machine || options.machines || plan.rejoin;
+  if (!plan.meet_in && (names_machine || (is_one_per_machine_of_srun() && !plan.settings.separate_jobs)))
+    plan.meet_in = std::getenv("HOME") ? std::getenv("HOME") : ".";
+  require(plan.meet_in != "", "--meet-in is empty. Is a variable not set?");
 }
 
 int run(Options options) {
@@ -60,31 +74,36 @@ int run(Options options) {
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("--start-timeout {}: {}", options.start_timeout, error.what()));
   }
-  if (options.etcd.is_given()) complete_for_etcd(options);
+  choose_meeting_place(options);
+  if (plan.meets_others()) place_machine(options);
+  const std::uint32_t ports = plan.nodes + (plan.meet_in ? 2 : 0);
   require(plan.rejoin || !plan.program.empty(), "which program? For example: ferry run --nodes 2 -- halcyon");
   require(1.0 * plan.machines * plan.nodes * plan.ranks_per_node <= kMaxRanks,
           fmt::format("a job has at most {} ranks", kMaxRanks));
-  require(plan.settings.port == 0 || plan.settings.port + plan.nodes <= 65536,
-          fmt::format("there are not {} ports from {} on", plan.nodes, plan.settings.port));
+  require(plan.settings.port == 0 || plan.settings.port + ports <= 65536,
+          fmt::format("there are not {} ports from {} on", ports, plan.settings.port));
   return launch(std::move(plan));
 }
 
 void define_machines(CLI::App& command, Options& options, CLI::Option* survive) {
   command.option_defaults()->group("Several machines (run the same command on each)");
-  auto* etcd = options.etcd.define_members(command, "The members of etcd, through which machines meet");
+  auto* etcd = options.etcd.define_members(command, "Meet in this etcd, and not in a folder");
   const auto add = [&](const char* name, auto& value, const char* type, const char* meaning) {
-    return command.add_option(name, value, meaning)->type_name(type)->needs(etcd);
+    return command.add_option(name, value, meaning)->type_name(type);
   };
+  add("--meet-in", options.plan.meet_in, "DIR", "A folder that all machines share (default: your home)")
+      ->excludes(etcd);
   add("--job", options.plan.job, "NAME", "The job's name (default: from Slurm)");
   add("--machine", options.machine, "I", "This machine's number, from 0 (default: from Slurm)");
   add("--machines", options.machines, "M", "How many there are (default: from Slurm)");
-  etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine"));
-  add("--interface", options.interface, "IF", "The agents' interface or IPv4 address (default: the way to etcd)");
+  etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine")->needs(etcd));
+  add("--interface", options.interface, "IF",
+      "The agents' interface or IPv4 address (default: the way to etcd, or the default route)");
   command.add_option("--port", options.port, "The first agent's port; the others take the next ones")
       ->type_name("P")
       ->check(CLI::Range(0, 65535).description(""));
   command.add_flag("--rejoin", options.plan.rejoin, "Start only empty agents, for a machine whose launcher has died")
-      ->needs(etcd, survive);
+      ->needs(survive);
   options.etcd.define_credentials(command);
 }
 

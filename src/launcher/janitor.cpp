@@ -41,6 +41,11 @@ bool reap_children() {
   return reaped == 0;
 }
 
+std::string name_scratch() {
+  const std::string parent = access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
+  return parent + "/ferry-" + Secret::random_text().substr(0, 16);
+}
+
 }  // namespace
 
 struct Janitor::Shared {
@@ -49,7 +54,7 @@ struct Janitor::Shared {
 };
 
 Janitor::Janitor(std::string pid_file)
-    : pid_file_(std::move(pid_file)), mark_("ferry-" + Secret::random_text().substr(0, 16)) {
+    : pid_file_(std::move(pid_file)), mark_("ferry-" + Secret::random_text().substr(0, 16)), scratch_(name_scratch()) {
   void* shared = mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   or_throw(shared == MAP_FAILED ? -1 : 0, "mmap");
   shared_ = new (shared) Shared;
@@ -91,6 +96,8 @@ void Janitor::clean_up(bool seek_strays) const {
   }
   for (int round = 0; seek_strays && round < 100 && kill_marked(mark_); ++round) std::this_thread::sleep_for(10ms);
   reap_children();
+  std::error_code ignored;
+  std::filesystem::remove_all(scratch_, ignored);
 }
 
 }  // namespace ferry

@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-// Makes sure that a job leaves no process and no pid file, however its launcher ends. If that is by SIGKILL, the work
+// Makes sure that a job leaves no process and no file, however its launcher ends. If that is by SIGKILL, the work
 // falls to a small process that sleeps outside the launcher's session. Must be made before any thread.
 class Janitor {
  public:
@@ -17,6 +17,8 @@ class Janitor {
 
   // Part of every rank's environment, by which descendants that have left their process group are recognised.
   const std::string& mark() const { return mark_; }
+  // The name for a folder on this machine, in memory if possible, which is removed if anybody makes it.
+  const std::string& scratch() const { return scratch_; }
   void add_group(pid_t group);
   void remove_group(pid_t group);  // It has been killed, and its number may be given to a stranger.
 
@@ -25,7 +27,7 @@ class Janitor {
 
   struct Shared;
   Shared* shared_;
-  const std::string pid_file_, mark_;
+  const std::string pid_file_, mark_, scratch_;
   Fd lifeline_;
   pid_t pid_;
 };

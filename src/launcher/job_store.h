@@ -6,23 +6,27 @@
 #include "base/wakeup.h"
 #include "inspect/through_etcd.h"
 #include "launcher/launcher.h"
+#include "launcher/own_store.h"
 #include "store/embedded.h"
 #include "store/etcd_log.h"
 
 namespace ferry {
 
-// The launcher's hold on the job's log, in memory or in etcd, which it also serves to this machine's agents.
-// The launcher always has an event before any of them does.
+// The launcher's hold on the job's log, which it also serves to this machine's agents. The log is in this
+// launcher's memory, in machine 0's, or in etcd. The launcher always has an event before any of them does.
 class JobStore {
  public:
-  // With etcd, this first waits for the other machines.
-  JobStore(const Plan& plan, std::function<bool()> is_interrupted);
+  // First waits for the other machines, if there are any. It may make the folder `scratch`.
+  JobStore(const Plan& plan, const std::string& scratch, std::function<bool()> is_interrupted);
 
   Endpoint endpoint() const { return server_->endpoint(); }
   std::uint32_t agents_address() const { return agents_address_; }
+  const std::string& secret() const { return secret_; }
+  OwnStore* own() { return own_ ? &*own_ : nullptr; }  // If the machines met in a folder.
 
   void append(const Event& event);
-  bool is_settled() const { return unlanded_.empty(); }  // take_news() has returned all that was appended.
+  // take_news() has returned all that was appended, or that no longer matters.
+  bool is_settled() const { return unlanded_.empty() || is_given_up_; }
 
   struct News {
     std::vector<Event> events;
@@ -31,17 +35,27 @@ class JobStore {
   int fd() const { return wakeup_.fd(); }  // Readable when there is news.
   News take_news();
 
-  // For every machine. The others still receive the events that they have not yet seen.
-  void remove();
+  // Asked again and again. True if the job's own store has not answered for so long that it must be gone.
+  bool is_lost();
+  // The log shows the end of the job, so a store that is the job's own may go at any moment.
+  void on_end();
+  // If the job has ended, removes it for every machine. The others still receive the events that they have not seen.
+  void close(const View& view, bool has_job_ended);
 
  private:
   std::unique_ptr<EventLog> make_backing(EventLog::Listener server);
 
   const Plan& plan_;
   std::uint32_t agents_address_;
+  std::optional<OwnStore> own_;
+  std::string secret_;
+  std::optional<EtcdAccess> etcd_;
   EtcdRun run_;
   std::optional<inspect::Respondent> respondent_;
   std::deque<Event> unlanded_;
+  bool is_given_up_ = false;
+  Instant asked_at_;
+  std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
 
   std::mutex mutex_;
   News news_;

@@ -20,11 +20,16 @@ struct Plan {
   Duration start_timeout = 2min;
   Settings settings{};
 
-  // For a job on several machines. Without etcd, the launcher makes up the name and the secret.
+  // For a job on several machines. They meet in the user's etcd, with the user's secret, or else in a shared folder.
   std::optional<EtcdAccess> etcd;
-  std::string job, secret;
+  std::string secret;
+  std::optional<std::string> meet_in;
+  std::string job;  // Made up by the launcher for a job on one machine.
   std::uint32_t machine = 0, machines = 1;
   bool rejoin = false;
+
+  bool meets_others() const { return etcd || meet_in; }
+  std::string shape() const;  // What else the machines must agree on, in words for the user.
 
   // Nodes are numbered machine by machine, and ranks node by node.
   std::uint32_t all_nodes() const { return machines * nodes; }

@@ -51,7 +51,8 @@ pid_t spawn(const Command& command) {
   std::vector<char*> argv, envp;
   for (const std::string& argument : command.arguments) argv.push_back(const_cast<char*>(argument.c_str()));
   argv.push_back(nullptr);
-  for (char** entry = environ; *entry; ++entry)
+  for (const std::string& entry : command.environment) envp.push_back(const_cast<char*>(entry.c_str()));
+  for (char** entry = environ; *entry && command.environment.empty(); ++entry)
     if (!std::string_view(*entry).starts_with("FERRY_CONNECT=")) envp.push_back(*entry);
   if (!command.connect.empty()) envp.push_back(const_cast<char*>(connect.c_str()));
   envp.push_back(nullptr);

@@ -16,10 +16,11 @@ namespace ferry {
 struct Command {
   std::string path;
   std::vector<std::string> arguments;            // From argv[0].
-  std::string connect;                           // The child's FERRY_CONNECT, if any. Otherwise it has our environment.
+  std::string connect;                           // The child's FERRY_CONNECT, if any.
   std::vector<std::pair<int, int>> descriptors;  // Ours, and its number in the child.
   pid_t group = 0;                               // 0 starts a new one.
   std::optional<cpu_set_t> cores;                // Otherwise it has ours.
+  std::vector<std::string> environment;          // Otherwise it has ours.
 };
 
 // The child is killed when the calling thread ends. Throws std::system_error.

@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kRetryDelay = 5s;  // After an agent could not be started again.
 
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
-  AgentConfig config{.job = plan.job, .secret = plan.secret, .machine = plan.machine, .store = store.endpoint()};
+  AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
   config.listen.address = store.agents_address();
   for (std::uint32_t rank = 0; rank < plan.all_ranks(); ++rank) config.node_of.push_back(raw(plan.node_of(Rank{rank})));
   return config;
@@ -25,8 +25,16 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 
 }  // namespace
 
+std::string Plan::shape() const {
+  return fmt::format("--nodes {} --ranks-per-node {}{} (ferry " VERSION ")", nodes, ranks_per_node,
+                     survive ? " --survive" : "");
+}
+
 int launch(Plan plan) {
-  if (!plan.etcd) refuse_to_be_one_of_several(plan.settings, "For one job on several machines, give ferry run --etcd");
+  if (!plan.meets_others())
+    refuse_to_be_one_of_several(
+        plan.settings,
+        "For one job, start one copy on each machine: with srun --ntasks-per-node=1, or else with --meet-in or --etcd");
   const Command rank_command{.path = plan.rejoin ? "" : find_program(plan.program.at(0)), .arguments = plan.program};
   if (!plan.rejoin && rank_command.path.empty()) {
     spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);
@@ -37,10 +45,7 @@ int launch(Plan plan) {
   if (agent_path.empty()) throw std::runtime_error("cannot find " + agent + "; FERRY_AGENT can say where the agent is");
   secure_limits(plan);
 
-  if (!plan.etcd) {
-    plan.job = fmt::format("local-{}", getpid());
-    plan.secret = Secret::random_text();
-  }
+  if (!plan.meets_others()) plan.job = fmt::format("local-{}", getpid());
   if (plan.all_nodes() == 1) spdlog::warn("this job has one node, so its memory has no mirror");
 
   Signals signals;
@@ -60,7 +65,7 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
       agent_path_(std::move(agent_path)),
       signals_(signals),
       janitor_(janitor),
-      store_(plan, [&] { return signals.stop_request() != 0; }),
+      store_(plan, janitor.scratch(), [&] { return signals.stop_request() != 0; }),
       config_(common_config(plan, store_)),
       view_(config_.node_of),
       outcome_(plan),

@@ -28,15 +28,24 @@ int Supervisor::run() {
   } catch (const std::exception& error) {
     abort_job(1, error.what(), {.rank = kNoRank});
   }
-  for (step(); !nodes_.empty() || !restarts_.empty(); step()) wait_for(signals_.fd(), store_.fd());
+  for (step(); has_work(); step()) wait_for(signals_.fd(), store_.fd());
+  if (store_.own() && store_.own()->is_kept_here() && !is_finished())
+    end_here(1, "no other machine answers, so what became of the job is not known here");
   settle();
   if (ending_) return ending_->status;
   return plan_.survive ? outcome_.conclude(view_) : 0;
 }
 
+// A machine that keeps the job's log stays for the others, even when its own nodes have all died.
+bool Supervisor::has_work() {
+  if (!nodes_.empty() || !restarts_.empty()) return true;
+  return !ending_ && !is_finished() && store_.own() && store_.own()->is_needed_by_others(view_);
+}
+
 void Supervisor::step() {
   if (const int signal = signals_.stop_request()) on_stop_request(signal);
   read_log();
+  if (store_.is_lost()) end_here(1, store_.own()->loss());
   reap();
   check_arrivals();
   check_deserters();
@@ -49,6 +58,8 @@ void Supervisor::reap() {
   int status;
   for (pid_t pid; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0;) {
     const auto owner = owners_.find(pid);
+    EtcdMember* member = store_.own() ? store_.own()->member() : nullptr;
+    if (member && (WIFEXITED(status) || WIFSIGNALED(status))) member->on_child_exit(pid);
     if (owner == owners_.end()) continue;  // An orphan.
     Node& node = *owner->second;
     if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
@@ -97,6 +108,7 @@ void Supervisor::read_log() {
   for (const Event& event : news.events) {
     if (view_.apply(event)) on_event(event);
     if (view_.over() && !over_at_) over_at_ = Clock::now();
+    if (view_.over() || event.kind == EventKind::abort) store_.on_end();
   }
   if (news.removed && !is_finished()) {
     aborted_ = true;
@@ -205,7 +217,7 @@ void Supervisor::settle() {
     if (Clock::now() > until) return end_here(1, "etcd does not answer, so what became of the job is not known here");
     wait_for(store_.fd(), -1);
   }
-  if (is_finished()) store_.remove();
+  store_.close(view_, is_finished());
 }
 
 void Supervisor::abort_job(int status, const std::string& cause, Event event, Duration grace) {

@@ -39,6 +39,7 @@ class Supervisor {
   void tend_nodes();
   void report_gone_nodes();
   bool should_kill(const Node& node) const;
+  bool has_work();
   void settle();
 
   void abort_job(int status, const std::string& cause, Event event, Duration grace = 0s);

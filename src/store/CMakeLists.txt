@@ -1,9 +1,14 @@
 add_library(ferry_store STATIC memory_log.cpp log_client.cpp log_server.cpp)
 target_link_libraries(ferry_store PUBLIC ferry_net)
 
-# Apart, because only the launcher speaks to etcd.
-find_package(CURL REQUIRED)
-add_library(ferry_etcd STATIC etcd_client.cpp etcd_log.cpp etcd_meeting.cpp)
+# Apart, because only the launcher meets other machines, or speaks to etcd.
+add_library(ferry_etcd STATIC etcd_log.cpp etcd_meeting.cpp folder_meeting.cpp private_folder.cpp)
 target_link_libraries(ferry_etcd
   PUBLIC ferry_net nlohmann_json::nlohmann_json
-  PRIVATE CURL::libcurl PkgConfig::sodium spdlog::spdlog fmt::fmt)
+  PRIVATE PkgConfig::sodium spdlog::spdlog fmt::fmt)
+if(curl_FOUND AND crypto_FOUND)
+  target_sources(ferry_etcd PRIVATE certificate.cpp etcd_client.cpp)
+  target_link_libraries(ferry_etcd PRIVATE PkgConfig::curl PkgConfig::crypto)
+else()
+  target_sources(ferry_etcd PRIVATE without_etcd.cpp)
+endif()

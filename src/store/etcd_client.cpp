@@ -72,6 +72,8 @@ CURLM* new_multi() {
 
 }  // namespace
 
+bool can_use_etcd() { return true; }
+
 struct EtcdClient::Transfer {
   ~Transfer() {
     curl_multi_remove_handle(multi, easy);

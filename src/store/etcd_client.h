@@ -13,6 +13,8 @@
 
 namespace ferry {
 
+bool can_use_etcd();  // False if ferry was built without the libraries for it.
+
 struct EtcdAccess {
   std::vector<std::string> urls;
   std::string ca_file, cert_file, key_file;

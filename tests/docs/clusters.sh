@@ -19,7 +19,6 @@ for host in 1 2 3; do
   sed "s/--name a/--name ${names[host]}/; s|/var/tmp/etcd|etcd$host|; /-urls/s/10.0.0.1/10.0.0.$host/g" etcd.sh |
     ETCD_UNSUPPORTED_ARCH=$(dpkg --print-architecture) bash &>"etcd$host.log" &
 done
-export ETCD=http://10.0.0.1:2379,http://10.0.0.2:2379,http://10.0.0.3:2379
 
 # on_each COUNT COMMAND...: runs the command that many times at once, with a number from 0 in $machine.
 on_each() {
@@ -31,15 +30,8 @@ on_each() {
   for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
-by_hand() { bash -c "$(sed "s/--machine 0/--machine $machine/" machine.sh)"; }
-on_each 4 by_hand >by-hand.out
-grep verified=yes by-hand.out
-
-# In Slurm's place, on two machines. Its own options are not checked.
-task() { SLURM_JOB_ID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_NODES=2 SLURM_NODEID=$machine "$@"; }
-srun() {
-  while [[ $1 == --* ]]; do shift; done
-  on_each 2 task "$@"
-}
-source batch.sh >batch.out
-grep verified=yes batch.out
+by_hand() { bash -c "$(sed "s/--machine 0/--machine $machine/" "$1")"; }
+for script in machine.sh with-etcd.sh; do
+  on_each 4 by_hand $script >by-hand.out
+  grep verified=yes by-hand.out
+done

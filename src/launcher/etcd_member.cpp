@@ -1,0 +1,78 @@
+#include "launcher/etcd_member.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <signal.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <fstream>
+
+#include "base/programs.h"
+#include "launcher/process.h"
+
+namespace ferry {
+namespace {
+
+std::string name_of(const Keeper& member) { return fmt::format("machine-{}", member.machine); }
+
+// Variables, and not flags, because etcd ignores a variable that its version does not know.
+std::vector<std::string> settings_of(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
+                                     const std::string& folder) {
+  std::vector<std::string> peers;
+  for (const Keeper& member : members) peers.push_back(name_of(member) + '=' + etcd_url(member, member.peer_port));
+  std::vector<std::string> settings = {
+      "ETCD_NAME=" + name_of(self), "ETCD_DATA_DIR=" + folder + "/etcd",
+      "ETCD_LISTEN_CLIENT_URLS=" + etcd_url(self, self.port), "ETCD_ADVERTISE_CLIENT_URLS=" + etcd_url(self, self.port),
+      "ETCD_LISTEN_PEER_URLS=" + etcd_url(self, self.peer_port),
+      "ETCD_INITIAL_ADVERTISE_PEER_URLS=" + etcd_url(self, self.peer_port),
+      fmt::format("ETCD_INITIAL_CLUSTER={}", fmt::join(peers, ",")), "ETCD_AUTO_COMPACTION_RETENTION=1",
+      "ETCD_PRE_VOTE=true",  // A member that was cut off does not unseat the leader when it is back.
+      // A machine with several addresses may call from one that the certificate does not list.
+      "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true", "ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
+      "ETCD_LOGGER=zap", "ETCD_LOG_LEVEL=error", "ETCD_UNSUPPORTED_ARCH=arm64", "GOMAXPROCS=2"};
+  for (const std::string side : {"ETCD_", "ETCD_PEER_"}) {
+    settings.push_back(side + "CERT_FILE=" + access.cert_file);
+    settings.push_back(side + "KEY_FILE=" + access.key_file);
+    settings.push_back(side + "TRUSTED_CA_FILE=" + access.ca_file);
+    settings.push_back(side + "CLIENT_CERT_AUTH=true");
+  }
+  return settings;
+}
+
+}  // namespace
+
+std::string etcd_url(const Keeper& member, std::uint32_t port) {
+  return fmt::format("https://{}:{}", member.address, port);
+}
+
+// The user's environment stays out: proxies or ETCD_ variables in it are meant for something else.
+EtcdMember::EtcdMember(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
+                       const std::string& folder)
+    : log_path_(folder + "/etcd.log") {
+  const Fd log(or_throw(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "cannot write " + log_path_));
+  pid_ = spawn({.path = find_program("etcd"),
+                .arguments = {"etcd"},
+                .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
+                .environment = settings_of(self, members, access, folder)});
+}
+
+EtcdMember::~EtcdMember() {
+  if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
+}
+
+void EtcdMember::check() {
+  if (pid_ != 0) on_child_exit(waitpid(pid_, nullptr, WNOHANG));
+}
+
+void EtcdMember::on_child_exit(pid_t pid) {
+  if (pid != pid_) return;
+  pid_ = 0;
+  std::string last_words;
+  std::ifstream log(log_path_);
+  for (std::string line; std::getline(log, line);)
+    if (line.find("fatal") != line.npos) last_words = ": " + line.substr(0, 300);
+  spdlog::warn("this machine's member of etcd has ended, and will not be started again{}", last_words);
+}
+
+}  // namespace ferry

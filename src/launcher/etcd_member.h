@@ -1,0 +1,35 @@
+// A member of an etcd that exists for one job.
+//
+// Invariant: a member is started once, by the launcher whose ticket is in the job's decision, with an empty data
+// folder. Nothing starts it again, not even --rejoin. So no member ever votes after it has forgotten an earlier vote or
+// entry, and its data need not outlive it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "launcher/keeper.h"
+#include "store/etcd_client.h"
+
+namespace ferry {
+
+std::string etcd_url(const Keeper& member, std::uint32_t port);
+
+class EtcdMember {
+ public:
+  // It talks only to those who have the key that `access` names. Its data and log go into `folder`.
+  EtcdMember(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
+             const std::string& folder);
+  ~EtcdMember();
+
+  // Both tell the user if the member has ended. The first is for as long as nobody else reaps our children.
+  void check();
+  void on_child_exit(pid_t pid);
+
+ private:
+  const std::string log_path_;
+  pid_t pid_;  // 0 once it has been reaped.
+};
+
+}  // namespace ferry

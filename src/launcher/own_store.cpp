@@ -1,0 +1,154 @@
+#include "launcher/own_store.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "base/programs.h"
+#include "net/secret.h"
+#include "net/socket.h"
+#include "store/certificate.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
+constexpr Duration kCallEvery = 1s;
+
+std::string host_name() {
+  char name[256] = "";
+  gethostname(name, sizeof name - 1);
+  return name;
+}
+
+std::string names_of(const std::vector<Keeper>& keepers) {
+  std::vector<std::string> names;
+  for (const Keeper& keeper : keepers) names.push_back(fmt::format("{} ({})", keeper.machine, keeper.host));
+  return fmt::format("machine{} {}", names.size() > 1 ? "s" : "", fmt::join(names, ", "));
+}
+
+// etcd needs a majority of its members, so fewer than three would outlive no more than the embedded store does. They
+// are spread out, because machines with neighbouring numbers tend to share a rack.
+std::vector<Keeper> choose_members(const std::vector<Json>& offers) {
+  std::vector<Keeper> able, members;
+  for (const Json& offer : offers)
+    if (offer.get<Keeper>().has_etcd) able.push_back(offer.get<Keeper>());
+  const std::size_t count = able.size() >= 5 ? 5 : able.size() >= 3 ? 3 : 0;
+  for (std::size_t i = 0; i < count; ++i) members.push_back(able[i * able.size() / count]);
+  return members;
+}
+
+// A job that ends at the first death has no use for etcd.
+Json decide(const Plan& plan, const std::vector<Json>& offers) {
+  const std::vector<Keeper> members = plan.survive ? choose_members(offers) : std::vector<Keeper>();
+  Json decision = {{"secret", Secret::random_text()}};
+  if (members.empty()) {
+    decision["keepers"] = Json::array({offers.front()});
+    if (plan.survive)
+      spdlog::warn("this job cannot outlive {}, which keeps its log; {}", names_of({offers.front().get<Keeper>()}),
+                   can_use_etcd() ? "it could with etcd installed on three of its machines"
+                                  : "this ferry was built without libcurl or OpenSSL, and so cannot use etcd");
+    return decision;
+  }
+  std::vector<std::string> addresses;
+  for (const Keeper& member : members) addresses.push_back(member.address);
+  decision["keepers"] = members;
+  const Certificate made = make_certificate(addresses);
+  decision["certificate"] = made.certificate;
+  decision["key"] = made.key;
+  spdlog::info("{} run etcd for this job, which can outlive {} of them", names_of(members), members.size() / 2);
+  return decision;
+}
+
+std::string write_file(const std::string& path, const std::string& contents) {
+  if (!(std::ofstream(path) << contents << std::flush)) throw std::runtime_error("cannot write " + path);
+  return path;
+}
+
+bool is_connected(const Fd& socket) {
+  sockaddr_storage peer;
+  socklen_t size = sizeof peer;
+  return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+}
+
+}  // namespace
+
+OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch,
+                   std::function<bool()> is_interrupted)
+    : plan_(plan),
+      meeting_({*plan.meet_in, plan.job, plan.machine, plan.machines,
+                fmt::format("--machines {} {}", plan.machines, plan.shape()), plan.start_timeout,
+                std::move(is_interrupted)}) {
+  if (plan.rejoin) {
+    take_up(meeting_.rejoin(), scratch);
+    if (!etcd_ && plan.machine == 0) throw std::runtime_error("machine 0 kept the job's log, which has gone with it");
+    return;
+  }
+  Keeper self{
+      .machine = plan.machine, .host = host_name(), .has_etcd = can_use_etcd() && !find_program("etcd").empty()};
+  self.address = to_string(Endpoint{address, 0});
+  self.address.resize(self.address.find(':'));
+  {
+    // Held until the last moment, so that nothing else is given these ports.
+    const std::uint32_t first = plan.settings.port ? plan.settings.port + plan.nodes : 0;
+    const Fd port = listen_tcp({address, first}), peer_port = listen_tcp({address, first ? first + 1 : 0});
+    self.port = local_endpoint(port.get()).port;
+    self.peer_port = local_endpoint(peer_port.get()).port;
+    take_up(meeting_.meet(self, [&](const auto& offers) { return decide(plan, offers); }), scratch);
+  }
+  is_keeper_ = std::ranges::count(keepers_, plan.machine, &Keeper::machine) > 0;
+  if (is_keeper_ && etcd_) member_.emplace(self, keepers_, *etcd_, scratch);
+}
+
+// The certificate is copied to this machine, so that a shared folder that hangs does not stop the job.
+void OwnStore::take_up(const Json& decision, const std::string& scratch) {
+  secret_ = decision.at("secret");
+  keepers_ = decision.at("keepers").get<std::vector<Keeper>>();
+  if (!decision.contains("certificate")) return;
+  or_throw(mkdir(scratch.c_str(), S_IRWXU), "cannot make " + scratch);
+  const std::string certificate = write_file(scratch + "/certificate.pem", decision.at("certificate"));
+  etcd_ = EtcdAccess{.ca_file = certificate,
+                     .cert_file = certificate,
+                     .key_file = write_file(scratch + "/key.pem", decision.at("key"))};
+  for (const Keeper& keeper : keepers_) etcd_->urls.push_back(etcd_url(keeper, keeper.port));
+}
+
+Endpoint OwnStore::embedded() const { return {interface_address(keepers_.front().address), keepers_.front().port}; }
+
+Duration OwnStore::silence_limit() const { return 2 * plan_.settings.expel + (etcd_ ? kLongestElection : 0s); }
+
+std::string OwnStore::loss() const {
+  return fmt::format("the job's log is kept by {}{}, and has been out of reach for {:g} s; this machine cannot go on",
+                     etcd_ ? "a majority of " : "", names_of(keepers_), silence_limit() / 1.0s);
+}
+
+// The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.
+bool OwnStore::is_needed_by_others(const View& view) {
+  if (!is_keeper_) return false;
+  if (Clock::now() - called_at_ >= kCallEvery) {
+    unanswered_calls_ = std::ranges::any_of(calls_, is_connected) ? 0 : unanswered_calls_ + 1;
+    called_at_ = Clock::now();
+    calls_.clear();
+    for (std::uint32_t node = 0; node < plan_.all_nodes(); ++node)
+      if (view.is_live(NodeId{node})) calls_.push_back(dial_tcp(view.node(NodeId{node}).endpoint));
+  }
+  return unanswered_calls_ <= 1 + silence_limit() / kCallEvery;
+}
+
+void OwnStore::close(const View& view, bool has_job_ended) {
+  meeting_.leave();
+  if (!is_keeper_ || !has_job_ended) return;
+  meeting_.see_off([&](std::uint32_t machine) {
+    for (std::uint32_t i = 0; i < plan_.nodes; ++i)
+      if (view.node(NodeId{machine * plan_.nodes + i}).state != NodeState::failed) return true;
+    return false;
+  });
+  meeting_.remove();
+}
+
+}  // namespace ferry

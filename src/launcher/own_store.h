@@ -1,0 +1,50 @@
+// The store of a job that was given no etcd. Its machines meet in a folder, and choose keepers of the log from among
+// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store.
+#pragma once
+
+#include "base/endpoint.h"
+#include "core/view/view.h"
+#include "launcher/etcd_member.h"
+#include "launcher/launcher.h"
+#include "store/folder_meeting.h"
+
+namespace ferry {
+
+class OwnStore {
+ public:
+  // Waits for the other machines, and starts this one's member of etcd if it has one. Makes the folder `scratch`.
+  OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch, std::function<bool()> is_interrupted);
+
+  const std::string& secret() const { return secret_; }
+  const std::optional<EtcdAccess>& etcd() const { return etcd_; }
+  Endpoint embedded() const;  // Where machine 0 serves the log, if there is no etcd.
+  bool is_kept_here() const { return is_keeper_; }
+
+  // After this much silence from the keepers, the job cannot go on, for this reason.
+  Duration silence_limit() const;
+  std::string loss() const;
+
+  EtcdMember* member() { return member_ ? &*member_ : nullptr; }
+  // Whether this machine keeps the log, and agents on others still run. Asked again and again once its own have gone.
+  bool is_needed_by_others(const View& view);
+  void leave() { meeting_.leave(); }  // This machine needs the log no more.
+  // A keeper gives the others a few seconds to learn that the job has ended, and then clears the meeting away.
+  void close(const View& view, bool has_job_ended);
+
+ private:
+  void take_up(const nlohmann::json& decision, const std::string& scratch);
+
+  const Plan& plan_;
+  FolderMeeting meeting_;
+  std::string secret_;
+  std::vector<Keeper> keepers_;
+  std::optional<EtcdAccess> etcd_;
+  std::optional<EtcdMember> member_;
+  bool is_keeper_ = false;
+
+  std::vector<Fd> calls_;  // To the other machines' agents.
+  Instant called_at_;
+  std::uint32_t unanswered_calls_ = 0;  // Rounds in a row in which no agent accepted.
+};
+
+}  // namespace ferry

@@ -1,0 +1,35 @@
+// Takes the place of etcd_client.cpp and certificate.cpp where libcurl or OpenSSL is missing. No client can be made.
+#include "store/certificate.h"
+#include "store/etcd_client.h"
+
+namespace ferry {
+namespace {
+
+[[noreturn]] void refuse() {
+  throw std::invalid_argument("this ferry cannot use etcd, because it was built without libcurl or OpenSSL");
+}
+
+}  // namespace
+
+bool can_use_etcd() { return false; }
+Certificate make_certificate(const std::vector<std::string>&) { refuse(); }
+
+struct EtcdClient::Transfer {};
+EtcdClient::EtcdClient(EtcdAccess, std::size_t) : multi_(nullptr, nullptr) { refuse(); }
+EtcdClient::~EtcdClient() = default;
+EtcdClient::Listing EtcdClient::get(const std::string&) { refuse(); }
+EtcdClient::Listing EtcdClient::list(const std::string&) { refuse(); }
+std::int64_t EtcdClient::put(const std::string&, const std::string&, std::int64_t) { refuse(); }
+void EtcdClient::create(const std::string&, const std::string&, const std::string&, std::int64_t) { refuse(); }
+void EtcdClient::erase(const std::string&) { refuse(); }
+std::int64_t EtcdClient::grant_lease(std::chrono::seconds) { refuse(); }
+void EtcdClient::renew_lease(std::int64_t) { refuse(); }
+void EtcdClient::revoke_lease(std::int64_t) { refuse(); }
+void EtcdClient::watch(const std::string&, std::int64_t, Watcher) { refuse(); }
+bool EtcdClient::is_watching() const { refuse(); }
+void EtcdClient::change_member() { refuse(); }
+void EtcdClient::wait(Duration) { refuse(); }
+void EtcdClient::wake() { refuse(); }
+void EtcdClient::cancel() { refuse(); }
+
+}  // namespace ferry

@@ -1,0 +1,71 @@
+# Runs docs/slurm.md under Slurm itself. Each of three machines has its own network, name, /dev/shm and processes.
+# Slurm's daemons change their groups, which needs the real root. All that this starts ends with it.
+if [[ ${1-} != inside ]]; then
+  isolated=(unshare --net --uts --pid --fork --kill-child --mount-proc)
+  PATH=$PATH:/usr/sbin
+  command -v slurmd && "${isolated[@]}" true || exit 77
+  exec "${isolated[@]}" bash -euxo pipefail "$0" inside
+fi
+trap 'tail -n 20 ./*.log ./*.out' ERR
+await() { timeout 120 bash -c "until $1; do sleep 0.1; done"; }
+
+hostname head
+printf '127.0.0.1 localhost\n10.0.0.9 head\n10.0.0.1 n1\n10.0.0.2 n2\n10.0.0.3 n3\n' >hosts
+mount --bind hosts /etc/hosts
+ip link set lo up
+ip link add switch up type bridge
+ip address add 10.0.0.9/24 dev switch
+
+export SLURM_CONF=$PWD/slurm.conf
+cat >slurm.conf <<END
+ClusterName=test
+SlurmctldHost=head
+AuthType=auth/none
+CredType=cred/none
+ProctrackType=proctrack/linuxproc
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0,sched_min_interval=0
+TmpFS=/dev/shm
+StateSaveLocation=$PWD/state
+SlurmdSpoolDir=$PWD/spool-%n
+SlurmctldPidFile=$PWD/head.pid
+SlurmdPidFile=$PWD/%n.pid
+NodeName=n[1-3] CPUs=2
+PartitionName=all Nodes=ALL Default=YES
+END
+slurmctld -D -c &>head.log &
+for n in 1 2 3; do
+  unshare --net --uts --pid --fork --kill-child --mount-proc bash -ec "
+    hostname n$n; mount -t tmpfs none /dev/shm; mkdir -p spool-n$n; touch n$n.up
+    until ip address add 10.0.0.$n/24 dev eth0; do sleep 0.05; done
+    ip link set lo up; ip link set eth0 up
+    exec slurmd -D" &>n$n.log &
+  machines[n]=$!
+  await "[[ -e n$n.up ]]"
+  ip link add port$n master switch up type veth peer name eth0 netns $!
+done
+await '[[ $(sinfo -h -t idle -o %D) == 3 ]]'
+
+mkdir bin
+export PATH=$PWD/bin:$PWD/build/bin:$PATH PYTHONPATH=$PWD/build/python
+
+# Without etcd.
+$(which srun) --nodes=3 env PATH="$PWD/build/bin" ferry run --survive -- halcyon --mib-per-rank 0.25 --tasks 256 &>plain.out
+grep 'cannot outlive machine 0 (n1)' plain.out
+grep verified=yes plain.out
+
+source mpi.sh >mpi.out
+grep -F 'tickets [0, 1, 2, 3, 4, 5] on 3 nodes' mpi.out
+
+# With etcd. The script runs on the head, as under salloc, since Slurm cannot outlive the machine of a batch script.
+# The tasks' busy time alone is 4 s for each rank, so the machine goes in mid-run.
+printf '#!/bin/sh\nexec %s --mib-per-rank 0.25 --iterations 4 --tasks 3000 --compute-us 1000\n' \
+  "$PWD/build/bin/halcyon" >bin/halcyon
+chmod +x bin/halcyon
+sed -i 's/--ranks-per-node 16/--ranks-per-node 1/' batch.sh
+FERRY_LEASE=1s FERRY_EXPEL=3s salloc $(sed -n 's/^#SBATCH//p' batch.sh) --nodes=3 bash batch.sh &>batch.out &
+await 'grep -q "iteration 2 " batch.out'
+ip link set port1 down
+kill -KILL "${machines[1]}"
+await 'grep -q "redone=1 verified=yes" batch.out'
+await '[[ -z $(ls .ferry-0) ]]'

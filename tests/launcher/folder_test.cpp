@@ -1,0 +1,174 @@
+// Jobs whose machines meet in a folder, and keep their own log.
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "launcher/rig.h"
+
+namespace ferry::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+const std::string kQuick = "FERRY_LEASE=500ms FERRY_EXPEL=2s FERRY_TIMEOUT=1s ";
+
+class Folder : public testing::Test {
+ protected:
+  Launcher& start(int machine, const std::string& options = "--survive", const std::string& environment = "") {
+    return machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines 3 --machine {} {}",
+                                             shared.path(), machine, options),
+                                 program.command(), environment + (has_etcd ? "" : " PATH=/nowhere"));
+  }
+  void start_all(const std::string& options = "--survive", const std::string& environment = "") {
+    const std::size_t first = machines.size();
+    for (int machine = 0; machine < 3; ++machine) start(machine, options, environment);
+    for (int machine = 0; machine < 3; ++machine) await_ranks(machines[first + machine], machine, machine);
+  }
+  void expect_success_on(std::initializer_list<int> indices) {
+    program.finish();
+    for (int index : indices) machines[index].expect_end(0);
+    EXPECT_TRUE(fs::is_empty(private_folder));
+  }
+  nlohmann::json decision() const {
+    return nlohmann::json::parse(read_file(private_folder + "/job-job/call"))["decision"];
+  }
+
+  bool has_etcd = false;
+  const Scratch shared;
+  const std::string private_folder = shared / fmt::format(".ferry-{}", geteuid());
+  const Barriers program;
+  std::deque<Launcher> machines;
+};
+
+class FolderWithEtcd : public Folder {
+ protected:
+  FolderWithEtcd() { has_etcd = true; }
+
+  int call_member(int member, const std::string& options) const {
+    return Child(fmt::format("curl --silent --fail --insecure --noproxy '*' {} https://127.0.0.1:{}/version", options,
+                             decision()["keepers"][member]["port"].get<int>()))
+        .wait();
+  }
+  std::string with_key() const {
+    return fmt::format("--cert {} --key {}", shared.write("certificate", decision()["certificate"]),
+                       shared.write("key", decision()["key"]));
+  }
+};
+
+TEST_F(Folder, IsPrivateAndLeftEmpty) {
+  start_all();
+  EXPECT_THAT(machines[0].output(), HasSubstr("this job cannot outlive machine 0 ("));
+  constexpr fs::perms kOthers = fs::perms::group_all | fs::perms::others_all;
+  for (const auto& entry : fs::recursive_directory_iterator(shared.path()))
+    EXPECT_EQ(entry.status().permissions() & kOthers, fs::perms::none) << entry.path();
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(Folder, ThatOthersCanEnterIsRefused) {
+  const Scratch elsewhere;
+  fs::create_directory_symlink(elsewhere.path(), private_folder);
+  start(0).expect_end(1, "nobody else can enter");
+  fs::remove(private_folder);
+  fs::create_directory(private_folder);
+  chmod(private_folder.c_str(), 0750);
+  start(1).expect_end(1, "nobody else can enter");
+  EXPECT_TRUE(fs::is_empty(private_folder) && fs::is_empty(elsewhere.path()));
+}
+
+TEST_F(Folder, OfAnEarlierJobIsNotBelieved) {
+  start_all();
+  const auto old_secret = decision()["secret"];
+  for (Launcher& machine : machines) machine.signal(SIGSTOP);
+  for (Launcher& machine : machines) machine.signal(SIGKILL);
+  start(1, "--survive --start-timeout 300ms").expect_end(1, "machine 0 of job job did not turn up");
+
+  for (int machine : {2, 1, 0}) start(machine);
+  await_ranks(machines.back(), 0, 0);
+  EXPECT_NE(decision()["secret"], old_secret);
+  expect_success_on({4, 5, 6});
+}
+
+TEST_F(Folder, OfAnEarlierJobThatNeverStartedIsNotBelieved) {
+  const auto answers = [&] { return shell(fmt::format("find {} -name '[0-2]-*' | wc -l", shared.path())); };
+  start(0);
+  start(1);
+  await("two answers", [&] { return answers() == "2\n"; });
+  for (Launcher& machine : machines) machine.signal(SIGKILL);
+  start(2);
+  await("an answer to the dead call", [&] { return answers() == "3\n"; });
+  start(0);
+  start(1);
+  expect_success_on({2, 3, 4});
+}
+
+TEST_F(Folder, MachinesThatDisagreeSaySo) {
+  start(0);
+  start(1, "--survive --ranks-per-node 2");
+  for (Launcher& machine : machines) machine.expect_end(1, "the machines disagree");
+  EXPECT_TRUE(fs::is_empty(private_folder));
+}
+
+TEST_F(Folder, JobOutlivesAMachineWhichThenRejoins) {
+  start_all("--survive", kQuick);
+  machines[2].signal(SIGKILL);
+  machines[1].await_output("node 2 has been expelled");
+  start(2, "--survive --rejoin", kQuick).node(0);
+  expect_success_on({0, 1, 3});
+}
+
+TEST_F(Folder, KeeperStaysAfterItsNodesHaveDied) {
+  start_all("--survive", kQuick);
+  machines[0].signal_node(0, SIGKILL);
+  machines[1].await_output("node 0 has died");
+  machines[2].signal_node(0, SIGKILL);
+  machines[1].await_output("node 2 has died");
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(Folder, KeeperDoesNotStayForMachinesThatHaveVanished) {
+  start_all("--survive", kQuick);
+  machines[0].signal_node(0, SIGKILL);
+  machines[1].await_output("node 0 has died");
+  for (int machine : {1, 2}) machines[machine].signal(SIGKILL);
+  machines[0].expect_end(1, "what became of the job is not known");
+}
+
+TEST_F(Folder, JobEndsWithItsKeeperAndSaysWhy) {
+  start_all("--survive", kQuick);
+  machines[0].signal(SIGKILL);
+  start(0, "--survive --rejoin").expect_end(1, "has gone with it");
+  for (int machine : {1, 2}) machines[machine].expect_end(1, "the job's log is kept by machine 0 (");
+}
+
+TEST_F(Folder, WithoutSurviveOneDeathEndsEveryMachine) {
+  start_all("");
+  EXPECT_THAT(machines[0].output(), Not(HasSubstr("outlive")));
+  machines[1].signal_rank(0, 0, SIGKILL);
+  for (Launcher& machine : machines) machine.expect_end(128 + SIGKILL);
+  EXPECT_TRUE(fs::is_empty(private_folder));
+}
+
+TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
+  start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=3s https_proxy=http://127.0.0.1:1 ETCD_NAME=other");
+  EXPECT_THAT(machines[0].output(), Not(HasSubstr("cannot outlive")));
+  EXPECT_EQ(call_member(0, with_key()), 0);
+  EXPECT_NE(call_member(0, ""), 0);
+
+  machines[0].signal(SIGKILL);
+  machines[1].await_output("node 0 has been expelled");
+  start(0, "--survive --rejoin").node(0);
+  EXPECT_NE(call_member(0, with_key()), 0);
+  expect_success_on({1, 2, 3});
+}
+
+TEST(EmptyEtcd, IsCalledEmpty) {
+  for (const char* command :
+       {"run --etcd '' -- true", "run --etcd '' --secret-file /dev/null -- true", "status --etcd ''"}) {
+    Child ferry(FERRY_PROGRAM " " + std::string(command));
+    EXPECT_EQ(ferry.wait(), 2);
+    EXPECT_THAT(ferry.output(), HasSubstr("--etcd: it is empty"));
+  }
+}
+
+}  // namespace
+}  // namespace ferry::test
