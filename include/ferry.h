@@ -145,7 +145,7 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
  * A member whose set is malformed, or who passes a bad handle to a later call of the group, cannot know who the others
  * are. It is refused alone, and they wait until it makes the right call, fails, or enters a collective of the whole
  * job, such as ferry_finalize. The last gives them FERRY_ERR_ARGUMENT. Members whose sets differ are in different
- * groups, and wait likewise: for ever, if each waits for the other. */
+ * groups, and wait likewise. If groups wait for each other, at least one of them gets FERRY_ERR_ARGUMENT. */
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment);
 /* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the
@@ -167,9 +167,9 @@ ferry_status ferry_accumulate_end(ferry_segment segment);
 /* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */
 ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
 
-/* Collective, and a barrier. Writes every rank's part, those of failed ranks too, under the folder `path`, which is made
- * if need be. All ranks pass the same path, all machines must reach it, and one job at a time may use it. Unless the
- * call gives an error the save is synced to disk, and has replaced the folder's earlier one. Whatever happens, the
+/* Collective, and a barrier. Writes every rank's part, those of failed ranks too, under the folder `path`, which is
+ * made if need be. All ranks pass the same path, all machines must reach it, and one job at a time may use it. Unless
+ * the call gives an error the save is synced to disk, and has replaced the folder's earlier one. Whatever happens, the
  * folder holds one of the two, whole; so for a moment it needs room for both. Like other collectives this waits for
  * ranks that have not failed, and for their disks. It is refused during an accumulate-only phase, and while a
  * FERRY_WRITE access to the segment is open. */

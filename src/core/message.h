@@ -20,8 +20,9 @@ enum class Kind : std::uint32_t {
                // many bytes. In pings and pongs, `epoch` is for how many sixteenths of a lease the sender's trial of
                // that path has stood still.
   arrive,      // A subtree has entered round `sequence` of team `index`. The payload is a Tally and values.
-  query,       // Has that round finished? The payload may list a group's members. In all three, `acked` is the era.
-  outcome,     // It has. The payload is a Tally and values.
+  query,  // Has that round finished? The payload may list who waits for a group, and its members. In all three, `acked`
+          // is the era.
+  outcome,  // It has. The payload is a Tally and values.
   // Replies travel back on it, or with requests that go their way.
   data,       // Answers the get `index`, and repeats the flags of its action.
   durable,    // The stream is durable up to `sequence`. The payload holds the results that are not zero.

@@ -29,6 +29,25 @@ TEST_P(AMalformedGroup, FailsForTheOthersOnceItsMemberGoesOn) {
   });
 }
 
+// Each of the first ranks names itself and the next, in a ring. The last rank waits for the ring from outside it.
+TEST(AGroup, ThatWaitsForAnotherWhichWaitsForItFails) {
+  for (const Shape& shape : {Shape{1, 4}, Shape{2, 2}, Shape{4, 1}, Shape{3, 2}}) {
+    Job job(shape);
+    job.on_all([] {
+      const int ring = ferry_size() - 1;
+      std::vector<int> group{ferry_rank(), (ferry_rank() + 1) % ring};
+      if (ferry_rank() == ring) group = {0, 1, ring};
+      ferry_segment segment;
+      EXPECT_STATUS(ferry_alloc_group(group.data(), group.size(), 8, nullptr, &segment), FERRY_ERR_ARGUMENT);
+      EXPECT_OK(ferry_barrier());
+      const int pair[] = {0, 1};
+      if (ferry_rank() < 2) {
+        EXPECT_OK(ferry_alloc_group(pair, 2, 8, nullptr, &segment));
+      }
+    });
+  }
+}
+
 TEST(AGroup, ReportsAFailureOnce) {
   Job job({.nodes = 2, .ranks_per_node = 2});
   job.crash_rank(3);

@@ -47,7 +47,7 @@ void Collectives::on_message(NodeId from, const Message& message, Bytes payload)
   if (team.withheld && finished_there >= team.finished) release_all(id, team);
   if (message.kind != Kind::outcome && round == team.finished && round > 0)
     return send(from, Kind::outcome, id, round, team.outcome.encode());
-  if (message.kind == Kind::query && round == team.finished + 1) return on_query(id, team, payload);
+  if (message.kind == Kind::query && round == team.finished + 1) return on_query(id, team, message.failures, payload);
   auto contribution = Contribution::decode(payload);
   if (!contribution || round <= team.finished) return;
   if (message.kind == Kind::arrive) team.arrivals[from] = {round, message.failures, std::move(*contribution)};
@@ -59,12 +59,41 @@ void Collectives::on_message(NodeId from, const Message& message, Bytes payload)
     finish(id, team, std::move(*contribution), from);
 }
 
-// Somebody has waited long for a group. If its members here have gone on, none of them will open the round.
-void Collectives::on_query(Series id, Team& team, Bytes members) {
-  if (id.era != era_ || members.size() < sizeof(RankRun) || whole_job_ == nullptr || whole_job_->entered.empty())
-    return;
-  if (team.members.empty()) team.members = read_runs(members);
+// A count of waiters, the waiters, and the members.
+std::vector<std::byte> Collectives::query_of(const Team& team) {
+  const std::uint64_t count = team.waiters.size();
+  std::vector<std::byte> payload;
+  const auto append = [&](Bytes bytes) { std::ranges::copy(bytes, std::back_inserter(payload)); };
+  append(bytes_of(count));
+  for (const Round& waiter : team.waiters) append(bytes_of(waiter));
+  append(std::as_bytes(std::span(team.members)));
+  return payload;
+}
+
+// Somebody has waited long for a group. If its members here are in other rounds, none of them will open this one.
+void Collectives::on_query(Series id, Team& team, std::uint32_t failures, Bytes payload) {
+  if (id.era != era_ || payload.size() < sizeof(std::uint64_t) || open_.empty()) return;
+  const auto count = load<std::uint64_t>(payload.data());
+  payload = payload.subspan(sizeof count);
+  if (count > payload.size() / sizeof(Round)) return;
+  if (team.members.empty()) team.members = read_runs(payload.subspan(count * sizeof(Round)));
+  if (team.members.empty()) return;
   open_.insert(id);
+  if (failures != view_.failures() || team.tree.failures != failures) return;
+  for (std::uint64_t i = 0; i < count; ++i) team.waiters.insert(load<Round>(&payload[i * sizeof(Round)]));
+}
+
+void Collectives::follow_waits(Series id, Team& team) {
+  for (Series other_id : open_) {
+    Team& other = teams_.at(other_id);
+    if (other_id.era != era_ || other_id == id || other.withheld || other.tree.failures != view_.failures()) continue;
+    for (const auto& [local_rank, entry] : other.entered) {
+      if (std::ranges::count(team.tree.local_ranks, local_rank) == 0) continue;
+      if (team.waiters.contains({other_id.team, other.finished + 1})) team.deadlocked.insert(local_rank);
+      other.waiters.insert(team.waiters.begin(), team.waiters.end());
+      other.waiters.insert({id.team, team.finished + 1});
+    }
+  }
 }
 
 bool Collectives::is_ending_era(std::uint32_t local_rank) const {
@@ -99,6 +128,8 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (team.tree.failures != view_.failures()) {
     plant_tree(team);
     team.arrived = false;
+    team.waiters.clear();
+    team.deadlocked.clear();
     if (team.ask_at != kNever) team.ask_at = now;
   }
   const Tree& tree = team.tree;
@@ -114,6 +145,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
       for (NodeId child : tree.children) send(child, Kind::query, id, team.finished);
     return;
   }
+  if (overdue && id.era != 0) follow_waits(id, team);
   auto sum = settled && (overdue || !team.arrived) ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
     if (sum->tally.survivors < survivors_before(id, team))
@@ -126,9 +158,9 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
     send(tree.parent, Kind::arrive, id, round, sum->encode());
   }
   if (!overdue) return;
-  const Bytes members = id.era == 0 ? Bytes() : std::as_bytes(std::span(team.members));
-  if ((!sum || id.era != 0) && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round, members);
-  for (NodeId child : tree.children) send(child, Kind::query, id, round, members);
+  const std::vector<std::byte> query = id.era == 0 ? std::vector<std::byte>() : query_of(team);
+  if ((!sum || id.era != 0) && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round, query);
+  for (NodeId child : tree.children) send(child, Kind::query, id, round, query);
 }
 
 void Collectives::plant_tree(Team& team) const {
@@ -154,7 +186,8 @@ void Collectives::plant_tree(Team& team) const {
 // The order is fixed by the tree, so floating-point sums repeat from run to run.
 std::optional<Contribution> Collectives::collect(Series id, const Team& team) const {
   const auto has_entered = [&](std::uint32_t local_rank) {
-    return team.entered.contains(local_rank) || (id.era != 0 && is_ending_era(local_rank));
+    return team.entered.contains(local_rank) || team.deadlocked.contains(local_rank) ||
+           (id.era != 0 && is_ending_era(local_rank));
   };
   const auto has_arrived = [&](NodeId child) {
     const auto found = team.arrivals.find(child);
@@ -182,6 +215,8 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
 void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId source) {
   team.outcome = std::move(outcome);
   ++team.finished;
+  team.waiters.clear();
+  team.deadlocked.clear();
   if (id.era == 0) ++era_;
   const std::vector<std::byte> encoded = team.outcome.encode();
   for (NodeId child : team.tree.children)

@@ -11,6 +11,10 @@
 // A rank is in one collective at a time, so when a round of the whole job finishes, no survivor is in a group's round.
 // Those rounds therefore divide time into eras. A group's series begins anew in each, and the last is forgotten. And a
 // member that is in the round that ends an era can never join its group in that era, so it counts as refusing.
+//
+// A member that is in another group's round will join its own only after that. So queries carry the rounds that cannot
+// finish before theirs, and pass them on through such members. A round that meets itself there is in a cycle, which no
+// delay can bring about and none can end. The member that closes the cycle counts as refusing too.
 #pragma once
 
 #include <map>
@@ -43,6 +47,10 @@ class Collectives {
     std::uint64_t team;
     auto operator<=>(const Series&) const = default;
   };
+  struct Round {  // Of a group, in this era.
+    std::uint64_t team, number;
+    auto operator<=>(const Round&) const = default;
+  };
   struct Entry {
     Op* op;
     CollectiveCall call;
@@ -71,12 +79,16 @@ class Collectives {
     Contribution outcome;        // Of the last of them.
     std::map<std::uint32_t, Entry> entered;
     std::map<NodeId, Arrival> arrivals;
-    bool arrived = false;   // In this tree.
-    bool withheld = false;  // Those who have entered are of the finished round.
+    std::set<Round> waiters;             // They cannot finish before this round, while no other rank fails.
+    std::set<std::uint32_t> deadlocked;  // Local ranks that are in one of those.
+    bool arrived = false;                // In this tree.
+    bool withheld = false;               // Those who have entered are of the finished round.
     Instant ask_at = kNever;
   };
 
-  void on_query(Series id, Team& team, Bytes members);
+  void on_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
+  void follow_waits(Series id, Team& team);
+  static std::vector<std::byte> query_of(const Team& team);
   void forget_past_eras();
   std::uint32_t survivors_before(Series id, const Team& team) const;
   bool is_ending_era(std::uint32_t local_rank) const;
