@@ -124,6 +124,35 @@ TEST_P(StalledRank, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
   EXPECT_FALSE(is_idle(r4));
 }
 
+// Asking again for both blocked writes takes longer than the longest pause between two tries.
+TEST_P(StalledRank, BlockedWritesOnASlowLinkDoNotStarveTheRest) {
+  constexpr Duration kDelay = 150ms;
+  Config config{.node_of = {0, 0, 1, 1, 1, 2}};
+  config.rules.lease = 20 * kDelay;
+  config.rules.expel = 24 * config.rules.lease;
+  segment.unmirrored = true;
+  build(config);
+  for (const Segment& each : {segment, other}) job->give_all({alloc, each});
+  pass(config.rules.lease);
+  all(fence);
+  issue(r0, accumulate);
+  run_to(r0, Point::half_applied);
+  // As if it were writing the whole of its part.
+  const NodeMemory& memory = job->agent(n0).memory;
+  Gate& gate = *memory.at<Gate>(memory.gate_of(segment.part(r0).shard));
+  gate.claim(gate.held_by(holder_in(0)), {segment.id, 0, segment.bytes()});
+
+  job->network.slow_down(n1, n0, kDelay);
+  issue(r2, accumulate);
+  issue(r3, fetch_add);
+  pass(4 * kDelay);
+  job->process(r4).give({put, other, r0});
+  EXPECT_TRUE(job->run_until([&] { return is_idle(r4); }, 10 * kDelay));
+  EXPECT_FALSE(is_idle(r2) || is_idle(r3));
+  job->network.slow_down(n1, n0, {});
+  job->process(r0).resume();
+}
+
 TEST_P(StalledRank, AStripeThatItHasOnlyLockedDelaysNothingUnmirrored) {
   start_unmirrored();
   stall(Point::locked);

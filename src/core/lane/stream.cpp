@@ -94,7 +94,7 @@ void Stream::pump() {
       set_next_aside();
       continue;
     }
-    if (!writes_.empty() && writes_.back().was_blocked) return;  // It may be again, and so would be all behind it.
+    if (is_retrying()) return;  // That write may be blocked again, and so would be all behind it.
     const bool is_get = next.work.action.verb == Verb::get;
     if (!is_get && in_flight_ >= context_.limits.stream_window) return;
     if (!is_get) in_flight_ += weight_of(next.work.payload.size());

@@ -86,6 +86,7 @@ class Stream {
   void on_data(const Message& reply, Bytes payload);
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_returning() const { return acked_ < put_off_until_; }
+  bool is_retrying() const { return !writes_.empty() && writes_.back().was_blocked; }
   bool can_send() const { return placement_.state == PlacementState::serving && resume_at_ == kNever; }
   bool is_current(NodeId from, const Message& reply) const {
     return from == placement_.primary && reply.epoch == placement_.epoch;

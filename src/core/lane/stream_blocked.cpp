@@ -54,8 +54,9 @@ void Stream::put_off(Requests& list, Requests::iterator request, std::int64_t re
 }
 
 // Later writes of a blocked rank may be on their way back, and must be in the queue before their elders join it.
+// Blocked writes are tried one at a time. If a pass began before the last had ended, the queue might never move.
 void Stream::retry_blocked() {
-  if (is_returning()) {
+  if (is_returning() || is_retrying()) {
     retry_blocked_at_ = blocked_backoff_.after(context_.outbox.now());
     return;
   }
