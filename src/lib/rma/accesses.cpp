@@ -12,7 +12,9 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (const Status status = rma_.reader.get(target, Patch(start, offset, bytes), nullptr)) return status;
   }
   const std::lock_guard lock(mutex_);
-  if (open_.emplace(start, std::move(access))->second.hold) ++holds_;
+  const Access& opened = open_.emplace(start, std::move(access))->second;
+  if (opened.hold) ++holds_;
+  if (opened.writes_in_place()) rma_.pieces.count_write_access(+1);
   *pointer = start;
   return FERRY_OK;
 }
@@ -60,6 +62,7 @@ Status Accesses::end(void* pointer) {
   Access& access = entry.mapped();
   const Segment& segment = *access.target.segment;
   Status status = FERRY_OK;
+  if (access.writes_in_place()) rma_.pieces.count_write_access(-1);
   if (access.mode == FERRY_WRITE && segment.id != access.segment)
     status = explain(FERRY_ERR_ARGUMENT, "the segment was freed during the access");
   else if (access.mode == FERRY_WRITE && (access.copy || access.hold))
@@ -67,6 +70,7 @@ Status Accesses::end(void* pointer) {
 
   lock.lock();
   if (access.hold && status != FERRY_ERR_UNREACHABLE) --holds_;
+  if (access.writes_in_place() && status == FERRY_ERR_UNREACHABLE) rma_.pieces.count_write_access(+1);
   if (status == FERRY_ERR_UNREACHABLE)
     open_.insert(std::move(entry));
   else if (access.hold && status == FERRY_ERR_TIMEOUT)

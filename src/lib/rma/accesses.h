@@ -30,6 +30,8 @@ class Accesses {
     ferry_access mode;
     Hold* hold = nullptr;
     std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};
+
+    bool writes_in_place() const { return hold != nullptr && mode == FERRY_WRITE; }
   };
   std::byte* open_in_place(Access& access);
   Status put_back(const Access& access, void* pointer);

@@ -92,7 +92,7 @@ Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
   return refuse_if_timed_out(status, attachment_, shard);
 }
 
-WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action) {
+WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access) {
   if (!path) return route_of_write({.served_here = false});
   return route_of_write({
       .served_here = true,
@@ -100,20 +100,22 @@ WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action
       .log_open = !path.gate().log.is_closed(),
       .behind_unapplied_write = in_flight_.has_relayed_writes(shard),
       .repeats_last_write = action.has(Action::mergeable) && in_flight_.last_write_is(shard, action),
+      .under_own_access = under_own_access,
   });
 }
 
 // A logged write always needs an op, and finding one may take long. Its route is therefore asked for only afterwards.
 bool PieceWriter::needs_no_op(const LocalPath& path, ShardId shard, const Action& action) {
-  return !path.is_logged() && route(path, shard, action) == WriteRoute::shared_memory;
+  return !path.is_logged() && route(path, shard, action, false) == WriteRoute::shared_memory;
 }
 
 void PieceWriter::send(PendingOp& pending, RequestId request) {
   const ShardId shard = pending.slot.shard;
   const Action& action = pending.op->action;
-  const std::uint64_t reach = reach_of(action, {pending.buffer, action.payload_bytes()});
-  LocalPath path = routes_.shared_memory.path_to(shard, action.segment, reach);
-  const bool apply_here = route(path, shard, action) == WriteRoute::shared_memory_logged;
+  const Bytes payload(pending.buffer, action.payload_bytes());
+  LocalPath path = routes_.shared_memory.path_to(shard, action.segment, reach_of(action, payload));
+  const bool under_own_access = path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload));
+  const bool apply_here = route(path, shard, action, under_own_access) == WriteRoute::shared_memory_logged;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
   routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
 }

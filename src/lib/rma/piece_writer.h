@@ -17,17 +17,21 @@ class PieceWriter {
   // Sets `request` if the old value is still to come.
   Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request);
 
+  // Counts the write accesses in place through which the program may still store. One that is being ended is not.
+  void count_write_access(int change) { write_accesses_ += change; }
+
  private:
   // These need InFlight's lock.
   Status wait_for_other_shard(Lock& lock, ShardId shard);
   Status wait_for_writes(Lock& lock, ShardId shard);
-  WriteRoute route(const LocalPath& path, ShardId shard, const Action& action);
+  WriteRoute route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access);
   bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
   void send(PendingOp& pending, RequestId request);
 
   const Attachment& attachment_;
   InFlight& in_flight_;
   Routes& routes_;
+  std::atomic<int> write_accesses_ = 0;
 };
 
 }  // namespace ferry
