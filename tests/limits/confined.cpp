@@ -121,6 +121,24 @@ void lock_after_joining() {
   REQUIRE(node_memory() < 100 * MiB);
 }
 
+// A large write reserves room for a copy of itself, which it needs only if it times out.
+void lock_and_put() {
+  constexpr std::size_t kBytes = 64 * MiB;
+  const auto peak = [] {
+    rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    return std::size_t(usage.ru_maxrss) * 1024;
+  };
+  REQUIRE(mlockall(MCL_CURRENT | MCL_FUTURE) == 0);
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(kBytes, &kUnmirrored, &segment));
+  const std::vector<char> data(kBytes, 1);
+  const std::size_t before = peak();
+  OK(ferry_put({segment, (me + 1) % ranks, 0}, data.data(), kBytes, nullptr));
+  REQUIRE(peak() < before + kBytes / 2);
+}
+
 void give_addresses_back() {
   join();
   const std::size_t before = address_space();
@@ -174,6 +192,7 @@ const std::map<std::string, void (*)()> kScenes{{"fit", fit},
                                                 {"refused", fail_to_join},
                                                 {"lock-before", lock_before_joining},
                                                 {"lock-after", lock_after_joining},
+                                                {"lock-put", lock_and_put},
                                                 {"give-back", give_addresses_back},
                                                 {"no-addresses", run_out_of_addresses},
                                                 {"outlive", outlive_a_node},

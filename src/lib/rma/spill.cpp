@@ -21,14 +21,22 @@ bool can_fill_file(std::uint64_t bytes) {
   return overcommit != kNeverOvercommit && bytes <= file_size.rlim_cur;
 }
 
+// Addresses that take memory only when they are written to, or null. After mlockall(MCL_FUTURE) the kernel fills in a
+// private mapping as soon as it is writable, unless it has been unlocked first.
+std::byte* map_untouched(std::uint64_t bytes) {
+  void* memory = mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return nullptr;
+  munlock(memory, bytes);
+  if (mprotect(memory, bytes, PROT_READ | PROT_WRITE) == 0) return static_cast<std::byte*>(memory);
+  munmap(memory, bytes);
+  return nullptr;
+}
+
 }  // namespace
 
 Spill::Spill(std::uint64_t capacity, std::size_t longest_read) : capacity_(capacity) {
-  void* memory = mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory != MAP_FAILED) {
-    memory_ = static_cast<std::byte*>(memory);
-    return;
-  }
+  memory_ = map_untouched(capacity);
+  if (memory_ != nullptr) return;
   if (can_fill_file(capacity)) file_ = Fd(memfd_create("ferry-spill", MFD_CLOEXEC));
   if (!file_) throw std::bad_alloc();
   window_ = std::make_unique_for_overwrite<std::byte[]>(longest_read);
