@@ -43,11 +43,14 @@ Place Heap::allocate(std::uint64_t bytes, Room& claimed) {
   return place;
 }
 
-// A heap that a ulimit has made small may have to finish its sweeping first.
+// A heap that a ulimit has made small has no room for gaps. So it waits for the lowest place that fits, which sweeping
+// reaches first, and its layout does not depend on how far that had come.
 Place Heap::take(std::uint64_t bytes) {
+  const bool is_cramped = memory_.shape().cramped_by != 0;
   std::unique_lock lock(mutex_);
   auto start = free_.take(bytes, alignment_for(bytes));
-  while (!start && unswept_ > 0) {
+  while (!unswept_.empty() && (!start || (is_cramped && *unswept_.begin() < *start))) {
+    if (start) free_.give(*start, bytes);
     lock.unlock();
     if (!sweep()) std::this_thread::yield();  // Another thread has the last part.
     lock.lock();
@@ -110,8 +113,8 @@ Place Heap::allocate_metadata(std::uint64_t bytes) {
 
 void Heap::release_metadata(Place place, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  garbage_.push_back({raw(place), round_up(bytes, kPageBytes)});
-  unswept_ += round_up(bytes, kPageBytes);
+  garbage_[raw(place)] = round_up(bytes, kPageBytes);
+  unswept_.insert(raw(place));
   has_garbage_ = true;
 }
 
@@ -119,16 +122,19 @@ bool Heap::sweep() {
   if (!has_garbage_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
   if (garbage_.empty()) return false;
-  Block& block = garbage_.back();
-  const Block part{block.start, std::min(block.bytes, kSweepBytes)};
-  block = {block.start + part.bytes, block.bytes - part.bytes};
-  if (block.bytes == 0) garbage_.pop_back();
+  const auto [start, bytes] = *garbage_.begin();
+  const Block part{start, std::min(bytes, kSweepBytes)};
+  garbage_.erase(start);
+  if (part.bytes < bytes) {
+    garbage_[start + part.bytes] = bytes - part.bytes;
+    unswept_.insert(start + part.bytes);
+  }
   has_garbage_ = !garbage_.empty();
   lock.unlock();
   discard_pages(memory_.at(Place{part.start}), part.bytes);
   lock.lock();
   free_.give(part.start, part.bytes);
-  unswept_ -= part.bytes;
+  unswept_.erase(part.start);
   return has_garbage_;
 }
 

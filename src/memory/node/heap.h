@@ -1,7 +1,9 @@
 // The agent's allocator for segments, mirrors and gates. Thread-safe; its books are private to the agent.
 #pragma once
 
+#include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "memory/node/node_memory.h"
@@ -59,8 +61,8 @@ class Heap {
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;
   Counter& allowance_;
-  std::vector<Block> garbage_;
-  std::uint64_t unswept_ = 0;  // Bytes of litter, with the parts that are being swept.
+  std::map<std::uint64_t, std::uint64_t> garbage_;  // The size of each block, by its start.
+  std::set<std::uint64_t> unswept_;                 // The starts of those blocks, and of the parts being swept.
   std::vector<Gate*> spare_gates_;
 };
 

@@ -90,6 +90,9 @@ struct NodeShape {
   std::uint64_t staging_bytes, buffer_bytes;  // For each local rank.
   std::uint64_t cache_bytes, heap_bytes;
   std::uint32_t cramped_by = 0;  // The Ulimit that made the heap smaller than usual, if any.
+
+  // The part of the heap that is set aside for the lanes' buffers.
+  std::uint64_t receiving_bytes() const { return std::min<std::uint64_t>(heap_bytes / 8, local_ranks * 64 * MiB); }
 };
 
 struct NodeHeader {

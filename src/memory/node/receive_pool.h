@@ -32,6 +32,7 @@ class ReceivePool {
   void give_back(Buffer buffer);
 
  private:
+  bool may_grow() const;
   Page* page_with_room(std::size_t buffer_bytes);
 
   NodeMemory memory_;
