@@ -1,5 +1,10 @@
 #include "lib/status.h"
 
+#include <pthread.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <utility>
 
 #include "memory/pages/process_limits.h"
@@ -26,27 +31,62 @@ constexpr Words kWords[] = {
     {"FERRY_ERR_DISK", "any earlier save is still whole, and no segment was made"},
 };
 
-thread_local std::pair<Status, std::string> explanation;
-thread_local std::string last_error;
+// One thread's messages. A status must be reported even with no memory left, so they have fixed sizes, and a longer
+// text is cut short.
+struct Texts {
+  Status explained;
+  char explanation[768];
+  char last_error[1024];
+};
+thread_local const char* last_error = "";
+
+// Null if there is no memory for them. They are not thread_local themselves, since a library that is loaded late gets
+// little of such storage, and glibc ends the process if it has no memory to note a destructor.
+Texts* texts_of_thread() {
+  static pthread_key_t key;
+  static const bool has_key = pthread_key_create(&key, std::free) == 0;
+  if (!has_key) return nullptr;
+  void* texts = pthread_getspecific(key);
+  if (texts != nullptr) return static_cast<Texts*>(texts);
+  texts = std::calloc(1, sizeof(Texts));
+  if (pthread_setspecific(key, texts) == 0) return static_cast<Texts*>(texts);
+  std::free(texts);
+  return nullptr;
+}
 
 }  // namespace
 
-Status explain(Status status, std::string reason) {
-  explanation = {status, std::move(reason)};
+Status explain(Status status, const std::string& reason) { return explain(status, reason.c_str()); }
+
+Status explain(Status status, const char* reason) {
+  if (Texts* texts = texts_of_thread()) {
+    texts->explained = status;
+    std::snprintf(texts->explanation, sizeof texts->explanation, "%s", reason);
+  }
   return status;
 }
 
-Status explain(Status status, const char* reason) { return explain(status, std::string(reason)); }
-
 Status elaborate(Status status, const std::string& more) {
-  return explain(status, explanation.first == status ? explanation.second + "; " + more : more);
+  const Texts* texts = texts_of_thread();
+  return explain(status, texts != nullptr && texts->explained == status ? texts->explanation + ("; " + more) : more);
 }
 
-void report(const char* call, Status status) {
-  const auto [explained, reason] = std::exchange(explanation, {});
-  last_error = std::string(call) + ": " + (explained == status ? reason + ": " : "") + kWords[status].advice + " (" +
-               kWords[status].name + ")";
-  if (status == FERRY_ERR_NO_MEMORY && reason.find("ulimit") == reason.npos) last_error += limits_in_force();
+void report(const char* call, Status status) noexcept {
+  Texts* texts = texts_of_thread();
+  if (texts == nullptr) {
+    last_error = kWords[status].advice;
+    return;
+  }
+  const char* reason = std::exchange(texts->explained, FERRY_OK) == status ? texts->explanation : "";
+  std::string limits;
+  try {
+    if (status == FERRY_ERR_NO_MEMORY && std::strstr(reason, "ulimit") == nullptr) limits = limits_in_force();
+  } catch (const std::bad_alloc&) {
+    // The rest of the message must do.
+  }
+  std::snprintf(texts->last_error, sizeof texts->last_error, "%s: %s%s%s (%s)%s", call, reason,
+                *reason != 0 ? ": " : "", kWords[status].advice, kWords[status].name, limits.c_str());
+  last_error = texts->last_error;
 }
 
 }  // namespace ferry
@@ -55,4 +95,4 @@ const char* ferry_status_name(ferry_status status) {
   return unsigned(status) < std::size(ferry::kWords) ? ferry::kWords[status].name : "an unknown ferry_status";
 }
 
-const char* ferry_last_error() { return ferry::last_error.c_str(); }
+const char* ferry_last_error() { return ferry::last_error; }

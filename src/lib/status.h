@@ -19,11 +19,20 @@ constexpr bool is_done(Status status) {
 constexpr Status worse(Status a, Status b) { return is_done(a) == is_done(b) ? std::max(a, b) : is_done(a) ? b : a; }
 
 // Says why this thread's current call is about to return `status`, where that is first understood.
-[[gnu::cold]] Status explain(Status status, std::string reason);
+[[gnu::cold]] Status explain(Status status, const std::string& reason);
 [[gnu::cold]] Status explain(Status status, const char* reason);  // So that no hot function has to build a string.
+// For a status that says that something was accepted or done. Lack of memory for the text must not replace it.
+template <class MakeReason>
+[[gnu::cold]] Status explain_if_possible(Status status, MakeReason make_reason) noexcept {
+  try {
+    return explain(status, make_reason());
+  } catch (const std::bad_alloc&) {
+    return status;
+  }
+}
 // Adds to what was said about `status`.
 [[gnu::cold]] Status elaborate(Status status, const std::string& more);
 // Makes ferry_last_error's text as the call returns.
-[[gnu::cold]] void report(const char* call, Status status);
+[[gnu::cold]] void report(const char* call, Status status) noexcept;
 
 }  // namespace ferry

@@ -98,7 +98,7 @@ void InFlight::finish(PendingOp& pending) {
     request.status = worse(request.status, status);
     request.value = result.value;
     --request.unfinished_ops;
-    if (status == FERRY_ERR_LOST) explain(status, attachment_.describe(shard));
+    if (status == FERRY_ERR_LOST) explain_if_possible(status, [&] { return attachment_.describe(shard); });
   }
   pool_.give_back(pending.slot);
 }
@@ -138,7 +138,7 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
 // A dead agent makes every shard silent, and must not be blamed on one of them.
 Status InFlight::report_silence(ShardId shard) const {
   if (attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
-  return explain(FERRY_ERR_TIMEOUT, "no answer from " + attachment_.describe(shard));
+  return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return "no answer from " + attachment_.describe(shard); });
 }
 
 // ---- What is in flight ----

@@ -31,6 +31,7 @@ class InFlight {
   // Finishes what can be finished without waiting.
   void poll();
   // Waits until no op is left for which is_awaited(const PendingOp&) holds. The timeout counts for each shard apart.
+  // It does not fail for lack of memory, since the ops go on whatever it says.
   template <class IsAwaited>
   Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited);
 

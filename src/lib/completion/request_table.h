@@ -24,6 +24,7 @@ class RequestTable {
  public:
   RequestId open() {
     if (free_.empty()) {
+      if (free_.capacity() <= requests_.size()) free_.reserve(2 * requests_.size() + 1);  // Closing must not fail.
       requests_.emplace_back();
       free_.push_back(requests_.size() - 1);
     }

@@ -18,15 +18,24 @@ class ShardClocks {
   bool are_due(Duration now) const { return now - read_at_ >= interval(); }
 
   // To be called for each op that is still awaited, and then `silent_shard`.
-  void count(ShardId shard) { ++clocks_[shard].counted; }
+  void count(ShardId shard) noexcept {
+    try {
+      ++clocks_[shard].counted;
+    } catch (const std::bad_alloc&) {
+      last_without_clock_ = shard;
+      ++shared_clock_.counted;
+    }
+  }
   std::optional<ShardId> silent_shard(Duration now) {
     read_at_ = now;
     std::optional<ShardId> silent;
-    for (auto& [shard, clock] : clocks_) {
+    const auto read = [&](ShardId shard, ShardClock& clock) {
       if (clock.counted != clock.ops) clock.since = now;
       clock.ops = std::exchange(clock.counted, 0);
       if (!silent && clock.ops > 0 && now - clock.since >= limit_) silent = shard;
-    }
+    };
+    for (auto& [shard, clock] : clocks_) read(shard, clock);
+    read(last_without_clock_, shared_clock_);
     return silent;
   }
 
@@ -39,6 +48,8 @@ class ShardClocks {
   const Duration limit_;
   Duration read_at_{};
   std::map<ShardId, ShardClock> clocks_;
+  ShardClock shared_clock_;  // Of the shards for whose own clocks there was no memory.
+  ShardId last_without_clock_{};
 };
 
 }  // namespace ferry

@@ -19,12 +19,14 @@ class WriteErrors {
   Status take(std::optional<Rank> target, const Attachment& attachment) {
     Status worst = FERRY_OK;
     for (auto entry = worst_.begin(); entry != worst_.end();) {
-      const auto [shard, status] = *entry;
+      const ShardId shard = entry->first;
+      const Status status = entry->second;
       if (target && owner_of(shard) != *target) {
         ++entry;
         continue;
       }
-      if (status > worst) worst = explain(status, "a write to " + attachment.describe(shard));
+      if (status > worst)
+        worst = explain_if_possible(status, [&] { return "a write to " + attachment.describe(shard); });
       entry = worst_.erase(entry);
     }
     return worst;

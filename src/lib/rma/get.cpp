@@ -6,10 +6,14 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
   Status status = backlog_.admit(target.shard);
   if (status != FERRY_OK) return status;
   RequestId id = RequestId::none;
-  patch.cut([&](const Piece& piece) {
-    status = get_piece(target, piece, id);
-    return status == FERRY_OK;
-  });
+  try {
+    patch.cut([&](const Piece& piece) {
+      status = get_piece(target, piece, id);
+      return status == FERRY_OK;
+    });
+  } catch (const std::bad_alloc&) {
+    status = FERRY_ERR_NO_MEMORY;  // Earlier pieces are in flight, and must be abandoned.
+  }
   if (request != nullptr && status == FERRY_OK) {
     *request = id;
     return FERRY_OK;

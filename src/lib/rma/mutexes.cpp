@@ -17,8 +17,9 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
     if (mine.swap.value == me() && mine.old == mine.swap.expected) {
       mine.held = true;
       if (mine.old == 0) return status;
-      return explain(FERRY_ERR_RANKS_FAILED,
-                     "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex");
+      return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
+        return "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex";
+      });
     }
     if (mine.old < 0 || mine.old > attachment_.ranks()) return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
     const bool orphaned = mine.old > 0 && attachment_.memory().entry(Rank(mine.old - 1)).failed_at != 0;

@@ -75,11 +75,8 @@ bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
 
 Status PiecewiseWrite::status() const {
   if (!any_deferred_) return status_;
-  try {
-    return explain(FERRY_ERR_TIMEOUT, "no answer from " + writer_.attachment_.describe(destination_));
-  } catch (const std::bad_alloc&) {
-    return FERRY_ERR_TIMEOUT;  // The write is accepted, so the status must not become a refusal.
-  }
+  return explain_if_possible(FERRY_ERR_TIMEOUT,
+                             [&] { return "no answer from " + writer_.attachment_.describe(destination_); });
 }
 
 }  // namespace ferry

@@ -42,7 +42,11 @@ std::optional<Run> CacheRoute::line_to_fetch(const Target& target, const Piece& 
 void CacheRoute::on_data(const Op& op, Bytes line, const Piece& wanted) {
   const CacheKey key{op.action.segment, op.sealing, op.action.offset, raw(owner_of(op.shard))};
   wanted.copy_from(line.data(), key.start);
-  cache_.fill(key, line);
+  try {
+    cache_.fill(key, line);
+  } catch (const std::bad_alloc&) {
+    // The get is complete without it.
+  }
 }
 
 }  // namespace ferry

@@ -1,0 +1,87 @@
+// A rank whose every allocation fails must still be told truly what became of its operations.
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <cstdlib>
+#include <utility>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+// Makes the call while malloc has nothing left to give, of any size.
+ferry_status without_heap(auto call) {
+  rlimit data;
+  getrlimit(RLIMIT_DATA, &data);
+  const rlimit no_more{1, data.rlim_max};
+  setrlimit(RLIMIT_DATA, &no_more);
+  struct Block {
+    Block* next;
+  }* taken = nullptr;
+  for (size_t bytes = 4 * KiB; bytes >= sizeof(Block); bytes -= sizeof(Block))
+    while (void* block = std::malloc(bytes)) taken = new (block) Block{taken};
+  const ferry_status status = call();
+  setrlimit(RLIMIT_DATA, &data);
+  while (taken != nullptr) std::free(std::exchange(taken, taken->next));
+  return status;
+}
+
+class ARankWithoutMemory : public testing::Test {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "the sanitizers cannot run under a limit on memory";
+#endif
+  }
+
+  Job job{{2, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_DIRECT_GETS=0"}}};
+  const ferry_address word = {job.allocate(8 * MiB, {.unmirrored = true}), 1, 0};
+};
+
+TEST_F(ARankWithoutMemory, IsRefusedAndNotEnded) {
+  job.on(0, [word = word] {
+    const std::vector<uint64_t> words = pattern(8 * MiB, 1);
+    rlimit files;
+    getrlimit(RLIMIT_FSIZE, &files);
+    const rlimit no_files{0, files.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &no_files);
+    const ferry_status status = without_heap([&] { return ferry_put(word, words.data(), 8 * MiB, nullptr); });
+    setrlimit(RLIMIT_FSIZE, &files);
+    EXPECT_EQ(status, FERRY_ERR_NO_MEMORY);
+    EXPECT_THAT(ferry_last_error(), testing::HasSubstr("out of memory"));
+  });
+}
+
+TEST_F(ARankWithoutMemory, IsNotToldThatAnAtomicUnderWayDidNothing) {
+  const auto add = [word = word] { return ferry_fetch_add(word, FERRY_INT64, 1, nullptr, nullptr); };
+  job.on(0, [=] { EXPECT_OK(add()); });
+  job.pause_node(1);
+  job.on(0, [=] { EXPECT_EQ(without_heap(add), FERRY_ERR_TIMEOUT); });
+  job.resume(1);
+  job.on(0, [word = word] { EXPECT_EQ(get(word), 2u); });
+}
+
+// The library has room to record the first piece, from the get before, and not the second.
+TEST_F(ARankWithoutMemory, KeepsTheBufferOfAGetThatFailed) {
+  static std::vector<uint64_t> words;
+  job.on(0, [word = word] {
+    put_pattern(word, MiB, 1);
+    flush(1);
+    EXPECT_EQ(get(word), 1u);
+    words.assign(MiB / 8, 0);
+  });
+  job.pause_node(1);
+  job.on(0, [word = word] {
+    EXPECT_FALSE(is_done(without_heap([&] { return ferry_get(words.data(), word, MiB, nullptr); })));
+  });
+  job.resume(1);
+  job.on(0, [word = word] {
+    EXPECT_TRUE(holds_pattern(word, MiB, 1));
+    EXPECT_EQ(words[0], 0u) << "data arrived after the call had failed";
+  });
+}
+
+}  // namespace
+}  // namespace ferry::test
