@@ -90,11 +90,13 @@ TEST(Room, GoingHomeCopiesAShardOnce) {
   job.pause_node(0);
   // No write waits for node 0, which would pass it on to its old mirror when it wakes.
   await("a warning", [&] { return job.on(1, [] { return ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
+  add_to_all(job, 1, segment);
   const uint64_t before = bytes_sent(job, {1});
   job.resume(0);
   await_rest(job);
   EXPECT_LT(bytes_sent(job, {1}) - before, 2 * kPart + MiB) << "one copy of each of the two shards";
   EXPECT_LT(bytes_sent(job, {0}), kPart + MiB) << "only what was put before the pause";
+  expect_everywhere(job, segment, 2);
 }
 
 TEST(Room, BarriersWarnAfterACrashUntilThereIsRoomAgain) {

@@ -6,6 +6,8 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+#include <fstream>
+
 #include "base/check.h"
 #include "memory/node/receive_pool.h"
 #include "net/send_queue.h"
@@ -18,8 +20,16 @@ constexpr std::size_t kBytes = 64 * KiB, kBuffersInPage = kHugePageBytes / kByte
 constexpr std::uint32_t kNodeOf[] = {0};
 constexpr int kCollapse = 25, kOld = 0x11, kNew = 0xee;
 
-enum class Pages { small, collapsed, collapsed_late, split, split_late };
-const char* const kNames[] = {"Small", "Collapsed", "CollapsedLate", "Split", "SplitLate"};
+enum class Pages { small, as_reserved, collapsed, collapsed_late, split, split_late };
+const char* const kNames[] = {"Small", "AsReserved", "Collapsed", "CollapsedLate", "Split", "SplitLate"};
+
+std::uint64_t huge_pages_mapped() {
+  std::ifstream file("/proc/self/smaps_rollup");
+  for (std::string word; file >> word && word != "ShmemPmdMapped:";) continue;
+  std::uint64_t kib = 0;
+  file >> kib;
+  return kib * KiB / kHugePageBytes;
+}
 
 void await(const Fd& socket) {
   pollfd readable{.fd = socket.get(), .events = POLLIN};
@@ -77,8 +87,8 @@ class Lending : public testing::Test {
 
 class LendingFrom : public Lending, public testing::WithParamInterface<Pages> {};
 INSTANTIATE_TEST_SUITE_P(Pages, LendingFrom,
-                         testing::Values(Pages::small, Pages::collapsed, Pages::collapsed_late, Pages::split,
-                                         Pages::split_late),
+                         testing::Values(Pages::small, Pages::as_reserved, Pages::collapsed, Pages::collapsed_late,
+                                         Pages::split, Pages::split_late),
                          [](const auto& test) { return kNames[raw(test.param)]; });
 
 TEST_P(LendingFrom, AForfeitedPageKeepsItsBytesWhenItsPlaceIsUsedAgain) {
@@ -86,9 +96,15 @@ TEST_P(LendingFrom, AForfeitedPageKeepsItsBytesWhenItsPlaceIsUsedAgain) {
   if (pages == Pages::small) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   const auto buffers = take(kBuffersInPage, kOld);
   std::byte* const page = page_of(buffers[0]);
-  if (pages != Pages::small && pages != Pages::collapsed_late && !collapse(page))
-    GTEST_SKIP() << "the kernel gives no huge pages";
-  if (pages == Pages::split) split(page);
+  ASSERT_TRUE(pages != Pages::small || huge_pages_mapped() == 0);
+  ASSERT_TRUE(pages != Pages::as_reserved || reserve_pages(page, kHugePageBytes));
+  const bool needs_huge_page = pages == Pages::collapsed || pages == Pages::split || pages == Pages::split_late;
+  if (needs_huge_page && !collapse(page)) GTEST_SKIP() << "the kernel gives no huge pages";
+  if (pages == Pages::split) {
+    const std::uint64_t before = huge_pages_mapped();
+    split(page);
+    if (huge_pages_mapped() >= before) GTEST_SKIP() << "the kernel did not split it";
+  }
 
   std::vector<LateReader> readers;
   for (const ReceivePool::Buffer& buffer : buffers) readers.emplace_back(file, buffer.start);

@@ -55,6 +55,16 @@ TEST_P(Trap, RankKilledHalfwayThroughAnAccumulateLeavesNoDamage) {
   EXPECT_EQ(placement(r0).epoch, 1) << "the lane completes the write, so no repair is needed";
 }
 
+TEST_P(Trap, RankKilledInAWriteAccessMakesItsCopyGiveWay) {
+  start();
+  issue(r0, Order::access);
+  run_to(r0, Point::stored);
+  job->kill(r0);
+  await([&] { return placement(r0).epoch > 1; });
+  complete(r1, accumulate);
+  complete(r2, get);
+}
+
 TEST_P(Trap, FetchAddHandsOutNothingThatAFailoverTakesBack) {
   start();
   job->cut(n0, n1, kLong);
