@@ -67,6 +67,28 @@ TEST(StoppedHolder, AStridedWriteIsCompletedRowByRow) {
   job.on_all(check);
 }
 
+// The range is 2^53 quanta. The stopped sum leaves it or not, and a later one takes it back, or adds nothing.
+TEST(StoppedHolder, AnExactSumWarnsAsIfItHadNotBeenStopped) {
+  for (bool leaves_range : {false, true}) {
+    Job job(ring(2));
+    const ferry_address memory = {job.allocate(MiB, {.sums = FERRY_SUMS_EXACT, .quantum = 1}), 0, 0};
+    const auto add = [=](double quarters) {
+      const std::vector<double> terms(kBytes / 8, quarters * 0x1p51);
+      EXPECT_OK(ferry_accumulate(memory, terms.data(), kBytes, FERRY_DOUBLE, nullptr, nullptr));
+      return patiently([] { return ferry_flush(0); });
+    };
+    job.on(1, [=] { EXPECT_OK(add(leaves_range ? 3 : 0)); });
+    job.start(1, [=] {
+      stop_at_first_store(memory);
+      EXPECT_EQ(add(3), leaves_range ? FERRY_ERR_INEXACT : FERRY_OK);
+    });
+    job.await_paused(1);
+    job.on(2, [=] { EXPECT_PRED1(is_done, add(leaves_range ? -7 : 0)); });
+    job.resume(0);
+    job.finish(1);
+  }
+}
+
 TEST(StoppedHolder, TwoCrashesOneAfterTheOtherLoseNothing) {
   Job job(ring(4));
   const ferry_address memory = {job.allocate(MiB), 0, 0};

@@ -86,6 +86,7 @@ class Replica {
 
   Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
   void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
+  void write_row(SegmentId segment, std::byte* base, std::uint64_t offset, Bytes row);
   template <class Over>
   void drop_shadows(Over is_over);
   std::vector<ByteRange> accessed_ranges() const;

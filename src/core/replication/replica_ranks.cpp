@@ -52,6 +52,28 @@ void Replica::read_row(SegmentId segment, const std::byte* base, std::uint64_t o
     if (write.shadow.range().segment == segment) write.shadow.read(offset, row);
 }
 
+// Shadowed bytes of the segment are left to the stalled rank. It must find them as they were, since it judges by them
+// whether its exact sum stays in range.
+void Replica::write_row(SegmentId segment, std::byte* base, std::uint64_t offset, Bytes row) {
+  const std::uint64_t end = offset + row.size();
+  std::vector<ByteRange> shadowed;
+  for (StalledWrite& write : stalled_) {
+    if (write.shadow.range().segment != segment) continue;
+    write.shadow.write(offset, row);
+    write.shadow.list_overlaps({segment, offset, end}, shadowed);
+  }
+  std::ranges::sort(shadowed, {}, &ByteRange::begin);
+  std::uint64_t next = offset;
+  const auto copy_until = [&](std::uint64_t until) {
+    if (next < until) std::memcpy(base + next, &row[next - offset], until - next);
+  };
+  for (const ByteRange& range : shadowed) {
+    copy_until(range.begin);
+    next = range.end;
+  }
+  copy_until(end);
+}
+
 // A row may lie partly in the segment and partly in shadows, so it is put together, changed and taken apart again.
 Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::byte* base) {
   Result result;
@@ -60,9 +82,7 @@ Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::b
     row.resize(size);
     read_row(action.segment, base, offset, row);
     if (const Result of_row = apply_to_row(action, payload, packed, row); of_row != Result{}) result = of_row;
-    std::memcpy(base + offset, row.data(), size);
-    for (StalledWrite& write : stalled_)
-      if (write.shadow.range().segment == action.segment) write.shadow.write(offset, row);
+    write_row(action.segment, base, offset, row);
   });
   return result;
 }

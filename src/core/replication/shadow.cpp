@@ -53,6 +53,12 @@ void Shadow::write(std::uint64_t offset, Bytes bytes) {
   });
 }
 
+void Shadow::list_overlaps(const ByteRange& row, std::vector<ByteRange>& overlaps) const {
+  for_each_overlap(row.begin, row.end - row.begin, [&](std::size_t theirs, std::size_t, std::size_t size) {
+    overlaps.push_back({row.segment, row.begin + theirs, row.begin + theirs + size});
+  });
+}
+
 void Shadow::copy_back(std::byte* segment) const {
   for (const Part& part : parts_) std::memcpy(segment + part.begin, &bytes_[part.at], part.end - part.begin);
 }

@@ -20,6 +20,8 @@ class Shadow {
   // `bytes` stands for the segment from `offset` on. Both copy only the part that this shadow covers.
   void read(std::uint64_t offset, MutableBytes bytes) const;
   void write(std::uint64_t offset, Bytes bytes);
+  // Appends the parts of `row` that this shadow covers.
+  void list_overlaps(const ByteRange& row, std::vector<ByteRange>& overlaps) const;
   void copy_back(std::byte* segment) const;
 
  private:
