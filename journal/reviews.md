@@ -236,3 +236,42 @@ was accepted, and is otherwise deferred with all that follow, which gives `TIMEO
 Two tests failed there, and neither was changed. `ferry status` showed a rank as waiting for a stripe that it had got
 since and was stopped in, because a wait is erased only when its call ends. And the launcher did not notice that the
 agent's program had gone, because that sanitizer turns `vfork` into `fork`, so the child could not report it.
+
+## Stalled ranks, loans, mapping and lifetimes: a separate review
+
+The reviewer wrote none of this code, and read it for places where two fixes meet. Each finding has a test that failed
+before its fix.
+
+| Finding | Why | Fix | Test |
+|---|---|---|---|
+| **Stores were lost, with every call OK.** A rank stalled in a write to bytes under its own open write access, then flushed and stored there | The lane copied the write's shadow back later, over those stores | Such a write goes through the agent, so it never has a shadow | `ItsLaterStoresThroughAnOpenAccessSurvive` |
+| A stalled exact sum warned falsely | The lane wrote shadowed bytes to the segment too, and the rank judged its range by them | The lane leaves those bytes alone | `AnExactSumWarnsAsIfItHadNotBeenStopped` |
+| Blocked writes starved the other ranks of their node | They are tried one at a time. If that took over 100 ms, the next pass began before the queue had moved | A pass ends before the next begins | `BlockedWritesOnASlowLinkDoNotStarveTheRest` |
+| A rank with no heap left was ended by any status but OK | The message was built in a `noexcept` function. Behind that, a wait could throw and give `NO_MEMORY` for an atomic under way, or leave a get writing to its buffer | Messages have fixed room, waits cannot throw, and a get that fails is abandoned | `ARankWithoutMemory` |
+| Under `mlockall`, each large put took and zeroed its own size in memory | The room reserved for a copy was filled in at once | It is unlocked before it is made writable | `ALargePutTakesNoMemoryForACopy` |
+| Under a `ulimit`, an allocation that fits was sometimes refused | It was placed around freed room that was not yet swept, and so split the heap | A cramped heap sweeps from the bottom, and takes the lowest place | `WhatFitsDoesNotDependOnHowFarSweepingHasCome` |
+| Under a `ulimit`, a lane's receive buffers could fill the heap, which ends the agent | Nothing bounded them by the room set aside | They stop there, and further writes are copied | `ReceivingTakesNoRoomFromSegmentsOrTables` |
+
+**Suspicions that proved false,** by reading unless it says otherwise:
+
+- A rank under `mlockall` cannot discard its forfeited page. It unlocks the page first.
+- A shadow is taken from a buffer that has been reused, or dropped while its rank can still store. The ticket only rises,
+  and is read again after the copy; a shadow goes only when the ticket has moved or the process has ended.
+- A write that was put off is overtaken by a later one of its rank, or merged and then applied twice. No order of
+  retries, refusals and merges was found that does either.
+- Taking a merged sum apart changes a buffer that is on loan. That can happen after a resend, but only for a shard with
+  one primary for ever, which has already used up that number.
+- Freeing a segment unmaps a chunk that another thread uses for another segment. Chunks count their users.
+- A lease is skipped while a child, or a descriptor in transit, can still reach the memory. Both keep the lock. And the
+  report for a restarted agent does not vouch for the first one.
+
+**Left as it is.** Gets that land in the same buffer at once count as damage, as `ferry.h` says. A program that did this
+for 5 s made up to 626 such reports against one healthy link, and no call failed. A rank with no heap left is still
+ended if it must record the first warning about a write, or makes a thread's first call; and it loses an op's slot if
+it cannot record that op.
+
+**The changed tests.** Three are as strict as before: the numbers of a group's rounds, the barrier after a crash without
+room, and the repair that is held open by the store. Three had lost something, which is now back. With no repair after
+a death inside a write, no scenario demanded that a damaged copy gives way. The test of lending no longer tried pages
+as the agent reserves them, nor checked that a page was really small or split. And the test of going home no longer
+wrote during the pause.
