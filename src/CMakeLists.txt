@@ -1,6 +1,7 @@
 # Each folder may depend only on those above it.
 add_subdirectory(base)
 add_subdirectory(memory)
+add_subdirectory(wire)
 add_subdirectory(core)
 add_subdirectory(net)
 add_subdirectory(store)

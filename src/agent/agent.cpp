@@ -84,7 +84,7 @@ int Agent::run() {
     conductor_.poll(now);
     if (conductor_.take_roll_call())
       for (const auto& lane : lanes_) lane->ring();
-    links_.flush();
+    transport_->flush();
     acceptor_.tidy(now);
     dialler_.tidy(now);
     rank_listener_.tidy(now);
@@ -99,7 +99,10 @@ int Agent::run() {
 }
 
 void Agent::send(NodeId to, const Message& message, Bytes payload) {
-  is_datagram(message) ? datagrams_.send(to, message) : Worker::send(to, message, payload);
+  if (message.handling().is_datagram)
+    datagrams_.send(to, message);
+  else
+    Worker::send(to, message, payload);
 }
 
 void Agent::on_events(const std::vector<Event>& events) {
@@ -111,7 +114,7 @@ void Agent::on_events(const std::vector<Event>& events) {
   if (!conductor_.is_member() || std::exchange(shown_version_, view.version()) == view.version()) return;
   spdlog::debug("view {}: {} failures, {} shards at risk", view.version(), view.failures(),
                 file_.memory().header().shards_at_risk.get());
-  links_.on_view(view);
+  transport_->on_view(view);
   const auto copy = std::make_shared<const View>(view);
   if (lanes_.empty()) return start_lanes(copy);
   for (const auto& lane : lanes_) lane->show(copy);
@@ -146,7 +149,7 @@ void Agent::end_lanes(int status) {
 }
 
 void Agent::on_connection(Fd socket, const Hello& hello) {
-  if (hello.to.channel == NodeHeader::kConductor) return links_.adopt(std::move(socket), hello);
+  if (hello.to.channel == NodeHeader::kConductor) return transport_->adopt(std::move(socket), hello);
   if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
 }
 

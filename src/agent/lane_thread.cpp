@@ -12,10 +12,8 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       log_(log),
       spin_(spin),
       ample_cores_(file.memory().header().ample_cores),
-      rank_connections_(poller_, file, *this),
       lane_(file.memory(), file.heap(), *this, name.channel) {
-  links_.on_view(*view);
-  rank_connections_.on_view(*view);
+  transport_->on_view(*view);
   lane_.on_view(std::move(view));
   std::promise<void> end;
   ended_ = end.get_future();
@@ -37,23 +35,15 @@ bool LaneThread::stop(Duration patience) {
 
 void LaneThread::show(std::shared_ptr<const View> view) {
   post([this, view] {
-    links_.on_view(*view);
-    rank_connections_.on_view(*view);
+    transport_->on_view(*view);
     lane_.on_view(view);
   });
 }
 
 void LaneThread::adopt(Fd socket, const Hello& hello) {
   post([this, socket = std::make_shared<Fd>(std::move(socket)), hello] {
-    hello.rank_connection != 0 ? rank_connections_.adopt(std::move(*socket), hello)
-                               : links_.adopt(std::move(*socket), hello);
+    transport_->adopt(std::move(*socket), hello);
   });
-}
-
-void LaneThread::send(NodeId to, const Message& message, Bytes payload) {
-  if (message.rank_connection == 0) return Worker::send(to, message, payload);
-  inbox_.bytes_sent += sizeof message + payload.size();
-  rank_connections_.send(message, payload);
 }
 
 void LaneThread::run() {
@@ -66,8 +56,7 @@ void LaneThread::run() {
   while (!stopping_) {
     const Instant now = Clock::now();
     bool again = lane_.poll(now);
-    again |= links_.flush();
-    rank_connections_.tidy();
+    again |= transport_->flush();
     if (again) {
       look();
       continue;

@@ -6,7 +6,6 @@
 
 #include "agent/worker.h"
 #include "core/lane/lane.h"
-#include "net/rank_connections.h"
 
 namespace ferry {
 
@@ -25,7 +24,6 @@ class LaneThread final : public Worker {
 
  private:
   void run();
-  void send(NodeId to, const Message& message, Bytes payload) override;
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     inbox_.bytes_received += sizeof message + payload.bytes().size();
@@ -37,7 +35,6 @@ class LaneThread final : public Worker {
   EventLog& log_;
   const Duration spin_;
   const unsigned ample_cores_;
-  RankConnections rank_connections_;
   Lane lane_;
   bool stopping_ = false;
   std::future<void> ended_;

@@ -1,5 +1,5 @@
-// What every thread of the agent has: descriptors to wait on, links to its peers, and a doorbell. It is the core's
-// Outbox.
+// What every thread of the agent has: descriptors to wait on, a transport to its peers, and a doorbell. It is the
+// core's Outbox.
 #pragma once
 
 #include <sys/eventfd.h>
@@ -9,12 +9,12 @@
 #include "base/futex.h"
 #include "core/outbox.h"
 #include "memory/node/node_memory.h"
-#include "net/links.h"
+#include "net/transport.h"
 #include "store/event_log.h"
 
 namespace ferry {
 
-class Worker : public Outbox, protected Links::Listener {
+class Worker : public Outbox, protected AgentTransport::Listener {
  public:
   // These three may be called from any thread.
   int doorbell() const { return doorbell_.get(); }
@@ -29,14 +29,14 @@ class Worker : public Outbox, protected Links::Listener {
   Instant now() final { return Clock::now(); }
   void send(NodeId to, const Message& message, Bytes payload) override {
     inbox_.bytes_sent += sizeof message + payload.size();
-    links_.send(to, message, payload);
+    transport_->send(to, message, payload);
   }
   void lend(NodeId to, const Message& message, Bytes payload) final {
     inbox_.bytes_sent += sizeof message + payload.size();
-    links_.lend(to, message, payload);
+    transport_->lend(to, message, payload);
   }
-  bool congested(NodeId node) final { return links_.congested(node); }
-  std::uint64_t bytes_moved(NodeId node) final { return links_.bytes_moved(node); }
+  bool congested(NodeId node) final { return transport_->congested(node); }
+  std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }
   void wake(Op& op) final { wake_all(op.state); }
   void propose(Event event) final {
     event.author = name_.node;
@@ -47,7 +47,9 @@ class Worker : public Outbox, protected Links::Listener {
 
  protected:
   Worker(NodeFile& file, const Secret& secret, AgentName name)
-      : name_(name), inbox_(file.memory().header().inboxes[name.channel]), links_(poller_, secret, name, file, *this) {
+      : name_(name),
+        inbox_(file.memory().header().inboxes[name.channel]),
+        transport_(make_transport(poller_, secret, name, file, *this)) {
     poller_.add(doorbell_.get(), on_doorbell_, EPOLLIN | EPOLLET);
   }
   virtual EventLog& event_log() = 0;
@@ -63,7 +65,7 @@ class Worker : public Outbox, protected Links::Listener {
   const AgentName name_;
   Inbox& inbox_;
   Poller poller_;
-  Links links_;
+  const std::unique_ptr<AgentTransport> transport_;
 
  private:
   void run_tasks() {

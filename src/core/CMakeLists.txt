@@ -6,4 +6,4 @@ add_library(ferry_core STATIC
   replication/mirror.cpp replication/primary.cpp replication/repair.cpp replication/replica.cpp
   replication/replica_ranks.cpp replication/shadow.cpp
   view/view.cpp)
-target_link_libraries(ferry_core PUBLIC ferry_memory)
+target_link_libraries(ferry_core PUBLIC ferry_wire)

@@ -1,9 +1,9 @@
 // All that the protocol core can do to the world. The agent implements it with sockets, and the simulator without.
 #pragma once
 
-#include "core/message.h"
 #include "core/view/event.h"
 #include "memory/ops/op.h"
+#include "wire/message.h"
 
 namespace ferry {
 
@@ -17,9 +17,10 @@ class Outbox {
 
   // To the same thread of another node. The payload is not needed after the call. Requests to one node arrive in
   // order, and a lane's replies in any. If either is lost, the node that asked gets on_reset, at the latest when it
-  // probes. But see is_datagram.
+  // probes. But see Handling::is_datagram.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   // The same, but the payload lies in the node's memory and is kept by a Loan, so it may be read at any later time.
+  // The loan is repaid by the receiver's acknowledgement, since nothing earlier proves that the network has let go.
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;

@@ -1,7 +1,7 @@
 # Apart, because libferry needs these and must not need libsodium.
-add_library(ferry_socket STATIC decoder.cpp local.cpp socket.cpp tcp_progress.cpp)
+add_library(ferry_socket STATIC local.cpp socket.cpp tcp_progress.cpp)
 target_link_libraries(ferry_socket PUBLIC ferry_base)
 
 add_library(ferry_net STATIC acceptor.cpp datagrams.cpp dialler.cpp rank_connections.cpp handshake.cpp links.cpp probe.cpp secret.cpp
-            send_queue.cpp)
+            send_queue.cpp tcp_transport.cpp)
 target_link_libraries(ferry_net PUBLIC ferry_core ferry_socket PRIVATE PkgConfig::sodium)

@@ -43,7 +43,7 @@ void Datagrams::receive() {
     if (size < 0) return;
     if (size != sizeof datagram || datagram.version != kProtocolVersion || datagram.to != self_) continue;
     if (!secret_.verify(datagram.signed_part(), datagram.signature)) continue;
-    if (is_datagram(datagram.message) && view_.is_live(datagram.from.node, datagram.from.incarnation))
+    if (datagram.message.handling().is_datagram && view_.is_live(datagram.from.node, datagram.from.incarnation))
       deliver_(datagram.from.node, datagram.message);
   }
 }

@@ -5,10 +5,10 @@
 // on connections still do all that is needed for safety.
 #pragma once
 
-#include "core/message.h"
 #include "core/view/view.h"
 #include "net/handshake.h"
 #include "net/poller.h"
+#include "wire/message.h"
 
 namespace ferry {
 

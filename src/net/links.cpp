@@ -41,7 +41,7 @@ struct Links::Connection final : Decoder::Sink {
   Connection(Listener& listener, ReceivePool& pool, NodeId node) : listener(listener), pool(pool), node(node) {}
   MutableBytes landing(const Message& message) override { return listener.landing(node, message); }
   Payload allocate(const Message& message) override {
-    const bool goes_on = message.kind == Kind::write && message.payload_bytes >= kLendFrom;
+    const bool goes_on = message.payload_bytes >= kLendFrom && message.handling().is_forwarded;
     return goes_on ? Payload::allocate(pool, message.payload_bytes) : Sink::allocate(message);
   }
   void deliver(const Message& message, Payload payload) override {
@@ -123,17 +123,18 @@ void Links::drop(Connection& connection) {
 void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* lender) {
   if (!view_->is_live(to)) return;
   Peer& peer = peers_[to];
-  if (!is_reply(message.kind) && !peer.dialled) {
+  const Handling handling = message.handling();
+  if (!handling.is_reply && !peer.dialled) {
     peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
     peer.dialled->state = Connection::State::shaking_hands;
     peer.dialled->handshake = std::make_unique<Handshake>(
         Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
     peer.dialled->socket ? keep_alive(peer.dialled->socket, true) : drop(*peer.dialled);
   }
-  Connection* connection = (is_reply(message.kind) ? peer.accepted : peer.dialled).get();
+  Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 
-  if (message.kind == Kind::log_begin) let_speed_up(connection->socket.get());
+  if (handling.begins_bulk) let_speed_up(connection->socket.get());
 
   const auto [header, payload] = framer_.frame(message, bytes);
   const bool writable = connection->is_writable();

@@ -12,25 +12,18 @@
 
 #include "core/view/view.h"
 #include "memory/node/node_file.h"
-#include "net/decoder.h"
-#include "net/frame.h"
 #include "net/handshake.h"
 #include "net/poller.h"
 #include "net/send_queue.h"
+#include "net/transport.h"
+#include "wire/decoder.h"
+#include "wire/frame.h"
 
 namespace ferry {
 
 class Links {
  public:
-  class Listener {
-   public:
-    virtual void on_message(NodeId from, const Message& message, Payload payload) = 0;
-    virtual MutableBytes landing(NodeId, const Message&) { return {}; }
-    virtual void on_reset(NodeId) {}
-
-   protected:
-    ~Listener() = default;
-  };
+  using Listener = AgentTransport::Listener;
 
   Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener);
   ~Links();

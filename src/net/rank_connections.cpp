@@ -10,11 +10,11 @@ struct RankConnections::Connection final : Decoder::Sink {
 
   MutableBytes landing(const Message&) override { return {}; }
   void deliver(const Message& message, Payload payload) override {
-    if (message.kind != Kind::get) host.drop(*this);
+    std::optional<wire::Get> get = message.as<wire::Get>();
+    if (!get) host.drop(*this);
     if (!socket) return;
-    Message get = message;
-    get.rank_connection = number;
-    host.listener_.on_message(hello.from.node, get, std::move(payload));
+    get->rank_connection = number;
+    host.listener_.on_message(hello.from.node, *get, std::move(payload));
   }
 
   RankConnections& host;
@@ -30,7 +30,7 @@ struct RankConnections::Connection final : Decoder::Sink {
   bool full = false;  // Waiting for the socket to take more.
 };
 
-RankConnections::RankConnections(Poller& poller, const NodeFile& file, Links::Listener& listener)
+RankConnections::RankConnections(Poller& poller, const NodeFile& file, AgentTransport::Listener& listener)
     : poller_(poller), file_(file), listener_(listener) {}
 
 RankConnections::~RankConnections() = default;
@@ -64,7 +64,7 @@ void RankConnections::receive(Connection& connection) {
 }
 
 void RankConnections::send(const Message& reply, Bytes bytes) {
-  const auto found = connections_.find(reply.rank_connection);
+  const auto found = connections_.find(reply.handling().rank_connection);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);

@@ -1,4 +1,4 @@
-// The connections on which ranks of other nodes send their gets straight to one lane. A guest can always fall back on
+// The connections on which ranks of other nodes send their gets straight to one lane. A rank can always fall back on
 // its own agent, so whatever is odd about one is dealt with by closing it.
 #pragma once
 
@@ -6,14 +6,17 @@
 #include <memory>
 #include <vector>
 
-#include "net/links.h"
+#include "net/send_queue.h"
+#include "net/transport.h"
+#include "wire/decoder.h"
+#include "wire/frame.h"
 
 namespace ferry {
 
 class RankConnections {
  public:
-  // The listener gets each request as one from the rank's node, with Message::guest set.
-  RankConnections(Poller& poller, const NodeFile& file, Links::Listener& listener);
+  // The listener gets each request as one from the rank's node, with Get::rank_connection set.
+  RankConnections(Poller& poller, const NodeFile& file, AgentTransport::Listener& listener);
   ~RankConnections();
 
   // As in Links.
@@ -32,7 +35,7 @@ class RankConnections {
 
   Poller& poller_;
   const NodeFile& file_;
-  Links::Listener& listener_;
+  AgentTransport::Listener& listener_;
   Framer framer_;
   const View* view_ = nullptr;
   // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.

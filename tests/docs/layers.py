@@ -10,6 +10,7 @@ faults = [f"src/{name} is missing from the tree or from the table" for name in f
 
 # What is built on the public interface may include from none of them.
 forbidden = {f"src/{name}": layers[i + 1:] for i, name in enumerate(layers)}
+forbidden["src/lib"] += ["core"]  # The library speaks the wire, but holds no part of the protocol.
 forbidden |= {name: layers for name in ("include", "apps", "bindings", "examples")}
 for folder, others in forbidden.items():
     for path in (root / folder).rglob("*"):

@@ -19,9 +19,10 @@ add_compile_options(-O1 -gline-tables-only -fsanitize=address,undefined,fuzzer-n
 add_link_options(-fsanitize=address,undefined,fuzzer)
 include_directories(${root}/src ${root}/include ${root}/tests)
 
-file(GLOB_RECURSE shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp)
+file(GLOB_RECURSE shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp
+     ${root}/src/wire/*.cpp)
 list(FILTER shipped EXCLUDE REGEX "/pages.cpp$")
-add_library(core OBJECT ${shipped} ${root}/src/base/checksum.cpp ${root}/src/net/decoder.cpp input.cpp)
+add_library(core OBJECT ${shipped} ${root}/src/base/checksum.cpp input.cpp)
 add_library(victim OBJECT ../sim/pages.cpp victim.cpp)
 foreach(target wire ops events)
   add_executable(${target} ${target}.cpp)
@@ -32,7 +33,7 @@ endforeach()
 find_package(spdlog REQUIRED)
 file(GLOB shell CONFIGURE_DEPENDS ${root}/src/net/*.cpp ${root}/src/agent/*.cpp ${root}/src/store/log_*.cpp
      ${root}/src/store/memory_log.cpp)
-list(FILTER shell EXCLUDE REGEX "/(decoder|socket|main).cpp$")
+list(FILTER shell EXCLUDE REGEX "/(socket|main).cpp$")
 add_library(shell OBJECT ${shell} caller.cpp)
 target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
 foreach(target handshake guests reception log)

@@ -16,11 +16,11 @@ const NodeFile& empty_file() {
   return file;
 }
 
-class Host : Links::Listener {
+class Host : AgentTransport::Listener {
  public:
   explicit Host(Victim& victim) : victim_(victim) {
     victim.on_send = [this](const Message& message, Bytes payload) {
-      if (message.rank_connection != 0) rank_connections_.send(message, payload);
+      if (message.handling().rank_connection != 0) rank_connections_.send(message, payload);
     };
   }
   ~Host() { victim_.on_send = nullptr; }
@@ -35,8 +35,7 @@ class Host : Links::Listener {
     while (choice == 3 && caller.take<Message>()) continue;
     if (choice > 3) {
       std::vector<std::byte> payload;
-      Message message = input.message(payload);
-      if (choice > 4) message.kind = Kind::get;
+      const Message message = input.message(choice > 4 ? kKindOf<wire::Get> : input.kind(), payload);
       for (int copies = choice == 7 ? input.below(32) : 1; copies > 0; --copies) {
         caller.put(header_for(message, payload));
         caller.append(payload);
@@ -60,7 +59,7 @@ class Host : Links::Listener {
                              .rank_connection = input.number()});
   }
   void on_message(NodeId from, const Message& message, Payload payload) override {
-    FERRY_CHECK(message.kind == Kind::get && message.rank_connection != 0);
+    FERRY_CHECK(message.is<wire::Get>() && message.as<wire::Get>()->rank_connection != 0);
     victim_.lane->on_message(from, message, std::move(payload));
   }
 

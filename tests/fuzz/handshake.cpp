@@ -71,7 +71,8 @@ void attack_datagrams(Input& input) {
   const AgentName name{kPeer.node, kPeer.channel, Incarnation{input.mostly(raw(kPeer.incarnation))}};
   Datagrams sender(poller, job_secret(), name, at(1), view, [](NodeId, const Message&) { FERRY_CHECK(false); });
   while (input.remaining_bytes() > 0) {
-    const Message message{.kind = Kind(input.mostly(raw(Kind::ping))), .attempt = std::uint32_t(input.mostly(1))};
+    Message message = wire::Ping{.is_repeat = input.mostly(1) != 0};
+    message.kind = Kind(input.mostly(raw(message.kind)));
     const NodeId to = input.ConsumeBool() ? kPeer.node : kSelf.node;
     sender.send(to, message);
     std::vector<std::byte> genuine(1 * KiB);
@@ -79,7 +80,7 @@ void attack_datagrams(Input& input) {
     std::vector<std::byte> passed = genuine;
     if (input.below(4) == 3) passed[input.below(passed.size())] ^= std::byte(input.below(255));
     if (input.below(4) == 3) passed.resize(input.below(255));
-    expected = passed == genuine && name == kPeer && to == kSelf.node && is_datagram(message);
+    expected = passed == genuine && name == kPeer && to == kSelf.node && message.handling().is_datagram;
     send_udp(middle.get(), at(0), passed);
     settle(poller);
     FERRY_CHECK(expected == 0);

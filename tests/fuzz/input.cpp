@@ -37,19 +37,54 @@ std::vector<std::byte> Input::payload_for(const Action& action) {
   return payload;
 }
 
-Message Input::message(std::vector<std::byte>& payload) {
-  Message message{.kind = Kind(below(raw(Kind::pong) + 1)),
-                  .shard = ShardId(number()),
-                  .epoch = std::uint32_t(mostly(1)),
-                  .failures = std::uint32_t(mostly(0)),
-                  .attempt = std::uint32_t(number()),
-                  .origin = NodeId(number()),
-                  .sequence = mostly(1),
-                  .acked = number(),
-                  .index = mostly(1),
-                  .result = {std::int64_t(number()), std::int64_t(mostly(FERRY_OK))}};
-  if (message.kind <= Kind::log_write) message.action = action();
-  payload = message.kind <= Kind::log_write ? payload_for(message.action) : bytes(number() % 4096);
+namespace {
+
+// Gives the fields that most often decide a message's fate values that usually pass.
+template <class Body>
+void steer(Body& body, Input& input) {
+  if constexpr (wire::IsLogEntry<Body>) steer(body.at, input);
+  if constexpr (requires { body.round; }) steer(body.round, input);
+  if constexpr (requires { body.epoch; }) body.epoch = input.mostly(1);
+  if constexpr (requires { body.failures; }) body.failures = input.mostly(0);
+  if constexpr (requires { body.sequence; }) body.sequence = input.mostly(1);
+  if constexpr (requires { body.after; }) body.after = input.mostly(1);
+  if constexpr (requires { body.index; }) body.index = input.mostly(1);
+  if constexpr (requires { body.tag; }) body.tag = input.mostly(1);
+  if constexpr (requires { body.team; }) body.team = input.mostly(1);
+  if constexpr (requires { body.number; }) body.number = input.mostly(1);
+  if constexpr (requires { body.status; }) body.status = input.mostly(FERRY_OK);
+  if constexpr (requires { body.result; }) body.result.status = input.mostly(FERRY_OK);
+  if constexpr (requires { body.rank_connection; }) body.rank_connection = 0;  // A transport's to set.
+  if constexpr (requires { body.action; }) body.action = input.action();
+}
+
+// Every field gets a value, without being named here. Half of a large number must be 0 for the number to be small.
+template <class Body>
+Body draw(Input& input) {
+  std::uint32_t words[sizeof(Message::body) / 4] = {};
+  std::size_t bytes = sizeof(Body);
+  if constexpr (requires(Body body) { body.action; }) bytes -= sizeof(Action);
+  for (std::size_t i = 0; i < bytes / 4; ++i) words[i] = i % 2 == 0 ? input.number() : input.mostly(0);
+  Body body = load<Body>(words);
+  steer(body, input);
+  return body;
+}
+
+}  // namespace
+
+Message Input::message(Kind kind, std::vector<std::byte>& payload) {
+  Message blank, message;
+  blank.kind = kind;
+  blank.visit([&]<class Body>(const Body&) {
+    const Body body = draw<Body>(*this);
+    if constexpr (requires { body.action; }) {
+      payload = payload_for(body.action);
+    } else {
+      payload = bytes(number() % 4096);
+      if (!body.is_valid(payload) && below(4) < 3) payload.clear();
+    }
+    message = body;
+  });
   message.payload_bytes = payload.size();
   return message;
 }

@@ -19,13 +19,32 @@ namespace {
 constexpr std::uint32_t kNodeOf[] = {0, 1, 2};
 constexpr std::size_t kShifts = 251, kLargest = kMaxPayload + 64 * KiB;
 
+// Links do not read bodies, so the end of each holds what the checks need to know.
+struct Label {
+  std::uint64_t serial = 0;
+  std::uint64_t end = 0;  // The number of the End that sent it.
+  std::uint64_t unwanted = 0;
+};
+constexpr std::size_t kLabelAt = sizeof(Message::body) - sizeof(Label);
+
+Label label_of(const Message& message) { return load<Label>(message.body + kLabelAt); }
+
+Message labelled(Kind kind, const Label& label) {
+  Message message;
+  message.kind = kind;
+  std::memcpy(message.body + kLabelAt, &label, sizeof label);
+  return message;
+}
+
 // Every payload is a piece of one pattern, which lies in the node's file so that it can be lent.
 struct Node {
   Node() {
     std::signal(SIGPIPE, SIG_IGN);  // As the agent does.
     for (std::size_t at = 0; at < kLargest + kShifts; ++at) pattern[at] = std::byte(at % kShifts);
   }
-  Bytes payload_of(const Message& message) const { return {pattern + message.index % kShifts, message.payload_bytes}; }
+  Bytes payload_of(const Message& message) const {
+    return {pattern + label_of(message).serial % kShifts, message.payload_bytes};
+  }
   bool is_payload_of(const Message& message, Bytes bytes) const {
     return bytes.size() == message.payload_bytes &&
            (bytes.empty() || std::memcmp(bytes.data(), payload_of(message).data(), bytes.size()) == 0);
@@ -44,7 +63,7 @@ struct End : Caller {
   bool dialled;  // By the links.
   Stage stage;
   bool refused = false, may_end = false, spoilt = false, ended = false;
-  std::deque<Message> due;  // Queued or sent, and not yet delivered. `attempt` is the number.
+  std::deque<Message> due;  // Queued or sent, and not yet delivered.
   std::vector<std::byte> heard, landing;
   std::uint64_t last_heard[2] = {};  // Of requests, and of replies.
   std::uint64_t dial = 0;
@@ -121,7 +140,7 @@ class Host : Links::Listener {
   }
 
  private:
-  static bool is_unwanted(const Message& message) { return message.kind == Kind::data && message.acked != 0; }
+  static bool is_unwanted(const Message& message) { return message.is<wire::Data>() && label_of(message).unwanted; }
 
   std::set<const End*>& carriers_of(const End& end) { return carriers_[{end.node, end.dial}]; }
   bool may_have_lost_replies(const End& end) {
@@ -168,11 +187,12 @@ class Host : Links::Listener {
       if (end.node == peer) end.may_end = true, end.due.clear();
   }
 
-  Message draw() {
-    Message message{.kind = Kind(input_.below(raw(Kind::pong) + 1)), .acked = input_.below(8) == 7, .index = ++serial_};
+  Message draw(std::size_t end = 0) {
+    const Kind kind = input_.kind();
+    Message message = labelled(kind, {.serial = ++serial_, .end = end, .unwanted = input_.below(8) == 7});
     const std::size_t bytes =
         input_.below(8) == 7 ? input_.ConsumeIntegralInRange<std::size_t>(0, kLargest) : input_.number() % (64 * KiB);
-    message.payload_bytes = std::min({bytes, max_payload(message.kind), budget_});
+    message.payload_bytes = std::min({bytes, message.handling().max_payload, budget_});
     budget_ -= message.payload_bytes;
     return message;
   }
@@ -191,14 +211,15 @@ class Host : Links::Listener {
       end.stage = End::Stage::open;
     }
     for (int count = input_.below(4); count > 0; --count) {
-      Message message = draw();
-      message.attempt = end.number;
+      Message message = draw(end.number);
       const Bytes payload = node_.payload_of(message);
       message = header_for(message, payload);
       if (input_.below(32) == 31) {
         const std::uint32_t excess = 1 + input_.number() % (1u << 31);
-        input_.ConsumeBool() ? void(message.kind = Kind(raw(Kind::pong) + excess))
-                             : void(message.payload_bytes = max_payload(message.kind) + excess);
+        if (input_.ConsumeBool())
+          message.kind = Kind(wire::Bodies::kCount - 1 + excess);
+        else
+          message.payload_bytes = message.handling().max_payload + excess;
         message.header_checksum = header_checksum_of(message);
         end.may_end = end.spoilt = true;
       }
@@ -225,15 +246,15 @@ class Host : Links::Listener {
     Bytes rest = end.heard;
     while (rest.size() >= sizeof(Message)) {
       const Message message = load<Message>(rest.data());
-      std::uint64_t& last_heard = end.last_heard[is_reply(message.kind)];
-      FERRY_CHECK((is_reply(message.kind) || end.dialled) && message.index > last_heard);
+      std::uint64_t& last_heard = end.last_heard[message.handling().is_reply];
+      FERRY_CHECK((message.handling().is_reply || end.dialled) && label_of(message).serial > last_heard);
       if (rest.size() < sizeof message + message.payload_bytes) break;
       FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
-      const Message expected = header_for(message, node_.payload_of(message));
-      FERRY_CHECK(message.header_checksum == expected.header_checksum);
-      last_heard = message.index;
-      if (is_reply(message.kind)) {
-        End& asker = *askers_.at(message.index);
+      FERRY_CHECK(message.payload_checksum == payload_checksum_of(node_.payload_of(message)));
+      FERRY_CHECK(message.header_checksum == header_checksum_of(message));
+      last_heard = label_of(message).serial;
+      if (message.handling().is_reply) {
+        End& asker = *askers_.at(label_of(message).serial);
         FERRY_CHECK(&asker == &end || carriers_of(asker).contains(&end));
         asker.has_ridden |= end.dialled;
       }
@@ -252,9 +273,9 @@ class Host : Links::Listener {
   }
 
   void send(NodeId to, const Message& message) {
-    if (End* asker = newest(to, false); asker && is_reply(message.kind))
-      answered_.insert(askers_[message.index] = asker);
-    if (!is_reply(message.kind)) asked_.insert(to);
+    if (End* asker = newest(to, false); asker && message.handling().is_reply)
+      answered_.insert(askers_[label_of(message).serial] = asker);
+    if (!message.handling().is_reply) asked_.insert(to);
     const Bytes payload = node_.payload_of(message);
     input_.ConsumeBool() ? links_.lend(to, message, payload) : links_.send(to, message, payload);
   }
@@ -271,19 +292,20 @@ class Host : Links::Listener {
   // Enough small requests and replies for the latter to ride with the former.
   void chat(NodeId to) {
     for (int count = input_.below(64); count > 0; --count)
-      send(to, {.kind = count % 2 == 0 ? Kind::get : Kind::durable, .index = ++serial_});
+      send(to, labelled(count % 2 == 0 ? kKindOf<wire::Get> : kKindOf<wire::Durable>, {.serial = ++serial_}));
   }
 
   MutableBytes landing(NodeId, const Message& message) override {
-    std::vector<std::byte>& landing = ends_.at(message.attempt).landing;
+    std::vector<std::byte>& landing = ends_.at(label_of(message).end).landing;
     if (is_unwanted(message) && input_.ConsumeBool()) return landing = std::vector<std::byte>();  // Withdrawn.
     if (landing.size() != message.payload_bytes) landing = std::vector<std::byte>(message.payload_bytes);
     return landing;
   }
 
   void on_message(NodeId from, const Message& message, Payload payload) override {
-    End& end = ends_.at(message.attempt);
-    while (!end.due.empty() && is_unwanted(end.due.front()) && end.due.front().index < message.index)
+    End& end = ends_.at(label_of(message).end);
+    while (!end.due.empty() && is_unwanted(end.due.front()) &&
+           label_of(end.due.front()).serial < label_of(message).serial)
       end.due.pop_front();
     FERRY_CHECK(from == end.node && !end.due.empty() && std::memcmp(&end.due.front(), &message, sizeof message) == 0);
     FERRY_CHECK(node_.is_payload_of(message, payload.bytes()));

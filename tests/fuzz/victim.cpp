@@ -42,8 +42,8 @@ Victim::Victim()
   }
   poll();
   for (const NodeId peer : {NodeId{1}, NodeId{2}}) {
-    deliver(peer, {.kind = Kind::pong, .index = std::uint64_t(now_.time_since_epoch().count()), .result = {1}}, {});
-    deliver(peer, {.kind = Kind::logged, .shard = ShardId{2 * raw(peer) - 2}, .epoch = 1, .index = 1}, {});
+    deliver(peer, wire::Pong{.ping_sent_at = now_, .grants_lease = true}, {});
+    deliver(peer, wire::Logged{.shard = ShardId{2 * raw(peer) - 2}, .epoch = 1, .index = 1}, {});
   }
   poll();
 }
@@ -64,7 +64,7 @@ Victim::~Victim() {
 
 // Copying lets the sanitizer see a payload that has gone.
 void Victim::send(NodeId to, const Message& message, Bytes payload) {
-  FERRY_CHECK(raw(to) < kShape.nodes && to != kShape.node && payload.size() <= max_payload(message.kind));
+  FERRY_CHECK(raw(to) < kShape.nodes && to != kShape.node && payload.size() <= message.handling().max_payload);
   const Payload copy = Payload(payload).keep();
   asm volatile("" : : "r"(copy.bytes().data()) : "memory");
   if (on_send) on_send(message, payload);

@@ -22,7 +22,9 @@ class Input : public FuzzedDataProvider {
   Action action();
   std::vector<std::byte> bytes(std::size_t count);  // Padded with ones, which show where they are written.
   std::vector<std::byte> payload_for(const Action& action);
-  Message message(std::vector<std::byte>& payload);
+  Kind kind() { return Kind(below(wire::Bodies::kCount)); }
+  Message message(std::vector<std::byte>& payload) { return message(kind(), payload); }
+  Message message(Kind kind, std::vector<std::byte>& payload);
   Event event();
 };
 

@@ -1,7 +1,7 @@
 // What an agent reads from a peer: bytes, cut anywhere, through the decoder and into the lane and the conductor.
 #include "fuzz/victim.h"
-#include "net/decoder.h"
-#include "net/frame.h"
+#include "wire/decoder.h"
+#include "wire/frame.h"
 
 namespace ferry::fuzz {
 namespace {

@@ -36,25 +36,25 @@ void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
 }
 
 void AgentThread::lend(NodeId to, const Message& message, Bytes payload) {
-  around_.world.require(!is_reply(message.kind), "a reply is lent, though nothing acknowledges it");
+  around_.world.require(!message.handling().is_reply, "a reply is lent, though nothing acknowledges it");
   transmit(to, message, payload, Network::Handling::borrow);
 }
 
 void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Network::Handling handling) {
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
-  const bool may_ride = message.kind != Kind::pong && message.kind != Kind::echo;  // A real echo is too large for that.
-  if (is_reply(message.kind) && !is_datagram(message))
-    return around_.network.reply(port, to, message, payload, may_ride);
+  const Handling needs = message.handling();
+  const bool may_ride = !message.is<wire::Pong>() && !message.is<wire::Echo>();  // A real echo is too large for that.
+  if (needs.is_reply && !needs.is_datagram) return around_.network.reply(port, to, message, payload, may_ride);
 
   Port* listener = nullptr;  // The agent that this thread believes to be there.
   for (const auto& agent : around_.machines[raw(to)].agents)
     if (view().is_live(to, agent->incarnation)) listener = &agent->thread(index_).port;
-  if (is_datagram(message)) return listener ? around_.network.send_datagram(port, *listener, message) : void();
+  if (needs.is_datagram) return listener ? around_.network.send_datagram(port, *listener, message) : void();
   around_.network.request(port, to, listener, message, payload, handling);
-  if (message.kind == Kind::write) around_.world.on_moment(Moment::data_sent);
-  if (message.kind == Kind::log_write) around_.world.on_moment(Moment::log_sent);
-  if (message.kind == Kind::arrive || message.kind == Kind::outcome) around_.world.on_moment(Moment::collective_sent);
+  if (message.is<wire::Write>()) around_.world.on_moment(Moment::data_sent);
+  if (message.is<wire::LogWrite>() || message.is<wire::LogImage>()) around_.world.on_moment(Moment::log_sent);
+  if (message.is<wire::Arrive>() || message.is<wire::Outcome>()) around_.world.on_moment(Moment::collective_sent);
 }
 
 bool AgentThread::congested(NodeId node) { return around_.network.replies_in_flight(port, node) >= kCongestedAt; }
@@ -74,7 +74,7 @@ bool AgentThread::admit(const Port& from, const Packet& packet) {
     around_.world.trace("  {} <- {}: {}{}", describe(agent_.node), describe(from.node), describe(packet.message),
                         known ? "" : " (from a stranger)");
   // The shell hangs up. The sender may be news to us, and must retry.
-  if (!known && !is_reply(packet.message.kind) && !is_datagram(packet.message))
+  if (!known && !packet.message.handling().is_reply && !packet.message.handling().is_datagram)
     around_.world.after(1ns, [this, node = from.node] { around_.network.reset(node, agent_.node, true); });
   return known;
 }
@@ -119,13 +119,13 @@ MutableBytes LaneThread::landing(const Port& from, const Message& message) {
 void LaneThread::on_packet(const Port& from, const Packet& packet) {
   if (!admit(from, packet)) return;
   Bytes payload = packet.payload;
-  if (packet.message.kind == Kind::data && around_.world.random.one_in(2))
+  if (packet.message.handling().lands_in_place && around_.world.random.one_in(2))
     if (const MutableBytes landing = lane->landing(from.node, packet.message); !landing.empty()) {
       std::ranges::copy(payload, landing.begin());
       payload = landing;
     }
   Payload delivered(payload);
-  if (packet.message.kind == Kind::write && !payload.empty()) {  // As the shell does with large ones.
+  if (packet.message.handling().is_forwarded && !payload.empty()) {  // As the shell does with large ones.
     delivered = Payload::allocate(pool, payload.size());
     std::ranges::copy(payload, delivered.storage());
   }

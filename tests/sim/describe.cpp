@@ -19,20 +19,35 @@ std::string describe(const Placement& placement) {
                      placement.optional ? ", optional" : "");
 }
 
+// A message's name, and those of its fields that tell a story.
+template <class Body>
+static std::string describe_body(const Body& body) {
+  std::string text = Body::kName;
+  const auto add = [&](const char* name, auto value) { text += fmt::format(" {} {}", name, value); };
+  const auto add_position = [&](const auto& at) {
+    if constexpr (requires { at.shard; }) add((describe(at.shard) + " epoch").c_str(), at.epoch);
+    if constexpr (requires { at.index; }) add("index", at.index);
+    if constexpr (requires { at.attempt; }) add("attempt", at.attempt);
+  };
+  if (body.handling().is_datagram) text += " (datagram)";
+  if constexpr (wire::IsLogEntry<Body>) add_position(body.at);
+  add_position(body);
+  if constexpr (requires { body.sequence; }) add("sequence", body.sequence);
+  if constexpr (requires { body.after; }) add("after", body.after);
+  if constexpr (requires { body.applied; }) add("applied", body.applied);
+  if constexpr (requires { body.tag; }) add("tag", body.tag);
+  if constexpr (requires { body.origin; }) add("of", describe(body.origin));
+  if constexpr (std::is_same_v<Body, wire::Pong>)
+    if (body.grants_lease) add("with a lease after view", body.lease_from_view);
+  if constexpr (requires { body.round; })
+    text += fmt::format(" team {:x} round {} failures {}", body.round.team, body.round.number, body.round.failures);
+  return text;
+}
+
 std::string describe(const Message& message) {
-  constexpr const char* kKinds[] = {"write",   "get",   "log_write", "log_begin", "log_filter", "log_end",
-                                    "probe",   "ping",  "arrive",    "query",     "outcome",    "data",
-                                    "durable", "retry", "logged",    "log_retry", "echo",       "pong"};
-  const char* kind = raw(message.kind) < std::size(kKinds) ? kKinds[raw(message.kind)] : "message";
-  if (is_datagram(message)) kind = message.kind == Kind::ping ? "repeated ping" : "pong to a repeat";
-  if (message.kind == Kind::ping || message.kind == Kind::probe || message.kind == Kind::echo) return kind;
-  if (message.kind == Kind::pong)
-    return fmt::format("{}, lease {} after view {}", kind, message.result.value, message.sequence);
-  if (message.kind >= Kind::arrive && message.kind <= Kind::outcome)
-    return fmt::format("{} team {:x} round {} failures {}", kind, message.index, message.sequence, message.failures);
-  return fmt::format("{} {} epoch {} sequence {} index {} attempt {}{}", kind, describe(message.shard), message.epoch,
-                     message.sequence, message.index, message.attempt,
-                     message.origin == kNoNode ? "" : " of " + describe(message.origin));
+  std::string text = "message";
+  message.visit([&](const auto& body) { text = describe_body(body); });
+  return text;
 }
 
 std::string describe(const Event& event) {

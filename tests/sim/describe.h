@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "core/message.h"
 #include "core/view/view.h"
+#include "wire/message.h"
 
 namespace ferry::sim {
 

@@ -63,7 +63,7 @@ TEST(LargeJob, OnlyAPartnerThatHasNeverAnsweredGetsTimeToStart) {
   };
 
   liveness.set_partners({kEarly, kLate}, world.time);
-  liveness.on_pong(kEarly, {.kind = Kind::pong});
+  liveness.on_pong(kEarly, wire::Pong{});
   pass(3 * kLease);
   EXPECT_TRUE(liveness.is_silent(kEarly, world.time));
   EXPECT_FALSE(liveness.is_silent(kLate, world.time));

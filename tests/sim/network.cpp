@@ -1,8 +1,8 @@
 #include "sim/network.h"
 
-#include "net/decoder.h"
-#include "net/frame.h"
 #include "sim/pages.h"
+#include "wire/decoder.h"
+#include "wire/frame.h"
 
 namespace ferry::sim {
 
@@ -91,7 +91,7 @@ std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
 void Network::push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload) {
   const Time arrival = world_.now() + world_.random.up_to(config_.latency) + extra_[raw(from.node)][raw(to.node)];
   pipe.push_back({arrival, header_for(message, payload), {payload.begin(), payload.end()}});
-  world_.require(!has_payload_checksum(message) || message.payload_checksum == payload_checksum_of(payload),
+  world_.require(message.payload_checksum == 0 || message.payload_checksum == payload_checksum_of(payload),
                  "a write is sent with the checksum of other bytes");
   const std::uint32_t one_in = damage_[raw(from.node)][raw(to.node)];
   pipe.back().damaged = one_in != 0 && world_.random.one_in(one_in);

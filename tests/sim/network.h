@@ -9,9 +9,9 @@
 #include <map>
 #include <memory>
 
-#include "core/message.h"
 #include "sim/config.h"
 #include "sim/world.h"
+#include "wire/message.h"
 
 namespace ferry::sim {
 

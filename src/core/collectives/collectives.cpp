@@ -38,25 +38,49 @@ void Collectives::enter(Op& op) {
   open_.insert(id);
 }
 
-void Collectives::on_message(NodeId from, const Message& message, Bytes payload) {
-  const Series id{message.acked, message.index};
-  if (id.era != 0 && id.era != era_ && id.era != era_ + 1) return;  // No survivor's node is further ahead.
+// Every message tells how many rounds its sender has finished. Returns null if the era is not one to take part in.
+Collectives::Team* Collectives::hear_of(Series id, std::uint64_t finished_there) {
+  if (id.era != 0 && id.era != era_ && id.era != era_ + 1) return nullptr;  // No survivor's node is further ahead.
   Team& team = teams_[id];
-  const std::uint64_t round = message.sequence;
-  const std::uint64_t finished_there = message.kind == Kind::outcome ? round : round - 1;
   if (team.withheld && finished_there >= team.finished) release_all(id, team);
-  if (message.kind != Kind::outcome && round == team.finished && round > 0)
-    return send(from, Kind::outcome, id, round, team.outcome.encode());
-  if (message.kind == Kind::query && round == team.finished + 1) return on_query(id, team, message.failures, payload);
+  return &team;
+}
+
+// A node that is still in the round which has finished here has missed its outcome. Returns whether that was so.
+bool Collectives::repeat_outcome(NodeId to, Series id, const Team& team, std::uint64_t round) {
+  if (round == 0 || round != team.finished) return false;
+  send<wire::Outcome>(to, id, round, team.outcome.encode());
+  return true;
+}
+
+void Collectives::on_arrive(NodeId from, const wire::Arrive& arrive, Bytes payload) {
+  const wire::Round& round = arrive.round;
+  const Series id{round.era, round.team};
+  Team* team = hear_of(id, round.number - 1);
+  if (team == nullptr || repeat_outcome(from, id, *team, round.number)) return;
   auto contribution = Contribution::decode(payload);
-  if (!contribution || round <= team.finished) return;
-  if (message.kind == Kind::arrive) team.arrivals[from] = {round, message.failures, std::move(*contribution)};
+  if (!contribution || round.number <= team->finished) return;
+  team->arrivals[from] = {round.number, round.failures, std::move(*contribution)};
+}
+
+void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes payload) {
+  const wire::Round& round = outcome.round;
+  const Series id{round.era, round.team};
+  Team* team = hear_of(id, round.number);
+  if (team == nullptr || round.number != team->finished + 1 || !open_.contains(id)) return;
   // A node that has dropped out of the tree may hold an outcome that the others have since decided afresh.
-  const Tree& tree = team.tree;
-  const bool from_tree = message.failures == view_.failures() && tree.failures == view_.failures() &&
-                         (from == tree.parent || std::ranges::count(tree.children, from) > 0);
-  if (message.kind == Kind::outcome && from_tree && round == team.finished + 1 && open_.contains(id))
-    finish(id, team, std::move(*contribution), from);
+  const Tree& tree = team->tree;
+  if (round.failures != view_.failures() || tree.failures != view_.failures()) return;
+  if (from != tree.parent && std::ranges::count(tree.children, from) == 0) return;
+  if (auto contribution = Contribution::decode(payload)) finish(id, *team, std::move(*contribution), from);
+}
+
+void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload) {
+  const wire::Round& round = query.round;
+  const Series id{round.era, round.team};
+  Team* team = hear_of(id, round.number - 1);
+  if (team == nullptr || repeat_outcome(from, id, *team, round.number) || round.number != team->finished + 1) return;
+  open_for_query(id, *team, round.failures, payload);
 }
 
 // A count of waiters, the waiters, and the members.
@@ -71,7 +95,7 @@ std::vector<std::byte> Collectives::query_of(const Team& team) {
 }
 
 // Somebody has waited long for a group. If its members here are in other rounds, none of them will open this one.
-void Collectives::on_query(Series id, Team& team, std::uint32_t failures, Bytes payload) {
+void Collectives::open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload) {
   if (id.era != era_ || payload.size() < sizeof(std::uint64_t) || open_.empty()) return;
   const auto count = load<std::uint64_t>(payload.data());
   payload = payload.subspan(sizeof count);
@@ -142,7 +166,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (overdue || team.ask_at == kNever) team.ask_at = now + view_.rules().lease / 8;
   if (team.withheld) {
     if (overdue)
-      for (NodeId child : tree.children) send(child, Kind::query, id, team.finished);
+      for (NodeId child : tree.children) send<wire::Query>(child, id, team.finished);
     return;
   }
   if (overdue && id.era != 0) follow_waits(id, team);
@@ -155,12 +179,12 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   }
   if (sum) {
     team.arrived = true;
-    send(tree.parent, Kind::arrive, id, round, sum->encode());
+    send<wire::Arrive>(tree.parent, id, round, sum->encode());
   }
   if (!overdue) return;
   const std::vector<std::byte> query = id.era == 0 ? std::vector<std::byte>() : query_of(team);
-  if ((!sum || id.era != 0) && tree.parent != kNoNode) send(tree.parent, Kind::query, id, round, query);
-  for (NodeId child : tree.children) send(child, Kind::query, id, round, query);
+  if ((!sum || id.era != 0) && tree.parent != kNoNode) send<wire::Query>(tree.parent, id, round, query);
+  for (NodeId child : tree.children) send<wire::Query>(child, id, round, query);
 }
 
 void Collectives::plant_tree(Team& team) const {
@@ -220,9 +244,9 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   if (id.era == 0) ++era_;
   const std::vector<std::byte> encoded = team.outcome.encode();
   for (NodeId child : team.tree.children)
-    if (child != source) send(child, Kind::outcome, id, team.finished, encoded);
+    if (child != source) send<wire::Outcome>(child, id, team.finished, encoded);
   // Asking about the next round tells the root that this one has arrived.
-  if (source == team.tree.root) send(source, Kind::query, id, team.finished + 1);
+  if (source == team.tree.root) send<wire::Query>(source, id, team.finished + 1);
   team.withheld = source == kNoNode && !team.tree.children.empty();
   if (!team.withheld) release_all(id, team);
 }
@@ -268,10 +292,10 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
   call.steps = table.bytes / (table.dense ? sizeof(DenseSize) : sizeof(SizeStep));
 }
 
-void Collectives::send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload) {
+template <class Body>
+void Collectives::send(NodeId to, Series id, std::uint64_t round, Bytes payload) {
   if (payload.size() >= kLargeFrom) large_receivers_[to] = std::max(large_receivers_[to], payload.size());
-  outbox_.send(to, {.kind = kind, .failures = view_.failures(), .sequence = round, .acked = id.era, .index = id.team},
-               payload);
+  outbox_.send(to, Body{{.era = id.era, .team = id.team, .number = round, .failures = view_.failures()}}, payload);
 }
 
 // A cut between neighbours in a tree would hold the round up for ever, unless they watch each other.

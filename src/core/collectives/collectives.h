@@ -34,7 +34,9 @@ class Collectives {
       : memory_(memory), heap_(heap), view_(view), outbox_(outbox) {}
 
   void enter(Op& op);
-  void on_message(NodeId from, const Message& message, Bytes payload);
+  void on_arrive(NodeId from, const wire::Arrive& arrive, Bytes payload);
+  void on_query(NodeId from, const wire::Query& query, Bytes payload);
+  void on_outcome(NodeId from, const wire::Outcome& outcome, Bytes payload);
   // This node arrives only once the view's failures are `settled`: nothing that the failed do can matter here any more.
   void poll(Instant now, bool settled);
   void add_partners(std::set<NodeId>& partners) const;
@@ -86,7 +88,9 @@ class Collectives {
     Instant ask_at = kNever;
   };
 
-  void on_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
+  Team* hear_of(Series id, std::uint64_t finished_there);
+  bool repeat_outcome(NodeId to, Series id, const Team& team, std::uint64_t round);
+  void open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
   void follow_waits(Series id, Team& team);
   static std::vector<std::byte> query_of(const Team& team);
   void forget_past_eras();
@@ -99,7 +103,8 @@ class Collectives {
   void release_all(Series id, Team& team);
   void release(Series id, const Entry& entry, const Team& team);
   void keep_table(CollectiveCall& call, Bytes steps);
-  void send(NodeId to, Kind kind, Series id, std::uint64_t round, Bytes payload = {});
+  template <class Body>
+  void send(NodeId to, Series id, std::uint64_t round, Bytes payload = {});
 
   NodeMemory memory_;
   Heap& heap_;

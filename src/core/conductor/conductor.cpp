@@ -43,20 +43,21 @@ void Conductor::on_confirmed(Instant asked) {
 
 void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
   if (!is_member() || !view_.is_live(from)) return;
-  if (message.kind == Kind::ping || message.kind == Kind::pong) paths_.on_ping_or_pong(from, message, outbox_.now());
-  if (message.kind == Kind::ping) on_ping(from, message);
-  if (message.kind == Kind::pong) on_pong(from, message);
-  if (message.kind >= Kind::arrive && message.kind <= Kind::outcome) collectives_.on_message(from, message, payload);
+  message.visit([&](const auto& body) {
+    if (body.is_valid(payload)) handle(from, body, payload);
+  });
 }
 
-void Conductor::on_ping(NodeId from, const Message& ping) {
+void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
+  paths_.on_ping(from, ping, outbox_.now());
   if (!checkup_.is_unfit() && paths_.may_answer(from))
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
 }
 
-void Conductor::on_pong(NodeId from, const Message& pong) {
+void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
-  const bool is_astray = strays_.on_pong(from, pong.result.status != FERRY_OK, store_is_up(now), now);
+  paths_.on_pong(from, pong, now);
+  const bool is_astray = strays_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
 }
 

@@ -35,11 +35,20 @@ class Conductor {
   bool is_expelled() const { return memory_.header().expelled; }
 
  private:
+  // One for each kind of message that concerns the conductor. The message is valid, and its sender is live.
+  void handle(NodeId from, const wire::Ping& ping, Bytes payload);
+  void handle(NodeId from, const wire::Pong& pong, Bytes payload);
+  void handle(NodeId from, const wire::Arrive& arrive, Bytes payload) { collectives_.on_arrive(from, arrive, payload); }
+  void handle(NodeId from, const wire::Query& query, Bytes payload) { collectives_.on_query(from, query, payload); }
+  void handle(NodeId from, const wire::Outcome& outcome, Bytes payload) {
+    collectives_.on_outcome(from, outcome, payload);
+  }
+  template <class Body>
+  void handle(NodeId, const Body&, Bytes) {}  // The others are a lane's.
+
   std::uint64_t lanes_version() const;
   bool store_is_up(Instant now) const { return now - confirmed_at_ < view_.rules().lease; }
   bool follows_log() const;
-  void on_ping(NodeId from, const Message& ping);
-  void on_pong(NodeId from, const Message& pong);
   void watch_progress(Instant now);
   void publish_view();
   bool settle_failures(Instant now);

@@ -63,48 +63,46 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
 }
 
 void Liveness::ping(NodeId node, Instant now, bool repeat) {
-  const std::uint64_t time = now.time_since_epoch().count();
-  outbox_.send(node,
-               {.kind = Kind::ping, .epoch = peer(node).stalled, .attempt = repeat, .acked = examining_, .index = time},
-               {});
+  const wire::Ping ping{
+      .sent_at = now, .stalled = peer(node).stalled, .is_repeat = repeat, .wanted_probe_bytes = examining_};
+  outbox_.send(node, ping, {});
 }
 
-void Liveness::on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log, bool store_is_up) {
+void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up) {
   Peer& pinger = peer(from);
   const Instant now = outbox_.now();
   // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
   // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
   const Duration lease = view_.rules().lease;
-  const bool grant = may_grant && silence(from, now) < (is_datagram(ping) ? lease / 4 : lease);
+  const bool grant = may_grant && silence(from, now) < (ping.is_repeat ? lease / 4 : lease);
   if (grant) pinger.granted_at = now;
-  outbox_.send(from,
-               {.kind = Kind::pong,
-                .epoch = pinger.stalled,
-                .attempt = ping.attempt,
-                .sequence = pinger.must_have_seen,
-                .acked = follows_log,
-                .index = ping.index,
-                .result = {grant, store_is_up ? FERRY_OK : FERRY_ERR_UNREACHABLE}},
-               {});
+  const wire::Pong pong{.ping_sent_at = ping.sent_at,
+                        .lease_from_view = pinger.must_have_seen,
+                        .grants_lease = grant,
+                        .answers_repeat = ping.is_repeat,
+                        .follows_log = follows_log,
+                        .store_is_silent = !store_is_up,
+                        .stalled = pinger.stalled};
+  outbox_.send(from, pong, {});
 }
 
-void Liveness::on_pong(NodeId from, const Message& pong) {
+void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   Peer& ponger = peer(from);
-  const Instant now = outbox_.now(), asked{Duration(pong.index)};
-  if (asked > now || asked < Instant{}) return;
-  if (is_datagram(pong) && asked <= ponger.answered) return;  // A replay is no sign of life.
-  if (!is_datagram(pong)) ponger.connected_at = now;
-  ponger.has_connected |= !is_datagram(pong);
+  const Instant now = outbox_.now(), asked = pong.ping_sent_at;
+  if (asked > now) return;
+  if (pong.answers_repeat && asked <= ponger.answered) return;  // A replay is no sign of life.
+  if (!pong.answers_repeat) ponger.connected_at = now;
+  ponger.has_connected |= !pong.answers_repeat;
   ponger.answered = std::max(ponger.answered, asked);
   if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
   ponger.heard_at = now;
-  ponger.follows_log = pong.acked != 0;
+  ponger.follows_log = pong.follows_log;
   const Instant until = asked + trusted_part(view_.rules().lease);
-  if (pong.result.value == 0 || until < ponger.offer_until) return;
+  if (!pong.grants_lease || until < ponger.offer_until) return;
   ponger.offer_until = until;
   ponger.repeat_at = std::max(ponger.repeat_at, asked + overdue_after());
   // A restarted agent does not know what its predecessors took from us, but all that is older than its joining.
-  ponger.offer_version = std::max(pong.sequence, ponger.met_in);
+  ponger.offer_version = std::max(pong.lease_from_view, ponger.met_in);
 }
 
 Duration Liveness::silence(NodeId node, Instant now) const {

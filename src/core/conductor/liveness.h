@@ -32,8 +32,8 @@ class Liveness {
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
-  void on_ping(NodeId from, const Message& ping, bool may_grant, bool follows_log, bool store_is_up);
-  void on_pong(NodeId from, const Message& pong);
+  void on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up);
+  void on_pong(NodeId from, const wire::Pong& pong);
 
   // After a takeover, a grant is good only for a node that knows which shards it has lost.
   void took_shard_from(NodeId node) { peer(node).must_have_seen = view_.version(); }

@@ -55,15 +55,22 @@ void Paths::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
     examine_bytes_ = std::max({examine_bytes_, entry.largest_probe.load(), path.reported_bytes});
 }
 
-void Paths::on_ping_or_pong(NodeId from, const Message& message, Instant now) {
-  const bool is_ping = message.kind == Kind::ping;
-  const std::uint32_t wanted = std::min<std::uint64_t>(message.acked, kMaxPayload);
-  if (is_ping && (wanted != 0 || mostly_blocked_)) ask_for_trials(from, wanted, now, rest());
-  // A datagram may be a replay.
-  if (is_datagram(message) || (message.epoch == 0 && !paths_.contains(from))) return;
-  path(from).reported = std::min(message.epoch, 1024u) * sixteenth();
+void Paths::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
+  const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
+  if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
+  if (!ping.is_repeat && take_report(from, ping.stalled, now)) path(from).reported_bytes = wanted;
+}
+
+void Paths::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
+  if (!pong.answers_repeat) take_report(from, pong.stalled, now);
+}
+
+// Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.
+bool Paths::take_report(NodeId from, std::uint32_t stalled, Instant now) {
+  if (stalled == 0 && !paths_.contains(from)) return false;
+  path(from).reported = std::min(stalled, 1024u) * sixteenth();
   path(from).reported_at = now;
-  if (is_ping) path(from).reported_bytes = wanted;
+  return true;
 }
 
 void Paths::on_large_message(NodeId to, std::size_t bytes, Instant now) {

@@ -28,7 +28,8 @@ class Paths {
 
   // `elapsed` leaves out time for which this thread did not run.
   void poll(Instant now, Duration elapsed);
-  void on_ping_or_pong(NodeId from, const Message& message, Instant now);
+  void on_ping(NodeId from, const wire::Ping& ping, Instant now);
+  void on_pong(NodeId from, const wire::Pong& pong, Instant now);
   // The conductor has sent a large message. Its own connection is left to pings, so the lanes try the path for it.
   void on_large_message(NodeId to, std::size_t bytes, Instant now);
   bool take_new_trials() { return std::exchange(new_trials_, false); }  // If so, the lanes must be called.
@@ -61,6 +62,7 @@ class Paths {
   Duration rest() const { return 4 * view_.rules().lease; }  // Between the trials of examinations.
   Duration sixteenth() const { return view_.rules().lease / 16; }
   void follow(NodeId node, Path& path, Instant now, Duration elapsed);
+  bool take_report(NodeId from, std::uint32_t stalled, Instant now);
   void ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap);
   void examine_self(Instant now) { examine_until_ = now + 2 * view_.rules().lease; }
 

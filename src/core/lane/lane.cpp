@@ -83,6 +83,16 @@ Lane::Holding* Lane::holding(ShardId shard) {
   return found == holdings_.end() ? nullptr : &found->second;
 }
 
+Lane::Holding* Lane::holding(ShardId shard, std::uint32_t epoch) {
+  Holding* mine = holding(shard);
+  return mine && mine->placement.epoch == epoch ? mine : nullptr;
+}
+
+Stream* Lane::find_stream(ShardId shard) {
+  const auto found = streams_.find(shard);
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
 const Replica* Lane::copy_of(ShardId shard) const {
   const auto found = holdings_.find(shard);
   return found == holdings_.end() ? nullptr : found->second.replica.get();
@@ -92,47 +102,79 @@ const Replica* Lane::copy_of(ShardId shard) const {
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
   if (!context_.view->is_live(from)) return;
-  if (message.kind == Kind::probe || message.kind == Kind::echo)
-    return trials_.on_message(from, message, payload.bytes());
-  if (!context_.owns(message.shard)) return;
-  const auto ask_again = [&](Kind kind) { context_.send(from, reply_to(message, kind)); };
-  Holding* mine = holding(message.shard);
-  if (mine && mine->placement.epoch != message.epoch) mine = nullptr;
+  payload.set_checksum(message.payload_checksum);
+  message.visit([&]<class Body>(const Body& body) {
+    if (body.is_valid(payload.bytes())) return handle(from, body, payload);
+    // Anything else that is invalid is dropped, but a log cannot go on past an entry.
+    if constexpr (wire::IsLogEntry<Body>)
+      if (Holding* mine = mirror_for(from, body.at)) mine->mirror->on_invalid_entry(body.at);
+  });
+}
 
-  switch (message.kind) {
-    case Kind::write:
-    case Kind::get:
-      if ((message.action.verb == Verb::get) != (message.kind == Kind::get)) return;
-      if (!is_well_formed(message.action, payload.bytes())) return;
-      // An origin that knows of a failure is served only once this lane, too, has cut the failed node off.
-      if (!mine || !mine->primary || message.failures > context_.view->failures()) return ask_again(Kind::retry);
-      return mine->primary->on_request({from, message, std::move(payload)});
-    case Kind::log_write:
-    case Kind::log_begin:
-    case Kind::log_filter:
-    case Kind::log_end:
-      if (!mine || !mine->mirror || from != mine->placement.primary) return ask_again(Kind::log_retry);
-      if (auto whole = mine->mirror->on_entry(message, payload.bytes()))
-        retire(std::exchange(mine->replica, take_in(std::move(whole))));
-      return;
-    case Kind::logged:
-    case Kind::log_retry:
-      if (mine && mine->primary) mine->primary->on_log_reply(from, message, payload.bytes());
-      return;
-    case Kind::data:
-    case Kind::durable:
-    case Kind::retry:
-      if (const auto found = streams_.find(message.shard); found != streams_.end())
-        found->second.on_reply(from, message, payload.bytes());
-      return;
-    default:
-      return;
-  }
+void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
+  if (Primary* primary = primary_for(from, write)) primary->on_request({from, write, std::move(payload)});
+}
+
+void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
+  if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
+}
+
+void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
+  if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
+}
+
+void Lane::handle(NodeId from, const wire::Durable& durable, Payload& payload) {
+  if (Stream* stream = find_stream(durable.shard)) stream->on_durable(from, durable, payload.bytes());
+}
+
+void Lane::handle(NodeId from, const wire::Retry& retry, Payload&) {
+  if (Stream* stream = find_stream(retry.shard)) stream->on_retry(from, retry);
+}
+
+template <wire::IsLogEntry Entry>
+void Lane::handle(NodeId from, const Entry& entry, Payload& payload) {
+  Holding* mine = mirror_for(from, entry.at);
+  if (mine == nullptr) return;
+  if (auto whole = mine->mirror->on_entry(entry, payload.bytes()))
+    retire(std::exchange(mine->replica, take_in(std::move(whole))));
+}
+
+void Lane::handle(NodeId from, const wire::Logged& logged, Payload& payload) {
+  Holding* mine = holding(logged.shard, logged.epoch);
+  if (mine && mine->primary) mine->primary->on_logged(from, logged, payload.bytes());
+}
+
+void Lane::handle(NodeId from, const wire::LogRetry& retry, Payload&) {
+  Holding* mine = holding(retry.shard, retry.epoch);
+  if (mine && mine->primary) mine->primary->on_log_retry(from, retry);
+}
+
+void Lane::handle(NodeId from, const wire::Probe&, Payload& payload) { trials_.on_probe(from, payload.bytes()); }
+
+void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) { trials_.on_echo(from, payload.bytes()); }
+
+template <class Request>
+Primary* Lane::primary_for(NodeId from, const Request& request) {
+  if (!context_.owns(request.shard)) return nullptr;
+  Holding* mine = holding(request.shard, request.epoch);
+  // An origin that knows of a failure is served only once this lane, too, has cut the failed node off.
+  if (mine && mine->primary && request.failures <= context_.view->failures()) return mine->primary.get();
+  context_.send(from, retry_of(request));
+  return nullptr;
+}
+
+Lane::Holding* Lane::mirror_for(NodeId from, const wire::LogPosition& at) {
+  if (!context_.owns(at.shard)) return nullptr;
+  Holding* mine = holding(at.shard, at.epoch);
+  if (mine && mine->mirror && from == mine->placement.primary) return mine;
+  context_.send(from, retry_of(at));
+  return nullptr;
 }
 
 MutableBytes Lane::landing(NodeId from, const Message& message) {
-  const auto found = streams_.find(message.shard);
-  return found == streams_.end() ? MutableBytes() : found->second.landing(from, message);
+  const auto data = message.as<wire::Data>();
+  Stream* stream = data ? find_stream(data->shard) : nullptr;
+  return stream ? stream->landing(from, *data, message.payload_bytes) : MutableBytes();
 }
 
 void Lane::on_reset(NodeId node) {
@@ -236,7 +278,7 @@ void Lane::on_timers(Instant now) {
   for (auto& [shard, holding] : holdings_)
     if (holding.primary) silent.insert(holding.primary->log().take_silent_node());
   for (NodeId node : silent)
-    if (node != kNoNode && node != context_.self) context_.send(node, {.kind = Kind::probe});
+    if (node != kNoNode && node != context_.self) context_.send(node, wire::Probe{});
   trials_.on_round(std::bind_front(&Lane::survey, this));
 }
 

@@ -22,7 +22,7 @@ class Lane {
   // Messages may hold anything. Those of an agent that is not the live one of its node must not be delivered.
   void on_message(NodeId from, const Message& message, Payload payload);
   void on_reset(NodeId node);
-  // Where the payload of a `data` message may be received in place. Ask again before each part: it can be withdrawn.
+  // Where the payload of a Data message may be received in place. Ask again before each part: it can be withdrawn.
   MutableBytes landing(NodeId from, const Message& message);
 
   bool poll(Instant now);
@@ -39,6 +39,28 @@ class Lane {
     std::unique_ptr<Primary> primary;
     std::unique_ptr<Mirror> mirror;
   };
+
+  // One for each kind of message that concerns a lane. The message is valid, and its sender is live.
+  void handle(NodeId from, const wire::Write& write, Payload& payload);
+  void handle(NodeId from, const wire::Get& get, Payload& payload);
+  void handle(NodeId from, const wire::Data& data, Payload& payload);
+  void handle(NodeId from, const wire::Durable& durable, Payload& payload);
+  void handle(NodeId from, const wire::Retry& retry, Payload& payload);
+  template <wire::IsLogEntry Entry>
+  void handle(NodeId from, const Entry& entry, Payload& payload);
+  void handle(NodeId from, const wire::Logged& logged, Payload& payload);
+  void handle(NodeId from, const wire::LogRetry& retry, Payload& payload);
+  void handle(NodeId from, const wire::Probe& probe, Payload& payload);
+  void handle(NodeId from, const wire::Echo& echo, Payload& payload);
+  template <class Body>
+  void handle(NodeId, const Body&, Payload&) {}  // The others are the conductor's.
+
+  // These two return null if this node does not have that role, and then have told the sender to try again.
+  template <class Request>
+  Primary* primary_for(NodeId from, const Request& request);
+  Holding* mirror_for(NodeId from, const wire::LogPosition& at);
+  Holding* holding(ShardId shard, std::uint32_t epoch);
+  Stream* find_stream(ShardId shard);
 
   void take_part(ShardId shard, const Placement& placement, bool first_view);
   std::unique_ptr<Replica> take_in(std::unique_ptr<Replica> replica);

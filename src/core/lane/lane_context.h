@@ -89,7 +89,9 @@ class LaneContext {
   [[nodiscard]] Loan lend(NodeId to, const Message& message, const Payload& payload);
   // A write's payload, which lasts until its op is finished.
   Payload staged(const Work& write) const {
-    return Payload::lasting(write.payload, memory.lendable_page_of(write.payload));
+    Payload payload = Payload::lasting(write.payload, memory.lendable_page_of(write.payload));
+    payload.set_checksum(write.checksum);
+    return payload;
   }
   Instant set_alarm(Instant at) {
     alarm = std::min(alarm, at);

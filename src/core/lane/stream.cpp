@@ -114,15 +114,23 @@ std::uint64_t Stream::adopt(const Work& work) {
 }
 
 Message Stream::message_for(const Request& request) const {
-  return {.kind = request.work.action.verb == Verb::get ? Kind::get : Kind::write,
-          .shard = shard_,
-          .epoch = placement_.epoch,
-          .failures = context_.view->failures(),
-          .attempt = attempt_,
-          .sequence = request.sequence,
-          .acked = request.acked,
-          .index = request.tag,
-          .action = request.work.action};
+  const std::uint32_t failures = context_.view->failures();
+  if (request.work.action.verb == Verb::get)
+    return wire::Get{.shard = shard_,
+                     .epoch = placement_.epoch,
+                     .failures = failures,
+                     .attempt = attempt_,
+                     .after = request.sequence,
+                     .acked = request.acked,
+                     .tag = request.tag,
+                     .action = request.work.action};
+  return wire::Write{.shard = shard_,
+                     .epoch = placement_.epoch,
+                     .failures = failures,
+                     .attempt = attempt_,
+                     .sequence = request.sequence,
+                     .acked = request.acked,
+                     .action = request.work.action};
 }
 
 // Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
@@ -136,6 +144,7 @@ void Stream::transmit_fresh(Request& write) {
     context_.send(context_.self, message, payload_of(write.work));
 }
 
+// What is sent again is summed again, so that a wrong checksum, too, costs only a retry.
 void Stream::transmit(Request& request) {
   request.loan.forfeit();
   if (!can_send()) return;
@@ -201,19 +210,19 @@ void Stream::add_backlog(std::uint64_t before, Backlog& backlog) const {
         backlog.add(std::max(request.work.payload.size(), request.work.landing.size()));
 }
 
-void Stream::on_reply(NodeId from, const Message& reply, Bytes payload) {
-  if (!is_current(from, reply)) return;
+void Stream::on_retry(NodeId from, const wire::Retry& retry) {
+  if (!is_current(from, retry.epoch)) return;
   heard_ = true;
-  if (reply.kind == Kind::durable) on_durable(reply.sequence, payload);
-  if (reply.kind == Kind::data) on_data(reply, payload);
-  if (reply.kind == Kind::retry && reply.attempt == attempt_) suspend();
+  if (retry.attempt == attempt_) suspend();
 }
 
-void Stream::on_durable(std::uint64_t sequence, Bytes results) {
-  if (sequence <= acked_ || sequence > numbered_) return;
+void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results) {
+  if (!is_current(from, durable.epoch)) return;
+  heard_ = true;
+  if (durable.sequence <= acked_ || durable.sequence > numbered_) return;
   const bool unprotected =
       placement_.mirror == kNoNode && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
-  while (acked_ < sequence) {
+  while (acked_ < durable.sequence) {
     ++acked_;
     Result result;
     for (; results.size() >= sizeof(SavedResult); results = results.subspan(sizeof(SavedResult))) {
@@ -225,7 +234,7 @@ void Stream::on_durable(std::uint64_t sequence, Bytes results) {
       result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
     in_flight_ -= weight_of(writes_.front().work.payload.size());
     writes_.front().loan.repay();
-    if (is_put_off(result))
+    if (is_put_off(result.status))
       put_off(writes_, writes_.begin(), result.status);
     else
       finish(writes_, writes_.begin(), result);
@@ -235,27 +244,30 @@ void Stream::on_durable(std::uint64_t sequence, Bytes results) {
   pump();
 }
 
-MutableBytes Stream::landing(NodeId from, const Message& reply) {
-  const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
-  const bool wanted = is_current(from, reply) && get != gets_.end() && get->work.landing.size() == reply.payload_bytes;
+MutableBytes Stream::landing(NodeId from, const wire::Data& data, std::size_t bytes) {
+  const auto get = std::ranges::find(gets_, data.tag, &Request::tag);
+  const bool wanted = is_current(from, data.epoch) && get != gets_.end() && get->work.landing.size() == bytes;
   return wanted ? get->work.landing : MutableBytes();
 }
 
-void Stream::on_data(const Message& reply, Bytes payload) {
-  const auto get = std::ranges::find(gets_, reply.index, &Request::tag);
+void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
+  if (!is_current(from, data.epoch)) return;
+  heard_ = true;
+  const auto get = std::ranges::find(gets_, data.tag, &Request::tag);
   if (get == gets_.end()) return;
-  if (is_put_off(reply.result)) {
-    put_off(gets_, get, reply.result.status);
-    return pump();
+  if (is_put_off(data.status)) {
+    put_off(gets_, get, data.status);
+    pump();
+    return;
   }
-  if (reply.result.status == FERRY_OK) {
+  if (data.status == FERRY_OK) {
     if (payload.size() != get->work.landing.size()) return;
     for (const Work& joined : get->merged) std::memcpy(joined.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());
   }
   backoff_.reset();
-  finish(gets_, get, reply.result);
+  finish(gets_, get, {0, data.status});
 }
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {

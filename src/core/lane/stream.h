@@ -12,7 +12,7 @@
 #include <list>
 #include <vector>
 
-#include "core/backoff.h"
+#include "base/backoff.h"
 #include "core/lane/lane_context.h"
 
 namespace ferry {
@@ -29,12 +29,14 @@ class Stream {
   void drop_blocked_writes(std::uint32_t local_rank);
 
   void on_view();
-  void on_reply(NodeId from, const Message& reply, Bytes payload);
+  void on_data(NodeId from, const wire::Data& data, Bytes payload);
+  void on_durable(NodeId from, const wire::Durable& durable, Bytes results);
+  void on_retry(NodeId from, const wire::Retry& retry);
   void on_reset(NodeId node);
   void on_alarm(Instant now);
 
   // Where the data of this reply belongs. Empty if it is no longer wanted.
-  MutableBytes landing(NodeId from, const Message& reply);
+  MutableBytes landing(NodeId from, const wire::Data& data, std::size_t bytes);
 
   std::uint64_t acked() const { return acked_; }
   // Whether a copy whose filter has reached `applied` holds every write submitted so far.
@@ -82,14 +84,12 @@ class Stream {
   void give_up();
   void suspend();
   void resend();
-  void on_durable(std::uint64_t sequence, Bytes results);
-  void on_data(const Message& reply, Bytes payload);
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_returning() const { return acked_ < put_off_until_; }
   bool is_retrying() const { return !writes_.empty() && writes_.back().was_blocked; }
   bool can_send() const { return placement_.state == PlacementState::serving && resume_at_ == kNever; }
-  bool is_current(NodeId from, const Message& reply) const {
-    return from == placement_.primary && reply.epoch == placement_.epoch;
+  bool is_current(NodeId from, std::uint32_t epoch) const {
+    return from == placement_.primary && epoch == placement_.epoch;
   }
 
   LaneContext& context_;

@@ -40,7 +40,10 @@ void Trials::on_round(const Survey& survey) {
     if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
-    trial.lost ? send_probe(node, trial) : context_.send(node, {.kind = Kind::probe});
+    if (trial.lost)
+      send_probe(node, trial);
+    else
+      context_.send(node, wire::Probe{});
   }
   for (const auto& [node, backlog] : backlogs)
     if (backlog.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, backlog.largest);
@@ -56,9 +59,11 @@ void Trials::on_view() {
   for (NodeId node : failed) close(node);
 }
 
-void Trials::on_message(NodeId from, const Message& message, Bytes payload) {
-  if (payload.empty()) return;
-  if (message.kind == Kind::probe) return context_.send(from, {.kind = Kind::echo}, Payload(payload));
+void Trials::on_probe(NodeId from, Bytes payload) {
+  if (!payload.empty()) context_.send(from, wire::Echo{}, Payload(payload));
+}
+
+void Trials::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || payload.size() < found->second.bytes) return;
   resting_[from] = context_.round + kRestAfterPassing;
@@ -92,7 +97,7 @@ bool Trials::have_bytes_moved(NodeId node, Trial& trial) {
 
 void Trials::send_probe(NodeId node, Trial& trial) {
   trial.lost = false;
-  context_.send(node, {.kind = Kind::probe}, Payload(filler(trial.bytes)));
+  context_.send(node, wire::Probe{}, Payload(filler(trial.bytes)));
 }
 
 void Trials::close(NodeId node) {

@@ -24,7 +24,8 @@ class Trials {
   void answer_roll_call();  // And opens the trials that the conductor has asked for.
   void on_round(const Survey& survey);
   void on_view();
-  void on_message(NodeId from, const Message& message, Bytes payload);  // A probe or an echo.
+  void on_probe(NodeId from, Bytes payload);
+  void on_echo(NodeId from, Bytes payload);
   void on_reset(NodeId node);
   bool any_open() const { return !open_.empty(); }
 

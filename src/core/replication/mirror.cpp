@@ -11,53 +11,69 @@ Mirror::Mirror(LaneContext& context, ShardId shard, const Placement& placement, 
       incomplete_(whole ? nullptr : std::make_unique<Replica>(context.memory, context.heap, shard)),
       replica_(whole ? whole : incomplete_.get()) {}
 
-std::unique_ptr<Replica> Mirror::on_entry(const Message& entry, Bytes payload) {
-  if (replica_ == nullptr) return nullptr;
-  if (entry.index > applied_ + 1) {
-    context_.send(placement_.primary,
-                  {.kind = Kind::log_retry, .shard = shard_, .epoch = entry.epoch, .attempt = entry.attempt});
-    return nullptr;
-  }
-  owes_ack_ = true;
-  if (entry.index <= applied_) return nullptr;
-  if (!apply(entry, payload)) {
-    decline(entry);
+std::unique_ptr<Replica> Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
+  if (!admit(std::visit([](const auto& body) { return body.at; }, entry))) return nullptr;
+  if (!std::visit([&](const auto& body) { return apply(body, payload); }, entry)) {
+    const auto* begin = std::get_if<wire::LogBegin>(&entry);
+    decline(begin ? begin->copy_bytes : 0);
     return nullptr;
   }
   ++applied_;
-  std::erase_if(refusals_,
-                [&](const Refusal& old) { return old.origin == entry.origin && old.sequence <= entry.acked; });
-  if (entry.kind != Kind::log_end || !incomplete_) return nullptr;
+  if (!std::holds_alternative<wire::LogEnd>(entry) || !incomplete_) return nullptr;
   incomplete_->end_claim();
   propose(EventKind::repaired);
   return std::move(incomplete_);
 }
 
-// Fails, having changed nothing, if this node cannot do what the primary did.
-bool Mirror::apply(const Message& entry, Bytes payload) {
-  if (entry.kind == Kind::log_begin) return incomplete_ && incomplete_->claim(entry.sequence);
-  const bool has_origin = raw(entry.origin) < context_.view->layout().nodes();
-  if (entry.kind == Kind::log_filter && has_origin) {
-    Progress& progress = replica_->filter()[entry.origin];
-    progress.applied = entry.sequence;
-    for (std::size_t at = 0; at + sizeof(SavedResult) <= payload.size(); at += sizeof(SavedResult))
-      progress.results.push_back(load<SavedResult>(&payload[at]));
+void Mirror::on_invalid_entry(const wire::LogPosition& at) {
+  if (admit(at)) decline();
+}
+
+// Whether this is the next entry to apply. One that has been applied is acknowledged again, and a gap is reported.
+bool Mirror::admit(const wire::LogPosition& at) {
+  if (replica_ == nullptr) return false;
+  if (at.index > applied_ + 1) {
+    context_.send(placement_.primary, retry_of(at));
+    return false;
   }
-  if (entry.kind != Kind::log_write) return true;
-  if (entry.action.verb == Verb::get || !is_well_formed(entry.action, payload)) return false;
-  if (!is_refusal(entry.result.status) && is_refusal(replica_->execute(entry.action, payload).status))
-    return has_origin && refuse_allocation(entry);
-  if (has_origin) replica_->record(entry.origin, entry.sequence, entry.acked, entry.result);
+  owes_ack_ = true;
+  return at.index == applied_ + 1;
+}
+
+bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
+  if (!is_node(write.origin)) return false;
+  const bool differs = !is_refusal(write.result.status) && is_refusal(replica_->execute(write.action, payload).status);
+  if (!differs)
+    replica_->record(write.origin, write.sequence, write.acked, write.result);
+  else if (!refuse_allocation(write))
+    return false;
+  std::erase_if(refusals_,
+                [&](const Refusal& old) { return old.origin == write.origin && old.sequence <= write.acked; });
+  return true;
+}
+
+bool Mirror::apply(const wire::LogBegin& begin, Bytes) { return incomplete_ && incomplete_->claim(begin.copy_bytes); }
+
+bool Mirror::apply(const wire::LogImage& image, Bytes payload) {
+  return !is_refusal(replica_->execute(image.action, payload).status);
+}
+
+bool Mirror::apply(const wire::LogFilter& filter, Bytes results) {
+  if (!is_node(filter.origin)) return false;
+  Progress& progress = replica_->filter()[filter.origin];
+  progress.applied = filter.applied;
+  for (std::size_t at = 0; at < results.size(); at += sizeof(SavedResult))
+    progress.results.push_back(load<SavedResult>(&results[at]));
   return true;
 }
 
 // An allocation that fits the primary and not this node must fail, or it would cost the whole shard its mirror. Nobody
 // has been told its result yet, so the primary can still make its own copy agree with this one.
-bool Mirror::refuse_allocation(const Message& entry) {
-  if (entry.action.verb != Verb::define && entry.action.verb != Verb::reserve) return false;
-  if (entry.action.verb == Verb::define) replica_->clear_slot_of(entry.action.segment);  // As the primary did.
-  replica_->record(entry.origin, entry.sequence, entry.acked, {0, FERRY_ERR_NO_MEMORY});
-  refusals_.push_back({entry.origin, entry.sequence, entry.index});
+bool Mirror::refuse_allocation(const wire::LogWrite& write) {
+  if (write.action.verb != Verb::define && write.action.verb != Verb::reserve) return false;
+  if (write.action.verb == Verb::define) replica_->clear_slot_of(write.action.segment);  // As the primary did.
+  replica_->record(write.origin, write.sequence, write.acked, {0, FERRY_ERR_NO_MEMORY});
+  refusals_.push_back({write.origin, write.sequence, write.at.index});
   return true;
 }
 
@@ -65,17 +81,15 @@ void Mirror::acknowledge() {
   if (!std::exchange(owes_ack_, false)) return;
   std::vector<std::uint64_t> refused;
   for (const Refusal& refusal : refusals_) refused.push_back(refusal.index);
-  context_.send(placement_.primary,
-                {.kind = Kind::logged, .shard = shard_, .epoch = placement_.epoch, .index = applied_},
+  context_.send(placement_.primary, wire::Logged{.shard = shard_, .epoch = placement_.epoch, .index = applied_},
                 Payload(std::as_bytes(std::span(refused))));
 }
 
 // Only a claim that was refused tells what would fit. After any other failure nothing is known to.
-void Mirror::decline(const Message& entry) {
+void Mirror::decline(std::uint64_t claimed_bytes) {
   replica_ = nullptr;
   incomplete_.reset();
-  const bool was_claim = entry.kind == Kind::log_begin;
-  propose(EventKind::decline, was_claim ? std::min(entry.sequence, context_.heap.room().least() + 1) : 0);
+  propose(EventKind::decline, claimed_bytes > 0 ? std::min(claimed_bytes, context_.heap.room().least() + 1) : 0);
 }
 
 void Mirror::propose(EventKind kind, std::uint64_t too_large) {

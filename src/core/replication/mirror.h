@@ -13,7 +13,8 @@ class Mirror {
   Mirror(LaneContext& context, ShardId shard, const Placement& placement, Replica* whole);
 
   // Returns the new copy, once, when its repair is complete. The caller must keep it while this mirror lives.
-  [[nodiscard]] std::unique_ptr<Replica> on_entry(const Message& entry, Bytes payload);
+  [[nodiscard]] std::unique_ptr<Replica> on_entry(const wire::LogEntry& entry, Bytes payload);
+  void on_invalid_entry(const wire::LogPosition& at);
   // Once for a batch of entries.
   void acknowledge();
 
@@ -23,9 +24,16 @@ class Mirror {
     std::uint64_t sequence, index;
   };
 
-  bool apply(const Message& entry, Bytes payload);
-  bool refuse_allocation(const Message& entry);
-  void decline(const Message& entry);
+  bool admit(const wire::LogPosition& at);
+  // These fail, having changed nothing, if this node cannot do what the primary did.
+  bool apply(const wire::LogWrite& write, Bytes payload);
+  bool apply(const wire::LogBegin& begin, Bytes payload);
+  bool apply(const wire::LogImage& image, Bytes payload);
+  bool apply(const wire::LogFilter& filter, Bytes results);
+  bool apply(const wire::LogEnd&, Bytes) { return true; }
+  bool refuse_allocation(const wire::LogWrite& write);
+  bool is_node(NodeId node) const { return raw(node) < context_.view->layout().nodes(); }
+  void decline(std::uint64_t claimed_bytes = 0);
   void propose(EventKind kind, std::uint64_t too_large = 0);
 
   LaneContext& context_;

@@ -160,19 +160,16 @@ void Primary::take_local_writes(Place newest) {
     if (!work) return;
     if (work->shard != shard_ || work->action.verb == Verb::get) return context_.finish(*work, {0, FERRY_ERR_ARGUMENT});
     replica_.on_logged(work->local_rank, op.ticket, work->action, work->payload);
-    const Message write{.sequence = own_.adopt(*work),
-                        .acked = own_.acked(),
-                        .action = work->action,
-                        .payload_checksum = work->checksum};
+    const wire::Write write{.sequence = own_.adopt(*work), .acked = own_.acked(), .action = work->action};
     commit(context_.self, write, {op.result.value}, context_.staged(*work), stripes_of(work->action, work->payload));
   });
 }
 
 // ---- Requests ----
 
-void Primary::on_request(Envelope request) {
+void Primary::on_request(Request request) {
   const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
-  const bool adds_weight = request.message.kind == Kind::write || !parked_.empty() || !held_.empty();
+  const bool adds_weight = std::holds_alternative<wire::Write>(request.message) || !parked_.empty() || !held_.empty();
   // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
   if (state_ != State::serving || draining_ || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
   if (parked_.empty() && try_request(request)) return;
@@ -180,11 +177,15 @@ void Primary::on_request(Envelope request) {
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
 }
 
-void Primary::refuse(const Envelope& request) { context_.send(request.from, reply_to(request.message, Kind::retry)); }
+void Primary::refuse(const Request& request) {
+  std::visit([&](const auto& message) { context_.send(request.from, retry_of(message)); }, request.message);
+}
 
-bool Primary::try_request(Envelope& request) {
+bool Primary::try_request(Request& request) {
   if (!context_.view->is_live(request.from)) return true;  // It failed while this was parked.
-  return request.message.kind == Kind::write ? try_write(request) : try_get(request);
+  if (const auto* write = std::get_if<wire::Write>(&request.message))
+    return try_write(request.from, *write, request.payload);
+  return try_get(request.from, std::get<wire::Get>(request.message), request.payload.bytes());
 }
 
 // With the stripes held, every earlier local write to them is in the local log, and must be logged first.
@@ -208,73 +209,82 @@ StripeSet Primary::stripes_to_lock(const Action& action, Bytes payload) const {
 
 // Writes keep their order, so once one is put off, so is all that its origin sent without knowing of that.
 // Only shards that never have a mirror have claims, so what was put off need not outlast this primary.
-std::int64_t Primary::reason_to_put_off(const Envelope& request) {
-  const Message& message = request.message;
+std::int64_t Primary::reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
+                                        Bytes payload) {
   if (ranks_log_writes()) return FERRY_OK;
-  if (message.sequence > 0 && message.acked < replica_.filter()[request.from].put_off) return kBehind;
-  if (barred_ && gate_.is_claimed(range_of(message.action, request.payload.bytes()))) return kBlocked;
+  if (sequence > 0 && acked < replica_.filter()[from].put_off) return kBehind;
+  if (barred_ && gate_.is_claimed(range_of(action, payload))) return kBlocked;
   return FERRY_OK;
 }
 
-bool Primary::try_write(Envelope& request) {
-  const Message& write = request.message;
-  const Progress& progress = replica_.filter()[request.from];
+bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload) {
+  const Progress& progress = replica_.filter()[from];
   if (write.sequence <= progress.applied && !planted(Bug::no_duplicate_filter)) {
-    confirm(request.from, progress.durable);
+    confirm(from, progress.durable);
     return true;
   }
-  if (write.sequence > progress.applied + 1 && !planted(Bug::repair_without_filter)) return refuse(request), true;
-
-  if (const std::int64_t reason = reason_to_put_off(request)) {
-    replica_.filter()[request.from].put_off = write.sequence;
-    commit(request.from, write, {0, reason}, {}, 0);
+  if (write.sequence > progress.applied + 1 && !planted(Bug::repair_without_filter)) {
+    context_.send(from, retry_of(write));
+    return true;
+  }
+  if (const std::int64_t reason = reason_to_put_off(from, write.sequence, write.acked, write.action, payload.bytes())) {
+    replica_.filter()[from].put_off = write.sequence;
+    commit(from, write, {0, reason}, {}, 0);
     return true;
   }
 
-  const StripeSet stripes = stripes_to_lock(write.action, request.payload.bytes());
+  const StripeSet stripes = stripes_to_lock(write.action, payload.bytes());
   if (!lock(stripes)) return false;
   gate_.begin_write(stripes, Holder::lane);
-  const Result result = replica_.execute(write.action, request.payload.bytes());
+  const Result result = replica_.execute(write.action, payload.bytes());
   gate_.end_write(stripes);
   gate_.unlock(stripes);
   context_.inbox.requests_served += 1;
-  commit(request.from, write, result, std::move(request.payload), stripes);
+  commit(from, write, result, std::move(payload), stripes);
   return true;
 }
 
-bool Primary::try_get(const Envelope& request) {
-  const Message& get = request.message;
+bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   const Action& action = get.action;
-  const Bytes runs = request.payload.bytes();
-  const bool overtook = get.sequence > 0 && get.sequence > replica_.filter()[request.from].applied;
-  if (overtook || context_.outbox.congested(request.from)) return refuse(request), true;
+  const bool overtook = get.after > 0 && get.after > replica_.filter()[from].applied;
+  if (overtook || context_.outbox.congested(from)) {
+    context_.send(from, retry_of(get));
+    return true;
+  }
 
-  Message reply = reply_to(get, Kind::data);
-  reply.action.flags = action.flags;
-  reply.result.status = reason_to_put_off(request);
-  if (is_put_off(reply.result)) {
-    get.rank_connection != 0 ? refuse(request) : context_.send(request.from, reply);
+  wire::Data reply{.shard = get.shard,
+                   .epoch = get.epoch,
+                   .tag = get.tag,
+                   .rank_connection = get.rank_connection,
+                   .sealed = action.has(Action::sealed),
+                   .status = reason_to_put_off(from, get.after, get.acked, action, runs)};
+  if (is_put_off(reply.status)) {
+    // Only a stream can set a get aside. A rank that is refused passes its get to one.
+    if (get.rank_connection != 0)
+      context_.send(from, retry_of(get));
+    else
+      context_.send(from, reply);
     return true;
   }
   const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
-  if (base == nullptr) reply.result.status = FERRY_ERR_BOUNDS;
+  if (base == nullptr) reply.status = FERRY_ERR_BOUNDS;
   const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
   const StripeSet stripes = stable ? 0 : stripes_to_lock(action, runs);
   if (!stable && !lock(stripes)) return false;
 
   // The bytes cannot change while we hold their stripes, so they are those of this instant.
   if (is_logged() && context_.outbox.now() >= context_.memory.entry(placement_.mirror).lease.load()) {
-    refuse(request);
+    context_.send(from, retry_of(get));
   } else if (base == nullptr) {
-    context_.send(request.from, reply);
+    context_.send(from, reply);
   } else {
     context_.inbox.requests_served += 1;
     Payload data = replica_.read(action, runs);
     if (stable || is_durable(stripes)) {
-      context_.send(request.from, reply, std::move(data));
+      context_.send(from, reply, std::move(data));
     } else {
       waiting_weight_ += weight_of(action.bytes);
-      held_.push_back({log_.end(), request.from, reply, std::move(data).keep()});
+      held_.push_back({log_.end(), from, reply, std::move(data).keep()});
     }
   }
   gate_.unlock(stripes);
@@ -289,33 +299,29 @@ bool Primary::is_durable(StripeSet stripes) const {
   return log_.durable() >= uncounted_index_ && gate_.is_settled(stripes);
 }
 
-void Primary::commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes) {
+void Primary::commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes) {
   replica_.record(origin, write.sequence, write.acked, result);
   if (state_ == State::stopped) return;  // Its stream sends it to whoever serves next.
   if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
   if (!is_logged()) return;
-  log_.append({{.kind = Kind::log_write,
-                .origin = origin,
-                .sequence = write.sequence,
-                .acked = write.acked,
-                .result = result,
-                .action = write.action,
-                .payload_checksum = write.payload_checksum},
-               std::move(payload),
-               stripes});
+  const wire::LogWrite entry{
+      .origin = origin, .sequence = write.sequence, .acked = write.acked, .result = result, .action = write.action};
+  log_.append(entry, std::move(payload), stripes);
 }
 
-void Primary::on_log_reply(NodeId from, const Message& reply, Bytes payload) {
-  if (from != placement_.mirror || reply.epoch != placement_.epoch || state_ == State::stopped) return;
-  reply.kind == Kind::logged ? on_durable(reply.index, payload) : log_.on_retry(reply.attempt);
+void Primary::on_log_retry(NodeId from, const wire::LogRetry& retry) {
+  if (listens_to(from)) log_.on_retry(retry.attempt);
 }
 
-void Primary::on_durable(std::uint64_t index, Bytes refused) {
-  log_.advance(index, [&](const ReplicationLog::Entry& entry) {
+void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes refused) {
+  if (!listens_to(from)) return;
+  log_.advance(logged.index, [&](const ReplicationLog::Entry& entry) {
     if (state_ != State::serving) return;
-    if (is_listed(entry.message.index, refused)) replica_.undo_allocation(entry.message);
-    if (entry.message.index > uncounted_index_) gate_.settle(entry.stripes);
-    confirm(entry.message.origin, entry.message.sequence);
+    // Serving began with an empty log, and only `commit` has appended since.
+    const auto& write = std::get<wire::LogWrite>(entry.message);
+    if (is_listed(write.at.index, refused)) replica_.undo_allocation(write);
+    if (write.at.index > uncounted_index_) gate_.settle(entry.stripes);
+    confirm(write.origin, write.sequence);
   });
   if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;
   for (; !held_.empty() && held_.front().index <= log_.durable(); held_.pop_front()) {
@@ -336,8 +342,7 @@ void Primary::send_confirmations() {
   std::ranges::sort(to_confirm_);
   for (auto at = to_confirm_.begin(); at != to_confirm_.end(); at = std::upper_bound(at, to_confirm_.end(), *at)) {
     const Progress& progress = replica_.filter()[*at];
-    context_.send(*at,
-                  {.kind = Kind::durable, .shard = shard_, .epoch = placement_.epoch, .sequence = progress.durable},
+    context_.send(*at, wire::Durable{.shard = shard_, .epoch = placement_.epoch, .sequence = progress.durable},
                   Payload(std::as_bytes(std::span(progress.results))));
   }
   to_confirm_.clear();

@@ -17,14 +17,21 @@ namespace ferry {
 
 class Primary {
  public:
+  struct Request {
+    NodeId from;
+    std::variant<wire::Write, wire::Get> message;
+    Payload payload;
+  };
+
   // `own` is this node's stream to the shard, which numbers what local ranks write directly.
   Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own);
   Primary(const Primary&) = delete;
   ~Primary() { stop(); }
 
   void on_view();  // The epoch is unchanged.
-  void on_request(Envelope request);
-  void on_log_reply(NodeId from, const Message& reply, Bytes payload);
+  void on_request(Request request);
+  void on_logged(NodeId from, const wire::Logged& logged, Bytes refused);
+  void on_log_retry(NodeId from, const wire::LogRetry& retry);
   ReplicationLog& log() { return log_; }
 
   // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
@@ -43,7 +50,7 @@ class Primary {
   struct HeldReply {
     std::uint64_t index;  // Goes out once the log is durable this far.
     NodeId to;
-    Message message;
+    wire::Data message;
     Payload data;
   };
 
@@ -59,25 +66,26 @@ class Primary {
   void take_local_writes(Place newest);
 
   // These return false if a stripe is locked, and otherwise have dealt with the request.
-  bool try_request(Envelope& request);
-  bool try_write(Envelope& request);
-  bool try_get(const Envelope& request);
+  bool try_request(Request& request);
+  bool try_write(NodeId from, const wire::Write& write, Payload& payload);
+  bool try_get(NodeId from, const wire::Get& get, Bytes runs);
   bool lock(StripeSet stripes);
   StripeSet stripes_to_lock(const Action& action, Bytes payload) const;
-  std::int64_t reason_to_put_off(const Envelope& request);
+  std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
+                                 Bytes payload);
   bool is_durable(StripeSet stripes) const;
 
-  void commit(NodeId origin, const Message& write, Result result, Payload payload, StripeSet stripes);
+  void commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes);
   void confirm(NodeId origin, std::uint64_t sequence);
   void send_confirmations();
-  void on_durable(std::uint64_t index, Bytes refused);
-  void refuse(const Envelope& request);
+  void refuse(const Request& request);
+  bool listens_to(NodeId from) const { return from == placement_.mirror && state_ != State::stopped; }
   bool is_logged() const { return placement_.mirror != kNoNode; }
   bool ranks_log_writes() const { return is_logged() || gate_.unprotected; }
 
   LaneContext& context_;
   const ShardId shard_;
-  const Placement placement_;  // Its phase may be out of date.
+  const Placement placement_;  // Its state may be out of date.
   Replica& replica_;
   Gate& gate_;
   Stream& own_;
@@ -85,7 +93,7 @@ class Primary {
 
   ReplicationLog log_;
   std::optional<Repair> repair_;
-  std::deque<Envelope> parked_;
+  std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.
   std::vector<NodeId> to_confirm_;

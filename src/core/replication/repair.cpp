@@ -6,7 +6,7 @@ namespace ferry {
 
 Repair::Repair(Replica& replica, ReplicationLog& log, const LaneLimits& limits, RepairProgress& progress)
     : replica_(replica), log_(log), limits_(limits), progress_(progress) {
-  log_.append({{.kind = Kind::log_begin, .sequence = replica.bytes()}});
+  log_.append(wire::LogBegin{.copy_bytes = replica.bytes()});
   std::uint64_t total = 0;
   for (const auto& [segment, size] : replica.segments()) {
     append({.segment = segment, .offset = size, .verb = Verb::define});
@@ -26,7 +26,7 @@ void Repair::advance() {
 }
 
 void Repair::append(const Action& action, Payload data) {
-  log_.append({{.kind = Kind::log_write, .action = action}, std::move(data)});
+  log_.append(wire::LogImage{.action = action}, std::move(data));
 }
 
 void Repair::append_image() {
@@ -50,9 +50,9 @@ void Repair::append_image() {
 void Repair::append_end() {
   if (!planted(Bug::repair_without_filter))
     for (const auto& [origin, progress] : replica_.filter())
-      log_.append({{.kind = Kind::log_filter, .origin = origin, .sequence = progress.applied},
-                   Payload(std::as_bytes(std::span(progress.results)))});
-  log_.append({{.kind = Kind::log_end}});
+      log_.append(wire::LogFilter{.origin = origin, .applied = progress.applied},
+                  Payload(std::as_bytes(std::span(progress.results))));
+  log_.append(wire::LogEnd{});
   ended_ = true;
 }
 

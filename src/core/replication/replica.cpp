@@ -99,7 +99,7 @@ void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked,
 }
 
 // Pages that were reserved stay until their segment goes. Nobody writes to them.
-void Replica::undo_allocation(const Message& entry) {
+void Replica::undo_allocation(const wire::LogWrite& entry) {
   if (entry.action.verb == Verb::define) drop(entry.action.segment);
   auto& results = filter_[entry.origin].results;
   const auto later = std::ranges::upper_bound(results, entry.sequence, {}, &SavedResult::sequence);

@@ -5,9 +5,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "core/message.h"
 #include "core/replication/shadow.h"
 #include "memory/node/heap.h"
+#include "wire/message.h"
 
 namespace ferry {
 
@@ -47,7 +47,7 @@ class Replica {
   Result execute(const Action& action, Bytes payload);
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
   // Makes a logged define or reserve one that failed for lack of memory. Its result must not have been confirmed.
-  void undo_allocation(const Message& entry);
+  void undo_allocation(const wire::LogWrite& entry);
   void clear_slot_of(SegmentId segment) { drop(gate_.extents[slot_of(segment)].segment); }
 
   // ---- Local ranks ----

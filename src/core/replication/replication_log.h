@@ -4,7 +4,7 @@
 #include <deque>
 #include <utility>
 
-#include "core/backoff.h"
+#include "base/backoff.h"
 #include "core/replication/lag_meter.h"
 
 namespace ferry {
@@ -12,7 +12,7 @@ namespace ferry {
 class ReplicationLog {
  public:
   struct Entry {
-    Message message;
+    wire::LogEntry message;
     Payload payload;
     StripeSet stripes = 0;
     std::uint64_t round = 0;  // LaneContext::round when it was appended.
@@ -26,16 +26,18 @@ class ReplicationLog {
   std::uint64_t durable() const { return durable_; }
   std::size_t weight() const { return weight_; }
 
-  void append(Entry entry) {
-    entry.round = context_.round;
-    entry.message.shard = shard_;
-    entry.message.epoch = epoch_;
-    entry.message.index = end() + 1;
-    entry.payload = std::move(entry.payload).keep();
+  // Gives the entry its position, and sends it.
+  template <wire::IsLogEntry Body>
+  void append(Body body, Payload payload = {}, StripeSet stripes = 0) {
+    body.at = {.shard = shard_, .epoch = epoch_, .index = end() + 1, .attempt = attempt_};
+    Entry entry{body, std::move(payload).keep(), stripes, context_.round};
     weight_ += weight_of(entry.payload.bytes().size());
-    lag_.on_append(entry.message.index, entry.payload.bytes().size());
-    entry.message.attempt = attempt_;
-    if (resume_at_ == kNever) entry.loan = context_.lend(mirror_, entry.message, entry.payload);
+    lag_.on_append(body.at.index, entry.payload.bytes().size());
+    if (resume_at_ == kNever) {
+      Message message = body;
+      message.payload_checksum = entry.payload.checksum();
+      entry.loan = context_.lend(mirror_, message, entry.payload);
+    }
     entries_.push_back(std::move(entry));
   }
 
@@ -52,7 +54,7 @@ class ReplicationLog {
     }
   }
 
-  void on_retry(std::uint32_t attempt) {
+  void on_retry(std::uint64_t attempt) {
     if (attempt == attempt_) on_reset(mirror_);
   }
   void on_reset(NodeId node) {
@@ -78,11 +80,14 @@ class ReplicationLog {
   }
 
  private:
+  // What is sent again is summed again, so that a wrong checksum, too, costs only a retry.
   void resend(Entry& entry) {
     entry.loan.forfeit();
-    entry.message.attempt = attempt_;
-    entry.message.payload_checksum = 0;
-    context_.outbox.send(mirror_, entry.message, entry.payload.bytes());
+    const auto send = [&](auto& body) {
+      body.at.attempt = attempt_;
+      context_.outbox.send(mirror_, body, entry.payload.bytes());
+    };
+    std::visit(send, entry.message);
   }
 
   LaneContext& context_;
@@ -92,7 +97,7 @@ class ReplicationLog {
   std::deque<Entry> entries_;  // From durable_ + 1.
   std::uint64_t durable_ = 0;
   std::size_t weight_ = 0;
-  std::uint32_t attempt_ = 0;
+  std::uint64_t attempt_ = 0;
   Instant resume_at_ = kNever;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;

@@ -5,7 +5,7 @@
 
 #include "base/futex.h"
 #include "base/spinner.h"
-#include "net/frame.h"
+#include "wire/frame.h"
 
 namespace ferry {
 namespace {
@@ -45,22 +45,18 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
-  Message get{.kind = Kind::get,
-              .shard = op.shard,
-              .epoch = epoch,
-              .failures = memory.header().failures,
-              .index = ++last_tag_,
-              .action = op.action};
+  const wire::Get get{
+      .shard = op.shard, .epoch = epoch, .failures = memory.header().failures, .tag = ++last_tag_, .action = op.action};
   const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
-  get = header_for(get, runs);
-  iovec parts[] = {{&get, sizeof get}, {runs.data(), runs.size()}};
+  Message header = header_for(get, runs);
+  iovec parts[] = {{&header, sizeof header}, {runs.data(), runs.size()}};
   const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
-  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof get + get.payload_bytes)) {
+  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof header + runs.size())) {
     hang_up();
     return false;
   }
   if (gets_.empty()) heard_at_ = Clock::now();
-  gets_.push_back({get.index, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into});
+  gets_.push_back({get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into});
   awaited_bytes_ += reply_bytes;
   return true;
 }
@@ -103,24 +99,31 @@ bool LaneConnection::read_some() {
 }
 
 MutableBytes LaneConnection::landing(const Message& reply) {
-  const auto get = std::ranges::find(gets_, reply.index, &Get::tag);
+  const auto data = reply.as<wire::Data>();
+  const auto get = data ? std::ranges::find(gets_, data->tag, &Get::tag) : gets_.end();
   if (get == gets_.end() || get->into.size() != reply.payload_bytes) return {};
   if (get->op != nullptr) return get->into;
-  deliver(reply, {});  // The lane has let go of it, and the decoder skips the rest.
+  end_get(get->tag, {});  // The lane has let go of it, and the decoder skips the rest.
   return {};
 }
 
 void LaneConnection::deliver(const Message& reply, Payload payload) {
-  const auto found = std::ranges::find(gets_, reply.index, &Get::tag);
+  if (const auto data = reply.as<wire::Data>())
+    end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
+  if (const auto retry = reply.as<wire::Retry>()) end_get(retry->tag, {});
+}
+
+// A get is never empty, so one that has no data goes to the agent.
+void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
+  const auto found = std::ranges::find(gets_, tag, &Get::tag);
   if (found == gets_.end()) return;
-  const auto [tag, op, into] = *found;
+  Op* const op = found->op;
+  const MutableBytes into = found->into;
   gets_.erase(found);
   awaited_bytes_ -= sizeof(Message) + into.size();
   if (op == nullptr) return;
 
-  const Bytes data = payload.bytes();
-  if (reply.kind != Kind::data || reply.result.status != FERRY_OK || data.size() != into.size())
-    return pass_to_agent(*op);
+  if (data.size() != into.size()) return pass_to_agent(*op);
   if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
   if (op->finish({})) wake_all(op->state);

@@ -7,10 +7,10 @@
 
 #include <deque>
 
-#include "core/backoff.h"
+#include "base/backoff.h"
 #include "lib/completion/pending_op.h"
 #include "lib/node/attachment.h"
-#include "net/decoder.h"
+#include "wire/decoder.h"
 
 namespace ferry {
 
@@ -40,6 +40,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
 
   MutableBytes landing(const Message& reply) override;
   void deliver(const Message& reply, Payload payload) override;
+  void end_get(std::uint64_t tag, Bytes data);
   bool read_some();
   void sleep(Lock& lock, Duration limit);
   void pass_to_agent(Op& op) const { attachment_.submit(op, lane_); }

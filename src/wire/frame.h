@@ -1,11 +1,14 @@
 // A message as it travels on a connection: a header with two checksums, one of itself and one of the payload that
 // follows it. The header has its own because it says how long the payload is and where it lands.
+//
+// Every payload goes out through Framer::frame and comes in through Decoder::deliver. So whatever changes the form in
+// which payloads travel, such as packing, belongs in this folder and is called from those two.
 #pragma once
 
 #include <vector>
 
 #include "base/checksum.h"
-#include "core/message.h"
+#include "wire/message.h"
 
 namespace ferry {
 
@@ -19,7 +22,7 @@ inline std::uint64_t payload_checksum_of(Bytes payload) { return payload.empty()
 // The header to send before a payload that does not change until it has been sent.
 inline Message header_for(Message message, Bytes payload) {
   message.payload_bytes = payload.size();
-  if (!has_payload_checksum(message)) message.payload_checksum = payload_checksum_of(payload);
+  if (message.payload_checksum == 0) message.payload_checksum = payload_checksum_of(payload);
   message.header_checksum = header_checksum_of(message);
   return message;
 }
@@ -34,7 +37,7 @@ class Framer {
   // The frame is valid until the next call. Bytes that changed between their checksum and their sending would look
   // damaged, so a payload that may change is copied first.
   Frame frame(const Message& message, Bytes payload) {
-    if (payload_may_change(message)) {
+    if (message.handling().payload_may_change) {
       snapshot_.assign(payload.begin(), payload.end());
       payload = snapshot_;
     }

@@ -1,9 +1,9 @@
-#include "net/decoder.h"
+#include "wire/decoder.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "net/frame.h"
+#include "wire/frame.h"
 
 namespace ferry {
 
@@ -29,7 +29,8 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   found_damage_ = message_.header_checksum != header_checksum_of(message_);
   if (found_damage_) return false;
   const std::size_t size = message_.payload_bytes;
-  if (message_.kind > Kind::pong || size > max_payload(message_.kind)) return false;
+  const Handling handling = message_.handling();
+  if (!is_known(message_.kind) || size > handling.max_payload) return false;
   since_bulk_ = size >= 16 * KiB ? 0 : std::min<std::uint32_t>(since_bulk_ + 1, UINT16_MAX);
   if (size <= bytes.size()) {
     header_bytes_ = 0;
@@ -39,12 +40,13 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  if (message_.kind != Kind::data) payload_ = sink.allocate(message_);
+  lands_in_place_ = handling.lands_in_place;
+  if (!lands_in_place_) payload_ = sink.allocate(message_);
   return true;
 }
 
 MutableBytes Decoder::destination(Sink& sink) {
-  if (message_.kind != Kind::data) return {payload_.storage(), message_.payload_bytes};
+  if (!lands_in_place_) return {payload_.storage(), message_.payload_bytes};
   const MutableBytes landing = unwanted_ ? MutableBytes() : sink.landing(message_);
   unwanted_ = landing.empty();
   return landing;
@@ -59,7 +61,7 @@ bool Decoder::filled(std::size_t bytes, Sink& sink) {
   payload_bytes_ += bytes;
   if (payload_bytes_ < message_.payload_bytes) return true;
   header_bytes_ = 0;
-  if (message_.kind != Kind::data) return deliver(std::exchange(payload_, {}), sink);
+  if (!lands_in_place_) return deliver(std::exchange(payload_, {}), sink);
   const Bytes landed = destination(sink);
   return landed.empty() || deliver(Payload(landed), sink);
 }

@@ -6,6 +6,8 @@
 
 namespace ferry {
 
+inline constexpr std::size_t kLendFrom = 32 * KiB;  // From here on, a second system call is cheaper than a copy.
+
 // The bytes that came with a message. Unless it owns them or they are `lasting`, they are valid only during the call
 // that delivers them; `keep` makes them last.
 class Payload {
@@ -37,10 +39,14 @@ class Payload {
   bool is_lasting() const { return lasts_; }
   LendablePage* page() const { return page_; }                            // Null if the bytes cannot be lent.
   std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
+  // A write is summed once, by the rank that issued it if possible, and keeps that checksum on its way to the mirror.
+  std::uint64_t checksum() const { return checksum_; }  // 0 if it is not known.
+  void set_checksum(std::uint64_t checksum) { checksum_ = checksum; }
   Payload keep() && {
     if (lasts_ || bytes_.empty()) return std::move(*this);
     Payload copy = allocate(bytes_.size());
     std::memcpy(copy.storage(), bytes_.data(), bytes_.size());
+    copy.checksum_ = checksum_;
     return copy;
   }
 
@@ -48,7 +54,12 @@ class Payload {
   struct Release {
     ReceivePool* pool;
     ReceivePool::Page* page;
-    void operator()(std::byte* storage) const { pool ? pool->give_back({storage, page}) : delete[] storage; }
+    void operator()(std::byte* storage) const {
+      if (pool != nullptr)
+        pool->give_back({storage, page});
+      else
+        delete[] storage;
+    }
   };
   using Storage = std::unique_ptr<std::byte, Release>;
   Payload(Storage storage, Bytes bytes) : storage_(std::move(storage)), bytes_(bytes), lasts_(true) {}
@@ -56,6 +67,7 @@ class Payload {
   Storage storage_{nullptr, {}};
   Bytes bytes_;
   LendablePage* page_ = nullptr;
+  std::uint64_t checksum_ = 0;
   bool lasts_ = false;
 };
 

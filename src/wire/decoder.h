@@ -4,7 +4,7 @@
 // of a get may have landed by then, but the get is not complete.
 #pragma once
 
-#include "core/message.h"
+#include "wire/message.h"
 
 namespace ferry {
 
@@ -41,8 +41,8 @@ class Decoder {
 
   Message message_;
   std::size_t header_bytes_ = 0, payload_bytes_ = 0;  // Received so far.
-  Payload payload_;                                   // Unless it is the data of a get, which lands in place.
-  bool unwanted_ = false, found_damage_ = false;
+  Payload payload_;                                   // Unless it lands in place.
+  bool lands_in_place_ = false, unwanted_ = false, found_damage_ = false;
   std::uint32_t since_bulk_ = UINT16_MAX;
 };
 

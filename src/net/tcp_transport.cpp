@@ -1,0 +1,55 @@
+// The transport over TCP: links to other agents, and the connections of other nodes' ranks.
+#include "net/links.h"
+#include "net/rank_connections.h"
+#include "net/transport.h"
+
+namespace ferry {
+namespace {
+
+class TcpTransport final : public AgentTransport {
+ public:
+  TcpTransport(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener)
+      : links_(poller, secret, self, file, listener), rank_connections_(poller, file, listener) {}
+
+  void on_view(const View& view) override {
+    links_.on_view(view);
+    rank_connections_.on_view(view);
+  }
+
+  void adopt(Fd socket, const Hello& hello) override {
+    if (hello.rank_connection != 0)
+      rank_connections_.adopt(std::move(socket), hello);
+    else
+      links_.adopt(std::move(socket), hello);
+  }
+
+  void send(NodeId to, const Message& message, Bytes payload) override {
+    if (message.handling().rank_connection != 0)
+      rank_connections_.send(message, payload);
+    else
+      links_.send(to, message, payload);
+  }
+
+  void lend(NodeId to, const Message& message, Bytes payload) override { links_.lend(to, message, payload); }
+  bool congested(NodeId node) override { return links_.congested(node); }
+  std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
+
+  bool flush() override {
+    const bool any_reset = links_.flush();
+    rank_connections_.tidy();
+    return any_reset;
+  }
+
+ private:
+  Links links_;
+  RankConnections rank_connections_;
+};
+
+}  // namespace
+
+std::unique_ptr<AgentTransport> make_transport(Poller& poller, const Secret& secret, AgentName self, NodeFile& file,
+                                               AgentTransport::Listener& listener) {
+  return std::make_unique<TcpTransport>(poller, secret, self, file, listener);
+}
+
+}  // namespace ferry

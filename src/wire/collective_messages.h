@@ -1,0 +1,45 @@
+// Between the conductors of a team's tree. See core/collectives/collectives.h.
+#pragma once
+
+#include "memory/ops/collective_call.h"
+#include "wire/handling.h"
+
+namespace ferry::wire {
+
+// One round of one team, as a node with some number of failures sees it.
+struct Round {
+  std::uint64_t era = 0;  // 0 for the whole job's rounds.
+  std::uint64_t team = 0;
+  std::uint64_t number = 0;    // From 1 in each era.
+  std::uint32_t failures = 0;  // View::failures at the sender. It tells which tree the message belongs to.
+  std::uint32_t unused = 0;
+};
+
+// The sender's whole subtree has entered the round. The payload is its Contribution: a Tally, and values.
+struct Arrive {
+  static constexpr const char* kName = "arrive";
+  Round round;
+
+  Handling handling() const { return {.max_payload = kMaxListPayload}; }
+  bool is_valid(Bytes payload) const { return payload.size() >= sizeof(Tally); }
+};
+
+// Has the round finished? The payload may list who waits for a group, and its members (Collectives::query_of).
+struct Query {
+  static constexpr const char* kName = "query";
+  Round round;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return is_list_of<std::uint64_t>(payload); }
+};
+
+// The round has finished. The payload is the whole team's Contribution.
+struct Outcome {
+  static constexpr const char* kName = "outcome";
+  Round round;
+
+  Handling handling() const { return {.max_payload = kMaxListPayload}; }
+  bool is_valid(Bytes payload) const { return payload.size() >= sizeof(Tally); }
+};
+
+}  // namespace ferry::wire

@@ -1,0 +1,54 @@
+// Signs of life. Conductors exchange pings and pongs (core/conductor/liveness.h), and lanes exchange probes and echoes
+// (core/lane/trials.h).
+#pragma once
+
+#include "base/clock.h"
+#include "wire/handling.h"
+
+namespace ferry::wire {
+
+// Asks for a sign of life, and for a lease.
+struct Ping {
+  static constexpr const char* kName = "ping";
+  Instant sent_at;            // By the sender's clock.
+  std::uint32_t stalled = 0;  // For how many sixteenths of a lease the sender's trial of this path has stood still.
+  Flag is_repeat;             // The lease is overdue.
+  // Unless 0, the sender is examining itself, and wants the path to it tried with at least this many bytes.
+  std::uint32_t wanted_probe_bytes = 0;
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {.is_datagram = is_repeat}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+struct Pong {
+  static constexpr const char* kName = "pong";
+  Instant ping_sent_at;
+  std::uint64_t lease_from_view = 0;  // A lease counts only once the receiver's lanes have seen this view.
+  Flag grants_lease;
+  Flag answers_repeat;
+  Flag follows_log;           // The sender's lanes are keeping up with the event log.
+  Flag store_is_silent;       // The store does not answer the sender.
+  std::uint32_t stalled = 0;  // As in Ping.
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
+  bool is_valid(Bytes payload) const { return payload.empty() && ping_sent_at >= Instant{}; }
+};
+
+// Makes a connection fail if the other end has forgotten it. A payload, if there is one, comes back in an Echo.
+struct Probe {
+  static constexpr const char* kName = "probe";
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes) const { return true; }
+};
+
+struct Echo {
+  static constexpr const char* kName = "echo";
+
+  Handling handling() const { return {.is_reply = true}; }
+  bool is_valid(Bytes payload) const { return !payload.empty(); }
+};
+
+}  // namespace ferry::wire

@@ -1,0 +1,112 @@
+// Between an origin's stream to a shard and the shard's primary. See core/lane/stream.h.
+#pragma once
+
+#include "wire/handling.h"
+
+namespace ferry {
+
+// Statuses by which a primary puts a request off, having done nothing. Its origin asks again, and no rank sees them.
+inline constexpr std::int64_t kBlocked = -1;  // A stalled rank is writing those bytes, without a log.
+inline constexpr std::int64_t kBehind = -2;   // It was numbered before its origin knew that a write was put off.
+constexpr bool is_put_off(std::int64_t status) { return status == kBlocked || status == kBehind; }
+
+// The result of one write of a stream. A write without one had the result zero.
+struct SavedResult {
+  std::uint64_t sequence;
+  Result result;
+};
+
+// On its own connection a rank never asks for more than this many bytes of replies at a time, so a lane need never
+// queue more for one.
+inline constexpr std::size_t kDirectGetWindow = 4 * MiB + 4 * KiB;
+
+namespace wire {
+
+// The payload is the action's.
+struct Write {
+  static constexpr const char* kName = "write";
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint32_t failures = 0;  // View::failures at the origin. No lane that has seen fewer may serve it.
+  std::uint32_t attempt = 0;   // Rises each time the stream starts over.
+  std::uint64_t sequence = 0;  // Its number in the stream, from 1.
+  std::uint64_t acked = 0;     // The stream was confirmed this far when the write got its number.
+  Action action;
+
+  Handling handling() const { return {.is_forwarded = true}; }
+  bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
+};
+
+// The payload holds the action's runs.
+struct Get {
+  static constexpr const char* kName = "get";
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint32_t failures = 0;  // These two, as in Write.
+  std::uint32_t attempt = 0;
+  std::uint64_t after = 0;  // It must see the stream's writes up to this number.
+  std::uint64_t acked = 0;  // The stream was confirmed this far when `after` was chosen.
+  std::uint64_t tag = 0;    // Names this sending of it.
+  Action action;
+  std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return action.verb == Verb::get && is_well_formed(action, payload); }
+};
+
+// Answers a Get. If the status is FERRY_OK, the payload holds the rows.
+struct Data {
+  static constexpr const char* kName = "data";
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint64_t tag = 0;  // These two are the get's.
+  std::uint32_t rank_connection = 0;
+  Flag sealed;  // Whether the segment is.
+  std::int64_t status = FERRY_OK;
+
+  Handling handling() const {
+    return {
+        .is_reply = true, .payload_may_change = !sealed, .lands_in_place = true, .rank_connection = rank_connection};
+  }
+  bool is_valid(Bytes payload) const { return status == FERRY_OK || payload.empty(); }
+};
+
+// The stream is durable up to `sequence`. The payload lists the SavedResults that the origin may lack.
+struct Durable {
+  static constexpr const char* kName = "durable";
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint64_t sequence = 0;
+
+  Handling handling() const { return {.is_reply = true, .max_payload = kMaxListPayload}; }
+  bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
+};
+
+// A Write or a Get was dropped. The origin sends everything again, later. All fields are the request's.
+struct Retry {
+  static constexpr const char* kName = "retry";
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank_connection = 0;  // These two are 0 for a write.
+  std::uint64_t tag = 0;
+
+  Handling handling() const { return {.is_reply = true, .rank_connection = rank_connection}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+inline Retry retry_of(const Write& write) {
+  return {.shard = write.shard, .epoch = write.epoch, .attempt = write.attempt};
+}
+
+inline Retry retry_of(const Get& get) {
+  return {.shard = get.shard,
+          .epoch = get.epoch,
+          .attempt = get.attempt,
+          .rank_connection = get.rank_connection,
+          .tag = get.tag};
+}
+
+}  // namespace wire
+}  // namespace ferry
