@@ -254,6 +254,29 @@ Three of them caught nothing at first, because the load hid the bug:
 
 So a busy client is not always the harder test.
 
+**With the fixes,** as they landed. Each set of seeds ran once, at a load of 30 to 140.
+
+| Library | Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| d094de2 | machines, 20000-20002 | 46 | 1.1 million | clean |
+| 26edc1c | local, 1, 4 and 6, with little memory | 16 | 0.4 million | **`unprotected`, in 1 job** |
+| 9136474 | local, 21000-21007; machines, 22003-22008 | 205 | 4.0 million | clean |
+| 98a5410 | machines, 23000-23004 | 61 | 1.4 million | clean |
+| 90b9502 | machines, 24000-24007; local, 25001-25008 | 209 | 3.5 million | clean |
+| 22ed304 | machines, 26003-26006 | 55 | 1.2 million | clean |
+| c4faffe | local, 28003-28004; machines, 27004, 29000 and 29003 | 61 | 1.3 million | clean |
+
+Half-failures were drawn from 98a5410 on, and little memory from 9136474 on. Each fault that caught a defect ran by name after the fix,
+and was clean. That is few faults for each kind, and none ran on virtual machines.
+
+**The violation** (seed 4): `ferry_unlock` gave `FERRY_OK` although its fence covered a write to a shard without a mirror.
+Within 0.7 s all 38 fences warned, and 14 of 59 unlocks did not, since another thread's flush had taken the warning.
+22ed304 fixes it; the rule is unchanged, and that job was then clean.
+
+The first version of the fault that cuts one node off from the view store healed after 2 s, because it took the job's
+going on for the expulsion, and then waited in vain (seed 27006). It now keeps the cut for as long as the model says,
+and the same seed is clean.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.

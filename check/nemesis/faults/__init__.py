@@ -53,6 +53,7 @@ ON_MACHINES = {
     partial.cut_one_of_two: 5,
     damage.damage_bytes: 4,
     half.fill_link: 1,
+    half.expel_by_cutting_off_store: 0.3,
     half.lose_large_packets: 2.5,
     half.expel_by_losing_large_packets: 0.7,
 }

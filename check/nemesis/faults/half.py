@@ -73,6 +73,19 @@ def expel_by_sticking_lane(n: Nemesis):
     outlast_expel(n, [node], _lane_stuck(n, "expel_by_sticking_lane", node))
 
 
+@contextmanager
+def _store_cut_off(n: Nemesis, kind: str, machine: int):
+    """The job carries on until the node counts as silent, so its rounds tell nothing before then."""
+    with cut_off(n, kind, "hamper", [machine], between([machine], ["store"])):
+        time.sleep(n.times.half_failure / SECOND + 2 * n.shape.expel)
+        yield
+
+
+def expel_by_cutting_off_store(n: Nemesis):
+    machine = shuffled_machines(n)[0]
+    outlast_expel(n, n.cluster.nodes_on(machine), _store_cut_off(n, "expel_by_cutting_off_store", machine))
+
+
 def fill_link(n: Nemesis):
     """The load offers far more than the link carries, for longer than FERRY_EXPEL. No rank may fail."""
     machine, mbit = shuffled_machines(n)[0], n.random.choice([30, 100])
