@@ -109,9 +109,12 @@ void Agent::on_events(const std::vector<Event>& events) {
   conductor_.on_events(events);
   const View& view = conductor_.view();
   post_view(file_.memory(), view);
-  if (!config_.supervised && view.is_live(name_.node, name_.incarnation) && !std::exchange(told_of_joining_, true))
+  if (!config_.supervised && view.is_live(name_.node, name_.incarnation) && !told_of_joining_) {
+    told_of_joining_ = true;
     lifeline_.write({{"store", config_.store}});
-  if (!conductor_.is_member() || std::exchange(shown_version_, view.version()) == view.version()) return;
+  }
+  if (!conductor_.is_member() || shown_version_ == view.version()) return;
+  shown_version_ = view.version();
   spdlog::debug("view {}: {} failures, {} shards at risk", view.version(), view.failures(),
                 file_.memory().header().shards_at_risk.get());
   transport_->on_view(view);

@@ -22,13 +22,17 @@ bool Vigil::has_job_ended(Instant now, bool ranks_have_gone) {
   if (now < probe_at_) return false;
   probe_at_ = now + kProbeTime;
   // node_done waits until the ranks' last writes have been delivered, perhaps to an agent that has ended.
-  if (ranks_have_gone && !view_.node(self_).done && !std::exchange(told_of_desertion_, true))
+  if (ranks_have_gone && !view_.node(self_).done && !told_of_desertion_) {
+    told_of_desertion_ = true;
     outbox_.propose({.kind = EventKind::deserted});
+  }
   return have_all_ended(reasons_to_stay());
 }
 
 bool Vigil::has_store_been_silent(Instant now) {
-  store_silence_ += std::min<Duration>(now - std::exchange(looked_at_, now), rules_.lease / 4);
+  // A long gap between two looks means that this agent was stopped, which says nothing about the store.
+  store_silence_ += std::min<Duration>(now - looked_at_, rules_.lease / 4);
+  looked_at_ = now;
   return store_silence_ >= 2 * std::max(rules_.lease, rules_.expel);
 }
 

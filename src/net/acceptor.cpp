@@ -51,7 +51,10 @@ void Acceptor::listen_to(Caller& caller) {
   const ssize_t count = recv(caller.socket.get(), reinterpret_cast<char*>(&caller.hello) + caller.received,
                              sizeof hello - caller.received, 0);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
-  if (count > 0 && (caller.received += count) < sizeof hello) return;
+  if (count > 0) {
+    caller.received += count;
+    if (caller.received < sizeof hello) return;
+  }
 
   Fd socket = std::move(caller.socket);
   poller_.remove(socket.get());
@@ -70,9 +73,10 @@ void Acceptor::tidy(Instant now) {
   if (callers_.empty()) return;
   callers_.remove_if([](const Caller& caller) { return !caller.socket; });
   const std::size_t most = most_callers();
-  for (; !callers_.empty() && (callers_.size() > most || now - callers_.front().since > kPatience);
-       callers_.pop_front())
+  while (!callers_.empty() && (callers_.size() > most || now - callers_.front().since > kPatience)) {
     poller_.close(callers_.front().socket);
+    callers_.pop_front();
+  }
 }
 
 }  // namespace ferry

@@ -11,7 +11,8 @@ Handshake::Step Handshake::advance(int socket, const Secret& secret) {
   const ssize_t count = recv(socket, answer_.data() + received_, wanted - received_, 0);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return Step::waiting;
   if (count <= 0) return Step::failed;
-  if ((received_ += count) < wanted) return Step::waiting;
+  received_ += count;
+  if (received_ < wanted) return Step::waiting;
   if (challenged_) return secret.verify(bytes_of(hello_), answer_) ? Step::done : Step::failed;
 
   challenged_ = true;

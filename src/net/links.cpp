@@ -17,8 +17,8 @@ constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call i
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
-// A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up in a
-// cut.
+// A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
+// while the path was cut.
 void keep_alive(const Fd& socket, int on) {
   const int seconds = 1;
   for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
@@ -111,7 +111,8 @@ void Links::adopt(Fd socket, const Hello& hello) {
 }
 
 void Links::drop(Connection& connection) {
-  if (std::exchange(connection.state, Connection::State::dropped) == Connection::State::dropped) return;
+  if (connection.state == Connection::State::dropped) return;
+  connection.state = Connection::State::dropped;
   poller_.close(connection.socket);
   backlog_ -= connection.queue.size();
   Peer& peer = peers_[connection.node];
@@ -129,7 +130,10 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
     peer.dialled->state = Connection::State::shaking_hands;
     peer.dialled->handshake = std::make_unique<Handshake>(
         Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
-    peer.dialled->socket ? keep_alive(peer.dialled->socket, true) : drop(*peer.dialled);
+    if (peer.dialled->socket)
+      keep_alive(peer.dialled->socket, true);
+    else
+      drop(*peer.dialled);
   }
   Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
@@ -144,7 +148,10 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   if (!at_once) connection->queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
   if (at_once) return transmit(*connection, payload, lender);
-  if (writable && !std::exchange(connection->listed, true)) unflushed_.push_back(connection);
+  if (writable && !connection->listed) {
+    connection->listed = true;
+    unflushed_.push_back(connection);
+  }
 }
 
 void Links::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
@@ -153,8 +160,9 @@ void Links::transmit(Connection& connection, Bytes tail, const NodeFile* lender)
   backlog_ += connection.queue.size();
   if (!alive) return drop(connection);
   const bool full = connection.queue.size() > 0;
-  if (std::exchange(connection.full, full) != full)
-    poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  if (connection.full == full) return;
+  connection.full = full;
+  poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
 std::uint64_t Links::bytes_moved(NodeId node) {
@@ -201,7 +209,10 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
   using State = Connection::State;
   if (connection.state == State::open && (events & EPOLLOUT) != 0) transmit(connection);
   if (connection.state == State::dropped || (events & ~EPOLLOUT) == 0) return;
-  connection.state == State::open ? receive(connection) : shake_hands(connection);
+  if (connection.state == State::open)
+    receive(connection);
+  else
+    shake_hands(connection);
 }
 
 void Links::shake_hands(Connection& connection) {

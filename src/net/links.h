@@ -3,7 +3,7 @@
 //
 // A lane's small replies may instead ride along with its own requests. So the end of either connection can lose
 // replies, and is reported as a reset; and when one that has carried replies ends, the one that they belong to is ended
-// too.
+// as well, so that the node which asked hears of the loss.
 #pragma once
 
 #include <memory>

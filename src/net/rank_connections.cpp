@@ -70,14 +70,18 @@ void RankConnections::send(const Message& reply, Bytes bytes) {
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
   const auto [header, payload] = framer_.frame(reply, bytes);
   connection.queue.append(bytes_of(header));
-  connection.full ? connection.queue.append(payload) : transmit(connection, payload);
+  if (connection.full)
+    connection.queue.append(payload);
+  else
+    transmit(connection, payload);
 }
 
 void RankConnections::transmit(Connection& connection, Bytes tail) {
   if (!connection.queue.flush(connection.socket.get(), tail)) return drop(connection);
   const bool full = connection.queue.size() > 0;
-  if (std::exchange(connection.full, full) != full)
-    poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  if (connection.full == full) return;
+  connection.full = full;
+  poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
 void RankConnections::drop(Connection& connection) {
@@ -86,8 +90,9 @@ void RankConnections::drop(Connection& connection) {
 }
 
 void RankConnections::tidy() {
-  if (std::exchange(untidy_, false))
-    std::erase_if(connections_, [](const auto& entry) { return !entry.second->socket; });
+  if (!untidy_) return;
+  untidy_ = false;
+  std::erase_if(connections_, [](const auto& entry) { return !entry.second->socket; });
 }
 
 }  // namespace ferry

@@ -53,8 +53,11 @@ bool SendQueue::send(int fd, Bytes tail, int flags) {
     const std::size_t from_queue = std::min<std::size_t>(taken, size_);
     tail = tail.subspan(taken - from_queue);
     size_ -= from_queue;
-    for (sent_ += from_queue; !chunks_.empty() && sent_ >= chunks_.front().size(); chunks_.pop_front())
+    sent_ += from_queue;
+    while (!chunks_.empty() && sent_ >= chunks_.front().size()) {
       sent_ -= chunks_.front().size();
+      chunks_.pop_front();
+    }
   }
   append(tail);
   return true;

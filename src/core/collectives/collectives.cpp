@@ -158,7 +158,10 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   }
   const Tree& tree = team.tree;
   if (team.withheld && tree.children.empty()) return release_all(id, team);
-  if (tree.local_ranks.empty()) return void(open_.erase(id));
+  if (tree.local_ranks.empty()) {
+    open_.erase(id);
+    return;
+  }
 
   // Any message may be lost, so whoever has waited for a while says again what it has, and asks around.
   const std::uint64_t round = team.finished + 1;

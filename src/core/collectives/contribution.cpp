@@ -23,7 +23,8 @@ std::vector<std::byte> add_sizes(Bytes a, Bytes b) {
   std::vector<std::byte> sum;
   std::uint64_t level = 0;
   for (const auto& [rank, change] : changes) {
-    const SizeStep step{level += change, rank};
+    level += change;
+    const SizeStep step{level, rank};
     if (change != 0) sum.insert(sum.end(), bytes_of(step).begin(), bytes_of(step).end());
   }
   return sum;
@@ -44,7 +45,10 @@ std::vector<DenseSize> densify(Bytes steps) {
 }
 
 void Contribution::add(const Contribution& other) {
-  if (tally.survivors == 0) return void(*this = other);
+  if (tally.survivors == 0) {
+    *this = other;
+    return;
+  }
   tally.survivors += other.tally.survivors;
   tally.flags |= other.tally.flags;
   tally.warning = std::max(tally.warning, other.tally.warning);
@@ -70,7 +74,8 @@ void Contribution::add(const Contribution& other) {
 
 std::vector<std::byte> Contribution::encode() const {
   std::vector<std::byte> bytes(sizeof tally + values.size());
-  std::ranges::copy(values, std::ranges::copy(bytes_of(tally), bytes.begin()).out);
+  std::ranges::copy(bytes_of(tally), bytes.begin());
+  std::ranges::copy(values, bytes.begin() + sizeof tally);
   return bytes;
 }
 

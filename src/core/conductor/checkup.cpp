@@ -6,7 +6,8 @@ void Checkup::poll(Instant now, Duration elapsed) {
   const NodeHeader& header = memory_.header();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane) {
     const std::uint32_t answer = header.inboxes[lane].answered_call;
-    const bool has_run = std::exchange(answered_[lane], answer) != answer || answer == header.roll_call;
+    const bool has_run = answer != answered_[lane] || answer == header.roll_call;
+    answered_[lane] = answer;
     absent_for_[lane] = has_run ? Duration{} : absent_for_[lane] + elapsed;
   }
   const bool needs_connections = view_.layout().nodes() > 1;

@@ -37,7 +37,10 @@ void Conductor::on_confirmed(Instant asked) {
   if (asked > outbox_.now()) return;  // No question of ours, and it would make this node a member for too long.
   confirmed_at_ = std::max(confirmed_at_, asked);
   // A restarted agent's first join was void: it did not know of its predecessors.
-  if (!joined_ && std::exchange(join_.epoch, view_.node(self_).joins) != join_.epoch) outbox_.propose(join_);
+  if (!joined_ && join_.epoch != view_.node(self_).joins) {
+    join_.epoch = view_.node(self_).joins;
+    outbox_.propose(join_);
+  }
   if (is_member()) memory_.header().member_until = confirmed_at_ + trusted_part(view_.rules().lease);
 }
 
@@ -99,7 +102,9 @@ void Conductor::poll(Instant now) {
 }
 
 void Conductor::watch_progress(Instant now) {
-  const Duration elapsed = std::min<Duration>(now - std::exchange(watched_at_, now), view_.rules().lease / 4);
+  // Ticks come sixteen times in a lease. A far longer gap means that this thread was stopped, which is nobody's fault.
+  const Duration elapsed = std::min<Duration>(now - watched_at_, view_.rules().lease / 4);
+  watched_at_ = now;
   for (const auto& [node, bytes] : collectives_.take_large_receivers()) paths_.on_large_message(node, bytes, now);
   paths_.poll(now, elapsed);
   checkup_.poll(now, elapsed);
@@ -163,9 +168,11 @@ void Conductor::publish_view() {
 
 // Called once the lanes have cut the failed nodes off, which is when ranks may learn of them.
 bool Conductor::settle_failures(Instant now) {
-  if (std::exchange(published_failures_, view_.failures()) != published_failures_)
+  if (published_failures_ != view_.failures()) {
+    published_failures_ = view_.failures();
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank)
       memory_.entry(Rank{rank}).failed_at = view_.failed_at(Rank{rank});
+  }
   std::erase_if(lingering_, [&](const auto& entry) { return now >= entry.second || view_.node(entry.first).gone; });
   return lingering_.empty();
 }

@@ -28,7 +28,8 @@ void Liveness::set_partners(const std::set<NodeId>& partners, Instant now, const
       if (!view_.is_live(node) || node == memory_.shape().node) continue;
       Peer& wanted = peer(node);
       wanted.partner |= nodes == &partners;
-      if (std::exchange(wanted.watched, true)) continue;
+      if (wanted.watched) continue;
+      wanted.watched = true;
       wanted.heard_at = wanted.connected_at = now;
       wanted.has_connected = false;
       wanted.repeat_at = now + overdue_after();

@@ -8,7 +8,8 @@ bool Strays::on_pong(NodeId from, bool lacks_store, bool store_is_up, Instant no
     return false;
   }
   Stray& stray = strays_.try_emplace(from, Stray{.heard_at = now}).first->second;
-  stray.lost_for += std::min<Duration>(now - std::exchange(stray.heard_at, now), view_.rules().lease);
+  stray.lost_for += std::min<Duration>(now - stray.heard_at, view_.rules().lease);
+  stray.heard_at = now;
   if (stray.lost_for < patience()) return false;
 
   // If most nodes have lost the store, then it is down, and healthy memory carries on.

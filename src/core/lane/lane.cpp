@@ -221,8 +221,12 @@ void Lane::submit(Op& op) {
   const auto work = context_.accept(op);
   if (!work) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
-  if (Holding* mine = holding(work->shard); mine && mine->primary)
-    work->action.verb == Verb::get ? mine->primary->drain_local_log() : mine->primary->close_local_log();
+  if (Holding* mine = holding(work->shard); mine && mine->primary) {
+    if (work->action.verb == Verb::get)
+      mine->primary->drain_local_log();
+    else
+      mine->primary->close_local_log();
+  }
   stream(work->shard).submit(*work);
 }
 
@@ -239,8 +243,8 @@ bool Lane::drain_loopback() {
 // A rank is reported as failed only when every write that it had handed over has been delivered, or never will be.
 void Lane::clear_exited_ranks() {
   const std::uint32_t exits = context_.memory.header().exits;
-  exits_seen_ =
-      exits;  // Even if it is no news: a local rank is marked before it is counted, and may be cleared in between.
+  // Even if it is no news: a rank is marked as exited before it is counted, and may be cleared in between.
+  exits_seen_ = exits;
   if (exits == exits_cleared_) return;
   for (std::uint32_t local_rank = 0; local_rank < exits_.size(); ++local_rank) {
     if (exits_[local_rank] == Exit::none && context_.memory.local_rank(local_rank).exited) {

@@ -102,7 +102,10 @@ void Stream::pump() {
     next.acked = acked_;
     Requests& sent = is_get ? gets_ : writes_;
     sent.splice(sent.end(), ready_, ready_.begin());
-    is_get ? transmit(next) : transmit_fresh(next);
+    if (is_get)
+      transmit(next);
+    else
+      transmit_fresh(next);
   }
 }
 
@@ -200,7 +203,9 @@ void Stream::on_alarm(Instant now) {
 
 NodeId Stream::take_silent_node() {
   const bool waiting = can_send() && !(writes_.empty() && gets_.empty());
-  return !std::exchange(heard_, !waiting) && waiting ? placement_.primary : kNoNode;
+  const bool silent = waiting && !heard_;
+  heard_ = !waiting;  // Silence counts only from a call at which the stream was already waiting.
+  return silent ? placement_.primary : kNoNode;
 }
 
 void Stream::add_backlog(std::uint64_t before, Backlog& backlog) const {

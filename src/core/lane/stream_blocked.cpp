@@ -43,7 +43,8 @@ bool Stream::unmerge(Requests& list, Requests::iterator sum) {
 // A get may be answered late, but never before the writes that it must see, so it goes to the end of the queue.
 void Stream::put_off(Requests& list, Requests::iterator request, std::int64_t reason) {
   const bool is_get = request->work.action.verb == Verb::get;
-  Requests& next = reason == kBlocked ? aside_ : is_get ? ready_ : returned_;
+  Requests& if_only_behind = is_get ? ready_ : returned_;
+  Requests& next = reason == kBlocked ? aside_ : if_only_behind;
   next.splice(next.end(), list, request);
   if (!is_get) put_off_until_ = numbered_;
   if (reason != kBlocked) return;

@@ -36,7 +36,8 @@ void Trials::on_round(const Survey& survey) {
   });
   for (auto& [node, trial] : open_) {
     const std::size_t ahead = backlogs[node].requests;
-    const bool answered = ahead < std::exchange(trial.ahead, ahead);
+    const bool answered = ahead < trial.ahead;
+    trial.ahead = ahead;
     if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
@@ -70,13 +71,16 @@ void Trials::on_echo(NodeId from, Bytes payload) {
   close(from);
 }
 
-// The probe goes first on the new connection, ahead of all that is sent again. But a dial may fail at once.
+// The probe goes first on the new connection, ahead of all that is sent again. But a dial may fail at once,
+// so it is sent from here only once in a round, or the lane would spin.
 void Trials::on_reset(NodeId node) {
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
   trial.lost = trial.was_reset = true;
-  if (std::exchange(trial.resent_in, context_.round) != context_.round) send_probe(node, trial);
+  if (trial.resent_in == context_.round) return;
+  trial.resent_in = context_.round;
+  send_probe(node, trial);
 }
 
 void Trials::open(NodeId node, std::size_t largest_request) {

@@ -84,7 +84,10 @@ int Cache::victim(const Set& set, const CacheKey& key) const {
     if (held == key) return -1;
     if (tag.version % 2 != 0) continue;
     const int worth = is_current_(held.segment, held.sealing) ? int(frequency(set, hash_of(held))) : -2;
-    if (worth < least) choice = way, least = worth;
+    if (worth < least) {
+      choice = way;
+      least = worth;
+    }
   }
   return choice;
 }

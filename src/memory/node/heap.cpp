@@ -69,7 +69,8 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& claimed) {
   const std::uint64_t prepaid = std::min(bytes, claimed.spare);
   claimed.spare -= prepaid;
   promised_ -= prepaid;
-  if ((unchecked_ += bytes) >= kCheckEvery) {
+  const std::uint64_t unchecked = unchecked_.fetch_add(bytes) + bytes;
+  if (unchecked >= kCheckEvery) {
     if (spare_memory() < kCheckEvery) return false;
     unchecked_ = 0;
   }

@@ -8,8 +8,9 @@ namespace ferry {
 NodeMemory::Regions::Regions(const NodeShape& shape) {
   std::uint64_t end = sizeof(NodeHeader);
   const auto next = [&](std::uint64_t bytes, std::uint64_t alignment) {
-    end = round_up(end, alignment);
-    return std::exchange(end, end + bytes);
+    const std::uint64_t start = round_up(end, alignment);
+    end = start + bytes;
+    return start;
   };
   ranks = next(shape.ranks * sizeof(RankEntry), 64);
   nodes = next(shape.nodes * sizeof(NodeEntry), 64);
@@ -58,9 +59,14 @@ Op* NodeMemory::reverse(Place newest) const {
   if (newest == Place{}) return nullptr;
   sanitizer::take_from_rank();
   Op* oldest = nullptr;
-  std::size_t budget = shape().local_ranks * shape().ops_per_rank;  // A damaged chain may be a cycle.
-  for (Op* op; budget-- > 0 && (op = checked_op(newest)) != nullptr; oldest = op)
-    newest = std::exchange(op->next, oldest ? place_of(oldest) : Place{});
+  const std::size_t most = shape().local_ranks * shape().ops_per_rank;  // A damaged chain may be a cycle.
+  for (std::size_t count = 0; count < most; ++count) {
+    Op* const op = checked_op(newest);
+    if (op == nullptr) break;
+    newest = op->next;
+    op->next = oldest ? place_of(oldest) : Place{};
+    oldest = op;
+  }
   return oldest;
 }
 

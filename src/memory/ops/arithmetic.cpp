@@ -118,7 +118,10 @@ std::int64_t apply_atomic(const Action& action, AtomicOperands operands, std::by
   if (action.verb == Verb::fetch_add) next += old;
   if (action.verb == Verb::compare_swap && old != (narrow ? std::int32_t(operands.expected) : operands.expected))
     return old;
-  narrow ? store<std::uint32_t>(base + action.offset, next) : store(base + action.offset, next);
+  if (narrow)
+    store<std::uint32_t>(base + action.offset, next);
+  else
+    store(base + action.offset, next);
   return old;
 }
 
