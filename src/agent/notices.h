@@ -9,12 +9,12 @@ namespace ferry {
 
 inline void publish_agent_info(const NodeMemory& memory, const std::string& job, const Secret& secret, Duration lease) {
   constexpr char kPurpose[] = "a fingerprint for observers";
-  AgentInfo& plate = memory.header().agent;
-  plate.job.set(job.c_str());
-  plate.fingerprint = load<std::uint64_t>(secret.sign(bytes_of(kPurpose)).data());
-  plate.lease = lease;
-  plate.heartbeat = plate.started = Clock::now();
-  plate.layout = NodeMemory::kLayout;
+  AgentInfo& agent = memory.header().agent;
+  agent.job.set(job.c_str());
+  agent.fingerprint = load<std::uint64_t>(secret.sign(bytes_of(kPurpose)).data());
+  agent.lease = lease;
+  agent.heartbeat = agent.started = Clock::now();
+  agent.layout = NodeMemory::kLayout;
 }
 
 // The rest of the view is there already, because ranks use it.

@@ -14,7 +14,7 @@ template <class Id>
 requires std::is_enum_v<Id>
 constexpr auto raw(Id id) { return static_cast<std::underlying_type_t<Id>>(id); }
 
-// A rank has two shards. Its mirrored memory moves between nodes; its unmirrored memory is unmirrored to its own.
+// A rank has two shards. Its mirrored memory moves between nodes; its unmirrored memory stays on its own node.
 enum class ShardId : std::uint32_t {};
 constexpr ShardId shard_of(Rank rank, bool unmirrored) { return ShardId{raw(rank) * 2 + unmirrored}; }
 constexpr Rank owner_of(ShardId shard) { return Rank{raw(shard) / 2}; }

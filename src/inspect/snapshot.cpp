@@ -16,7 +16,7 @@ void combine(Counts& into, const Counts& other, Combine apply) {
   apply(into.mirror_delay, other.mirror_delay);
 }
 
-// Threads that share a desk can set a counter back a little.
+// Threads that share a ThreadStats can set a counter back a little.
 void deduct(std::uint64_t& later, std::uint64_t earlier) { later -= std::min(later, earlier); }
 void deduct(Latencies& later, const Latencies& earlier) { later -= earlier; }
 

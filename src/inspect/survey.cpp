@@ -52,11 +52,11 @@ Survey survey(const Selection& selection) {
       continue;
     }
     const NodeMemory memory = mapping.memory();
-    const AgentInfo& plate = memory.header().agent;
-    Snapshot part{plate.job.get(), plate.fingerprint};
-    if (!selection.job.empty() && part.job != selection.job.substr(0, sizeof plate.job)) continue;
+    const AgentInfo& agent = memory.header().agent;
+    Snapshot part{agent.job.get(), agent.fingerprint};
+    if (!selection.job.empty() && part.job != selection.job.substr(0, sizeof agent.job)) continue;
     Snapshot& whole = jobs[{part.job, part.fingerprint}];
-    if (whole.nodes.empty() || plate.view_version.get() > whole.view.version) part.view = read_view(memory);
+    if (whole.nodes.empty() || agent.view_version.get() > whole.view.version) part.view = read_view(memory);
     (part.nodes[raw(memory.shape().node)] = read_node(memory, process.stopped)).host = host_name();
     whole.merge(std::move(part));
   }

@@ -56,9 +56,9 @@ void secure_limits(const Plan& plan) {
   const std::uint64_t lanes = plan.settings.lanes ? plan.settings.lanes : likely_lanes;
 
   // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
-  const std::uint64_t guests = lanes * (plan.all_nodes() - 1) * plan.ranks_per_node;
+  const std::uint64_t of_ranks = lanes * (plan.all_nodes() - 1) * plan.ranks_per_node;
   const std::uint64_t in_agent =
-      2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + (guests <= plan.settings.direct_gets ? guests : 0);
+      2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + (of_ranks <= plan.settings.direct_gets ? of_ranks : 0);
   require(std::max<std::uint64_t>(in_agent, 3 * plan.nodes) + kSlack, "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 

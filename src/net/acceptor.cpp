@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kPatience = 20s;
 
-// Strangers must not use up the descriptors. A member that is pushed out with them dials again.
+// Strangers must not use up the descriptors. An agent of the job that is pushed out with them dials again.
 std::size_t most_callers() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -58,9 +58,9 @@ void Acceptor::listen_to(Caller& caller) {
 
   Fd socket = std::move(caller.socket);
   poller_.remove(socket.get());
-  const bool member = count > 0 && hello.version == kProtocolVersion && hello.challenge == caller.challenge &&
+  const bool proved = count > 0 && hello.version == kProtocolVersion && hello.challenge == caller.challenge &&
                       secret_.verify(hello.signed_part(), hello.signature);
-  if (!member || hello.to != AgentName{self_, hello.from.channel, incarnation_}) return;
+  if (!proved || hello.to != AgentName{self_, hello.from.channel, incarnation_}) return;
   const Signature proof = secret_.sign(bytes_of(hello));
   if (send(socket.get(), &proof, sizeof proof, MSG_NOSIGNAL) == sizeof proof) deliver_(std::move(socket), hello);
 }

@@ -1,4 +1,4 @@
-// The agent's one port. It passes on connections of the job's members; all others cost a descriptor for a while.
+// The agent's one port. It passes on connections of the job's agents; all others cost a descriptor for a while.
 #pragma once
 
 #include <list>

@@ -9,10 +9,10 @@ constexpr Duration kPatience = 5s;
 
 }  // namespace
 
-void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank_connection, Deliver deliver) {
+void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, Deliver deliver) {
   Fd socket = dial_tcp(endpoint);
   if (!socket) return deliver({});
-  const Hello hello{.from = from, .to = to, .dial = ++dials_, .rank_connection = raw(rank_connection) + 1};
+  const Hello hello{.from = from, .to = to, .dial = ++dials_, .rank_connection = raw(rank) + 1};
   Call& call = calls_.emplace_back(Call{std::move(socket), Clock::now(), Handshake(hello), std::move(deliver)});
   call.handler = [this, &call](std::uint32_t) {
     const Handshake::Step step = call.handshake.advance(call.socket.get(), secret_);

@@ -1,4 +1,4 @@
-// Opens guest connections for this node's ranks, which do not have the job's secret.
+// Opens the connections on which this node's ranks send their own gets. Ranks do not have the job's secret.
 #pragma once
 
 #include <list>
@@ -15,7 +15,7 @@ class Dialler {
   using Deliver = std::function<void(Fd)>;
 
   Dialler(Poller& poller, const Secret& secret) : poller_(poller), secret_(secret) {}
-  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank_connection, Deliver deliver);
+  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, Deliver deliver);
   void tidy(Instant now);  // Not from a handler.
 
  private:

@@ -1,4 +1,4 @@
-// The job's secret. Whoever can sign a fresh challenge with it is a member of the job.
+// The job's secret. Whoever can sign a fresh challenge with it belongs to the job.
 #pragma once
 
 #include <array>

@@ -58,7 +58,7 @@ ferry_status end(ferry_segment segment) {
   return patiently([&] { return ferry_accumulate_end(segment); });
 }
 
-TEST(PlacementState, KeepsAHotBlockOffItsHome) {
+TEST(Phase, KeepsAHotBlockOffItsHome) {
   Job job(ring(4, 1));
   const ferry_segment segment = job.allocate(kPart);
   const uint64_t before = job.counter(0, &ferry_counters::bytes_received);
@@ -72,7 +72,7 @@ TEST(PlacementState, KeepsAHotBlockOffItsHome) {
 }
 
 // Finding a slot for a hot block waits for the node's own mirror. Each block of the call used to wait anew.
-TEST(PlacementState, AnAccumulateIntoManyHotBlocksTimesOutOnce) {
+TEST(Phase, AnAccumulateIntoManyHotBlocksTimesOutOnce) {
   Job job(without_failover());
   const ferry_address sums = {job.allocate(8 * kPart), 0, 0};
   job.on_all([=] { begin(sums.segment); });
@@ -95,7 +95,7 @@ TEST(PlacementState, AnAccumulateIntoManyHotBlocksTimesOutOnce) {
 }
 
 // Its first block is cold and was accepted, so the rest must follow.
-TEST(PlacementState, AnAccumulateThatTimesOutAtAHotBlockIsStillAppliedWhole) {
+TEST(Phase, AnAccumulateThatTimesOutAtAHotBlockIsStillAppliedWhole) {
   Job job(without_failover());
   const ferry_address cold = {job.allocate(8 * kPart), 0, 0}, hot = {cold.segment, 0, kPart / 2};
   job.on_all([=] { begin(cold.segment); });
@@ -116,7 +116,7 @@ TEST(PlacementState, AnAccumulateThatTimesOutAtAHotBlockIsStillAppliedWhole) {
   });
 }
 
-TEST(PlacementState, AFlushOfTheTargetWaitsForTheMirrorOfItsPartialSum) {
+TEST(Phase, AFlushOfTheTargetWaitsForTheMirrorOfItsPartialSum) {
   Job job(without_failover());
   const ferry_segment segment = job.allocate(kPart);
   job.on_all([=] { begin(segment); });
@@ -137,7 +137,7 @@ TEST(PlacementState, AFlushOfTheTargetWaitsForTheMirrorOfItsPartialSum) {
   });
 }
 
-TEST(PlacementState, CountsThePartialSumsOfADeadNode) {
+TEST(Phase, CountsThePartialSumsOfADeadNode) {
   Job job(ring(4, 2));
   const ferry_segment segment = job.allocate(kPart);
   job.on_all([=] { begin(segment), contribute(segment, 0); });
@@ -149,7 +149,7 @@ TEST(PlacementState, CountsThePartialSumsOfADeadNode) {
   });
 }
 
-TEST(PlacementState, LostPartialSumsSpoilTheWholeSegment) {
+TEST(Phase, LostPartialSumsSpoilTheWholeSegment) {
   Job job(ring(5, 1));
   const ferry_segment segment = job.allocate(kPart), other = job.allocate(8);
   job.on_all([=] { begin(segment), contribute(segment, 0); });
@@ -165,7 +165,7 @@ TEST(PlacementState, LostPartialSumsSpoilTheWholeSegment) {
   });
 }
 
-TEST(PlacementState, HalcyonVerifiesThroughACrash) {
+TEST(Phase, HalcyonVerifiesThroughACrash) {
   Cluster job(ring(5, 2),
               {BINARY_DIRECTORY "/halcyon", "--mib-per-rank=4", "--tasks=3400", "--compute-us=1000", "--iterations=4"});
   await("an iteration", [&] { return job.has_ended() || job.output().find("iteration 2") != std::string::npos; });
@@ -203,7 +203,7 @@ TEST_P(HalfwayThroughTheCommit, ACrashAddsNothingTwice) {
 }
 
 // Each fault comes a little later into its fold than the one before, over the time that an undisturbed fold takes.
-TEST(PlacementState, SurvivesCrashesAndPausesAllThroughTheFold) {
+TEST(Phase, SurvivesCrashesAndPausesAllThroughTheFold) {
   Job job(ring(5, 3));
   const ferry_segment segment = job.allocate(kPart);
   std::chrono::steady_clock::duration length{};

@@ -110,9 +110,9 @@ void Conductor::watch_progress(Instant now) {
   checkup_.poll(now, elapsed);
   if (paths_.take_new_trials()) checkup_.call_roll(now);
 
-  AgentInfo& plate = memory_.header().agent;
-  plate.stuck_lane = checkup_.slowest_lane();
-  plate.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
+  AgentInfo& agent = memory_.header().agent;
+  agent.stuck_lane = checkup_.slowest_lane();
+  agent.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
 }
 
 std::uint64_t Conductor::lanes_version() const {

@@ -50,7 +50,7 @@ class Stream {
   void add_backlog(std::uint64_t before, Backlog& backlog) const;
 
  private:
-  // One request on the wire, and the ops that ride on it: accumulates merged into it, or gets of the same range.
+  // One request on the wire, and the ops that share it: accumulates merged into it, or gets of the same range.
   struct Request {
     Work work;
     std::vector<Work> merged;
@@ -59,7 +59,7 @@ class Stream {
     std::uint64_t round = 0;     // LaneContext::round when it was first sent.
     std::uint64_t acked = 0;     // As of when it got its `sequence`.
     bool was_blocked = false;
-    Payload unmerged;  // The leader's own terms, once it has riders. Kept only where a write can be put off.
+    Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
     ferry_status warning = FERRY_OK;
     Loan loan;
 

@@ -106,7 +106,7 @@ Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory(), p
 Place Heap::allocate_metadata(std::uint64_t bytes) {
   const Place place = take(round_up(bytes, kPageBytes));
   if (place != Place{}) return place;
-  // Without a ulimit, the heap is far larger than all that segments and books can take.
+  // Without a ulimit, the heap is far larger than all that segments and metadata can take.
   std::fprintf(stderr, "ferry: node %u: no room is left for the agent's own tables%s\n", raw(memory_.shape().node),
                limits_in_force().c_str());
   std::_Exit(1);

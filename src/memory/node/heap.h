@@ -1,4 +1,4 @@
-// The agent's allocator for segments, mirrors and gates. Thread-safe; its books are private to the agent.
+// The agent's allocator for segments, mirrors and gates. Thread-safe; only the agent knows what is free.
 #pragma once
 
 #include <map>

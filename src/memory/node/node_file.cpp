@@ -62,9 +62,9 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   shape.heap_bytes = std::min(2 * wanted + 4 * GiB, room - before_heap);  // With room for gaps, if it can be had.
 
   // Gates, tables and receive pools share the heap with the segments.
-  const std::uint64_t books = 4 * MiB + local_ranks * MiB + shape.receiving_bytes();
-  if (books >= shape.heap_bytes) throw too_small(tightest);
-  const std::uint64_t limit = std::min(wanted, shape.heap_bytes - books);
+  const std::uint64_t metadata = 4 * MiB + local_ranks * MiB + shape.receiving_bytes();
+  if (metadata >= shape.heap_bytes) throw too_small(tightest);
+  const std::uint64_t limit = std::min(wanted, shape.heap_bytes - metadata);
   if (shape.heap_bytes < 2 * wanted) shape.cramped_by = tightest;
   return {shape, limit};
 }

@@ -1,7 +1,7 @@
 // Everything that the processes of one node share: one sparse file, of which each maps the parts that it uses.
 //
-//   header | tables by rank and by node | local ranks | logbooks | ops | bounce buffers | registered buffers | cache |
-//   heap
+//   header | tables by rank and by node | local ranks | their statistics | ops | bounce buffers |
+//   registered buffers | cache | heap
 //
 // Tables exist once per node. All of it starts as zeros, which is a valid state of every structure here.
 #pragma once
@@ -105,7 +105,7 @@ struct NodeHeader {
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
   std::atomic<bool> unprotected;         // Some RankEntry says so.
-  std::atomic<std::uint32_t> exits;      // LocalRanks that have `exited` set.
+  std::atomic<std::uint32_t> exits;      // Local ranks that have `exited` set.
   std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
   std::atomic<Instant> member_until;     // Until then, no collective will complete without this node.
   std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.

@@ -10,7 +10,7 @@ namespace ferry {
 // Gives the memory back. The range reads as zeros afterwards.
 void discard_pages(std::byte* start, std::size_t bytes);
 
-// What this process could still take without waking the OOM killer, by the machine's and its control group's books.
+// What this process could still take without waking the OOM killer, as the machine and its control group count.
 std::uint64_t spare_memory();
 std::uint64_t installed_memory();
 

@@ -43,25 +43,25 @@ bool Window::keep_slowly(std::uint64_t offset, std::uint64_t bytes) {
 
 bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
   if (!is_in_file(offset, bytes)) return false;
-  const Loan loan{chunks_of(offset, bytes), slot_of(segment), owner};
+  const Borrowed part{chunks_of(offset, bytes), slot_of(segment), owner};
   const std::lock_guard lock(mutex_);
-  std::set<Loan>& borrowed = loans_[loan.slot];
-  if (!borrowed.contains(loan) && !acquire(loan.chunks)) {
+  std::set<Borrowed>& borrowed = borrowed_[part.slot];
+  if (!borrowed.contains(part) && !acquire(part.chunks)) {
     warn_once();
     return false;
   }
-  borrowed.insert(loan);
-  recent_entry(loan).store(loan.word(), std::memory_order_release);
+  borrowed.insert(part);
+  recent_entry(part).store(part.word(), std::memory_order_release);
   return true;
 }
 
 void Window::give_back(SegmentId segment) {
   const std::lock_guard lock(mutex_);
-  const auto borrowed = loans_.extract(slot_of(segment));
+  const auto borrowed = borrowed_.extract(slot_of(segment));
   if (!borrowed) return;
-  for (const Loan& loan : borrowed.mapped()) {
-    if (recent_entry(loan) == loan.word()) recent_entry(loan) = 0;
-    for (std::uint64_t chunk = loan.chunks.first; chunk < loan.chunks.end; ++chunk)
+  for (const Borrowed& part : borrowed.mapped()) {
+    if (recent_entry(part) == part.word()) recent_entry(part) = 0;
+    for (std::uint64_t chunk = part.chunks.first; chunk < part.chunks.end; ++chunk)
       if (--users_.at(chunk) == 0) idle_.push_back(chunk);
   }
   unmap_idle(kIdleChunks);

@@ -26,7 +26,7 @@ class Window {
 
   // Both fail if the bytes are not all in the file, or cannot be mapped, and then why_mapping_failed explains.
   // `keep` maps them for good. `borrow` maps them until `give_back` is called for the segment; they are
-  // the part of `owner`, which only serves to find the loan again quickly.
+  // the part of `owner`, which only serves to find them again quickly.
   [[nodiscard]] bool keep(std::uint64_t offset, std::uint64_t bytes) {
     if (!is_in_file(offset, bytes)) return false;
     if (bytes == 0) return true;
@@ -34,8 +34,8 @@ class Window {
     return (bytes <= kHugePageBytes && has_both_ends) || keep_slowly(offset, bytes);
   }
   [[nodiscard]] bool borrow(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
-    const Loan loan{chunks_of(offset, bytes), slot_of(segment), owner};
-    return recent_entry(loan).load(std::memory_order_acquire) == loan.word() ||
+    const Borrowed part{chunks_of(offset, bytes), slot_of(segment), owner};
+    return recent_entry(part).load(std::memory_order_acquire) == part.word() ||
            borrow_slowly(offset, bytes, segment, owner);
   }
   // No thread may be using the segment's memory any more.
@@ -44,17 +44,17 @@ class Window {
  private:
   // A program that makes and frees small arrays uses the same few chunks again and again.
   static constexpr std::size_t kIdleChunks = 8;
-  static constexpr std::size_t kRecentLoans = 8192;
+  static constexpr std::size_t kRecentParts = 8192;
 
   struct Chunks {
     std::uint64_t first, end;
     auto operator<=>(const Chunks&) const = default;
   };
-  struct Loan {
+  struct Borrowed {
     Chunks chunks;
     std::uint32_t slot;
     Rank owner;
-    auto operator<=>(const Loan&) const = default;
+    auto operator<=>(const Borrowed&) const = default;
     // Different for other chunks or another slot, since a file has fewer than 2^25 chunks.
     std::uint64_t word() const { return (chunks.first << 25 | chunks.end) * kSegmentSlots + slot; }
   };
@@ -69,8 +69,8 @@ class Window {
     return (kept_[chunk / 64].load(std::memory_order_acquire) >> chunk % 64 & 1) != 0;
   }
   // The index does not depend on the chunks, so the processor can fetch the entry while it still waits for those.
-  std::atomic<std::uint64_t>& recent_entry(const Loan& loan) {
-    return recent_[(loan.slot * 129 + raw(loan.owner)) % kRecentLoans];
+  std::atomic<std::uint64_t>& recent_entry(const Borrowed& part) {
+    return recent_[(part.slot * 129 + raw(part.owner)) % kRecentParts];
   }
 
   [[gnu::cold]] bool keep_slowly(std::uint64_t offset, std::uint64_t bytes);
@@ -84,11 +84,11 @@ class Window {
   AddressRange range_;
   // These two change only under the mutex. Invariant: the chunks that they name are mapped.
   std::vector<std::atomic<std::uint64_t>> kept_;                   // A bit for each chunk.
-  std::array<std::atomic<std::uint64_t>, kRecentLoans> recent_{};  // A cache of `loans_`, as words.
+  std::array<std::atomic<std::uint64_t>, kRecentParts> recent_{};  // A cache of `borrowed_`, as words.
   std::mutex mutex_;
-  std::map<std::uint32_t, std::set<Loan>> loans_;  // By the segment's slot.
-  std::map<std::uint64_t, std::uint32_t> users_;   // Of each mapped chunk. A call of `keep` is a user for ever.
-  std::deque<std::uint64_t> idle_;                 // The mapped chunks without users, oldest first.
+  std::map<std::uint32_t, std::set<Borrowed>> borrowed_;  // By the segment's slot.
+  std::map<std::uint64_t, std::uint32_t> users_;          // Of each mapped chunk. A call of `keep` is a user for ever.
+  std::deque<std::uint64_t> idle_;                        // The mapped chunks without users, oldest first.
 };
 
 }  // namespace ferry

@@ -1,4 +1,5 @@
-// The shared-memory face of one copy of a shard: its locks, its segments, and whether ranks may use it directly.
+// The shared-memory face of one copy of a shard: its locks, its segments, and whether ranks may use it without the
+// agent.
 //
 // A rank may stall while it holds stripes. The lane then bars the gate, so that it alone uses the copy and needs no
 // locks, until every stripe is free again. A copy that is replaced gets a new gate and new memory. Its old gate, and
@@ -12,7 +13,7 @@
 
 namespace ferry {
 
-// Who holds a stripe: nobody, the lane, or the rank in a local rank of this node.
+// Who holds a stripe: nobody, the lane, or a rank of this node.
 enum class Holder : std::uint32_t { nobody = 0, lane = UINT32_MAX };
 constexpr Holder holder_in(std::uint32_t local_rank) { return Holder{local_rank + 1}; }
 

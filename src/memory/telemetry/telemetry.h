@@ -88,13 +88,13 @@ struct alignas(64) ThreadStats {
   Touch touches[kTouches];  // A ring.
 };
 
-// One for each local rank. A desk costs memory only once a thread has used it.
 // A rank's part in the segments of one kind.
 struct Exposure {
   std::atomic<std::uint64_t> bytes;
   std::atomic<bool> ever;  // It has taken part in one, if only with no bytes.
 };
 
+// One for each local rank. A ThreadStats costs memory only once a thread has used it.
 struct RankStats {
   static constexpr std::uint32_t kThreads = 64;  // Further threads share the last, and may lose each other's counts.
 
