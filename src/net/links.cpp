@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include "base/check.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
@@ -114,9 +115,12 @@ void Links::drop(Connection& connection) {
   if (connection.state == Connection::State::dropped) return;
   connection.state = Connection::State::dropped;
   poller_.close(connection.socket);
+  FERRY_CHECK(backlog_ >= connection.queue.size());
   backlog_ -= connection.queue.size();
   Peer& peer = peers_[connection.node];
-  dropped_.push_back(std::move(connection.dialled ? peer.dialled : peer.accepted));
+  std::unique_ptr<Connection>& owner = connection.dialled ? peer.dialled : peer.accepted;
+  FERRY_CHECK(owner.get() == &connection);  // A connection is replaced only after it has been dropped.
+  dropped_.push_back(std::move(owner));
 }
 
 // ---- Sending ----

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "wire/frame.h"
 
 namespace ferry {
@@ -59,6 +60,7 @@ MutableBytes Decoder::window(Sink& sink) {
 
 bool Decoder::filled(std::size_t bytes, Sink& sink) {
   payload_bytes_ += bytes;
+  FERRY_CHECK(payload_bytes_ <= message_.payload_bytes);  // The caller has kept within the window.
   if (payload_bytes_ < message_.payload_bytes) return true;
   header_bytes_ = 0;
   if (!lands_in_place_) return deliver(std::exchange(payload_, {}), sink);

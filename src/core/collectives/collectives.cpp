@@ -1,5 +1,7 @@
 #include "core/collectives/collectives.h"
 
+#include "base/check.h"
+
 namespace ferry {
 namespace {
 
@@ -240,6 +242,7 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
 }
 
 void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId source) {
+  FERRY_CHECK(!team.withheld);  // Otherwise the ranks of the last round would be given the outcome of this one.
   team.outcome = std::move(outcome);
   ++team.finished;
   team.waiters.clear();

@@ -22,6 +22,7 @@ Lane::~Lane() {
 
 void Lane::on_view(std::shared_ptr<const View> view) {
   const bool first_view = !context_.view;
+  FERRY_CHECK(first_view || view->version() >= context_.view->version());  // Leases count on a lane never going back.
   context_.view = std::move(view);
   const std::uint32_t lanes = context_.view->rules().lanes;
   for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)

@@ -22,6 +22,7 @@ std::optional<Work> LaneContext::accept(Op& op) {
 
 Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload) {
   FERRY_CHECK(to != self);
+  FERRY_CHECK(!message.handling().is_reply);  // Nothing acknowledges a reply, so its loan could never be repaid.
   if (payload.page() == nullptr || payload.bytes().size() < limits.lend_from) {
     outbox.send(to, message, payload.bytes());
     return {};
@@ -31,6 +32,7 @@ Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload
 }
 
 void LaneContext::finish(const Work& work, Result result) {
+  FERRY_CHECK(unfinished_ > 0 && (work.action.verb == Verb::get || has_unfinished_writes(work.local_rank)));
   --unfinished_;
   unfinished_writes_[work.local_rank] -= work.action.verb != Verb::get;
   if (work.op->finish(result)) outbox.wake(*work.op);

@@ -138,6 +138,7 @@ Message Stream::message_for(const Request& request) const {
 
 // Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
 void Stream::transmit_fresh(Request& write) {
+  FERRY_CHECK(write.sequence == numbered_ && can_send());
   write.round = context_.round;
   Message message = message_for(write);
   message.payload_checksum = write.work.checksum;
@@ -229,6 +230,7 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
       placement_.mirror == kNoNode && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   while (acked_ < durable.sequence) {
     ++acked_;
+    FERRY_CHECK(!writes_.empty() && writes_.front().sequence == acked_);
     Result result;
     for (; results.size() >= sizeof(SavedResult); results = results.subspan(sizeof(SavedResult))) {
       const auto saved = load<SavedResult>(results.data());
@@ -244,6 +246,7 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
     else
       finish(writes_, writes_.begin(), result);
   }
+  FERRY_CHECK(writes_.size() == numbered_ - acked_ && (in_flight_ == 0) == writes_.empty());
   backoff_.reset();
   release_held();
   pump();

@@ -1,6 +1,7 @@
 // The part of Stream that deals with requests which a primary has put off.
 #include <utility>
 
+#include "base/check.h"
 #include "core/lane/stream.h"
 
 namespace ferry {
@@ -42,6 +43,7 @@ bool Stream::unmerge(Requests& list, Requests::iterator sum) {
 
 // A get may be answered late, but never before the writes that it must see, so it goes to the end of the queue.
 void Stream::put_off(Requests& list, Requests::iterator request, std::int64_t reason) {
+  FERRY_CHECK(is_put_off(reason));
   const bool is_get = request->work.action.verb == Verb::get;
   Requests& if_only_behind = is_get ? ready_ : returned_;
   Requests& next = reason == kBlocked ? aside_ : if_only_behind;

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "base/check.h"
 #include "memory/pages/pages.h"
 #include "memory/pages/process_limits.h"
 
@@ -97,6 +98,7 @@ bool Heap::claim(std::uint64_t bytes, Room& claimed) {
 void Heap::give_back(Room& claimed) {
   const std::lock_guard lock(mutex_);
   allowance_ += claimed.allowance;
+  FERRY_CHECK(promised_ >= claimed.spare);
   promised_ -= claimed.spare;
   claimed = {};
 }

@@ -1,5 +1,6 @@
 #include "memory/node/receive_pool.h"
 
+#include "base/check.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {
@@ -21,6 +22,7 @@ std::optional<ReceivePool::Buffer> ReceivePool::take(std::size_t bytes) {
     page.reserved = true;
     (void)reserve_pages(memory_.at(page.start), kHugePageBytes);
   }
+  FERRY_CHECK(!page.forfeited && !page.free.empty());  // The network may still read any buffer of a forfeited page.
   const Buffer buffer{page.free.back(), &page};
   page.free.pop_back();
   ++page.in_use;
@@ -29,6 +31,7 @@ std::optional<ReceivePool::Buffer> ReceivePool::take(std::size_t bytes) {
 
 void ReceivePool::give_back(Buffer buffer) {
   Page& page = *buffer.page;
+  FERRY_CHECK(page.in_use > 0);
   page.free.push_back(buffer.start);
   --page.in_use;
   if (!page.forfeited || page.in_use > 0) return;
