@@ -214,6 +214,11 @@ ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, siz
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
                                      const void* scale, ferry_request* request);
 
+/* A put of one repeated element. Only the element travels, to the target and to its mirror, so this is the quick way to
+ * clear an array. value points to one element, and NULL means zero. bytes is a whole number of elements. It is ordered,
+ * flushed, refused and reported like any other put. */
+ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request);
+
 /* FERRY_INT32 or FERRY_INT64, aligned. The old value is handed out only once the update is mirrored; old may be NULL.
  * After a blocking call returns FERRY_ERR_TIMEOUT, only waiting for or testing ferry_resume's request stores *old. */
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request);

@@ -17,10 +17,12 @@
 
 namespace apps::patient {
 
+inline bool accepts_inexact_sums = false;  // For a program that lets exact sums leave their range on purpose.
+
 // Passes success, warns once that the mirror is gone, and throws anything else.
 inline void require(ferry_status status) {
   static std::atomic_flag warned;
-  if (status == FERRY_OK) return;
+  if (status == FERRY_OK || (status == FERRY_ERR_INEXACT && accepts_inexact_sums)) return;
   if (status != FERRY_ERR_UNPROTECTED)
     throw std::runtime_error(fmt::format("{}: {}", ferry_status_name(status), ferry_last_error()));
   if (!warned.test_and_set()) fmt::print(stderr, "rank {}: warning: {}\n", ferry_rank(), ferry_last_error());
@@ -60,6 +62,10 @@ inline void fence() { require(repeat(ferry_fence)); }
 // Puts and accumulates return when their buffer is free. The next fence or collective completes them.
 inline void put(ferry_address to, std::span<const double> from) {
   issue([&] { return ferry_put(to, from.data(), from.size_bytes(), nullptr); });
+}
+
+inline void clear(ferry_address to, std::size_t bytes) {
+  issue([&] { return ferry_fill(to, bytes, FERRY_DOUBLE, nullptr, nullptr); });
 }
 
 inline void accumulate(ferry_address to, std::span<const double> from) {

@@ -13,7 +13,9 @@ Arrays::Arrays(const Options& options)
     : blocks_per_rank_(std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes)),
       input_(patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror})),
       output_(patient::alloc(blocks_per_rank_ * kBlockBytes,
-                             {.unmirrored = options.no_mirror, .sums = FERRY_SUMS_EXACT, .quantum = kQuantum})),
+                             {.unmirrored = options.no_mirror,
+                              .sums = FERRY_SUMS_EXACT,
+                              .quantum = options.full_precision ? kFineQuantum : kQuantum})),
       words_(patient::alloc(2 * sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
       scratch_(patient::buffer(kBlockLength)),
       in_phases_(options.hot != Hot::none) {}
@@ -58,11 +60,15 @@ void Arrays::end_sums() {
   if (in_phases_) patient::collective([&] { return ferry_accumulate_end(output_); });
 }
 
+// A part is cleared by its own rank. Those of failed ranks are dealt out among the survivors.
 void Arrays::clear_output() {
-  std::ranges::fill(scratch_, 0);
+  const auto clear_part_of = [&](int rank) { patient::clear({output_, rank, 0}, blocks_per_rank_ * kBlockBytes); };
   do {
-    for_my_blocks([&](Block block) { patient::put(output(block), scratch_); });
-    if (is_leader()) patient::put(next_task(), scratch_.first(1));
+    clear_part_of(ferry_rank());
+    const Survivors survivors;
+    for (int rank : survivors.failed())
+      if (holders_.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank()) clear_part_of(rank);
+    if (is_leader()) patient::clear(next_task(), sizeof(std::int64_t));
   } while (!patient::barrier());
 }
 

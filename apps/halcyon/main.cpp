@@ -52,11 +52,13 @@ void print_once(const Arrays& arrays, const std::string& line) {
 bool run(Options options) {
   if (options.tasks == 0)
     options.tasks = 2048 * std::max(ferry_size(), 256) * std::ceil(std::max(options.seconds, 1.0));
+  patient::accepts_inexact_sums = options.full_precision;
   trace(options, "allocate");
   Meter meter;
   Arrays arrays(options);
   Worker worker(options, arrays, meter);
-  const Problem::Shape shape{options.seed, arrays.blocks(), options.tasks, options.gets_per_task, options.zipf};
+  const Problem::Shape shape{options.seed,          arrays.blocks(), options.tasks,
+                             options.gets_per_task, options.zipf,    options.full_precision};
 
   say("{} ranks fill {} blocks of 64 KiB, {}", Survivors().count(), arrays.blocks(),
       options.no_mirror ? "unmirrored" : "mirrored");
@@ -65,11 +67,14 @@ bool run(Options options) {
   if (!options.no_cache) arrays.seal_input();
 
   int iteration = 0, redone = 0;
-  apps::Duration folding{};
+  apps::Duration folding{}, clearing{}, iterating{};
   std::int64_t wrong = 0, tasks_done = 0;
   for (; iteration < options.iterations && wrong == 0; ++iteration) {
     Problem problem(shape, iteration);
-    if (iteration > 0) arrays.clear_output();
+    // The first iteration has fresh zeros, but clears them all the same, so that it is timed like any other.
+    const auto iteration_start = apps::Clock::now();
+    arrays.clear_output();
+    clearing += apps::Clock::now() - iteration_start;
     say("iteration {} of {}: {}{} tasks", iteration + 1, options.iterations, options.seconds > 0 ? "up to " : "",
         options.tasks);
 
@@ -97,6 +102,7 @@ bool run(Options options) {
       arrays.clear_output();
     }
     meter.stop();
+    iterating += apps::Clock::now() - iteration_start;
 
     trace(options, "check");
     if (options.seconds == 0) done = options.tasks;
@@ -108,8 +114,10 @@ bool run(Options options) {
   // Work that had to be redone takes time, and is not counted.
   trace(options, "end");
   const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);
-  print_once(arrays, fmt::format("{} fold_ms={:.0f} redone={} verified={}", meter.summarise(operations),
-                                 1e3 * apps::in_seconds(folding), redone, wrong == 0 ? "yes" : "no"));
+  print_once(arrays, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
+                                 meter.summarise(operations), apps::in_seconds(iterating) / iteration,
+                                 1e3 * apps::in_seconds(clearing) / iteration, 1e3 * apps::in_seconds(folding), redone,
+                                 wrong == 0 ? "yes" : "no"));
   return wrong == 0;
 }
 

@@ -35,6 +35,9 @@ Options parse_options(int argc, char** argv) {
       ->default_str("phase");
   app.add_flag("--no-mirror", options.no_mirror, "Keep one copy of everything, so that a crash ends the job");
   app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
+  app.add_flag(
+      "--full-precision", options.full_precision,
+      "Make contributions fill all 53 bits, so that they cannot be packed; the check then allows for rounding");
   app.add_flag("--trace", options.trace, "Have every node print its counters at the start of each phase");
   apps::parse_or_exit(app, argc, argv);
   return options;

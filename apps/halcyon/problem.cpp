@@ -1,6 +1,8 @@
 #include "halcyon/problem.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 // Loops over a block are also compiled for AVX2, and chosen at load time, which is too early for ThreadSanitizer.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
@@ -17,6 +19,8 @@ using apps::hash;
 
 enum Purpose : std::uint64_t { kValues, kElements, kInputs, kOutputs, kSlots, kPhase, kFirstIteration };
 
+constexpr double kIrrational = std::numbers::pi / 4;
+
 std::uint64_t key(std::uint64_t parent, std::uint64_t purpose) { return hash(hash(0, parent), purpose); }
 std::uint64_t number(auto id) { return static_cast<std::uint64_t>(id); }
 
@@ -31,6 +35,18 @@ WIDE_VECTORS void add_product(double* __restrict sum, const double* a, const dou
 WIDE_VECTORS std::size_t count_off_quadratic(const double* values, const double* x, double a, double b, double c) {
   std::size_t wrong = 0;
   for (std::size_t i = 0; i < kBlockLength; ++i) wrong += values[i] != (a * x[i] + b) * x[i] + c;
+  return wrong;
+}
+
+WIDE_VECTORS void fill_all_bits(double* values) {
+  for (std::size_t i = 0; i < kBlockLength; ++i) values[i] *= kIrrational;
+}
+
+WIDE_VECTORS std::size_t count_far_off(const double* values, const double* x, double a, double b, double c,
+                                       double tolerance) {
+  std::size_t wrong = 0;
+  for (std::size_t i = 0; i < kBlockLength; ++i)
+    wrong += !(std::abs(values[i] - kIrrational * ((a * x[i] + b) * x[i] + c)) <= tolerance);
   return wrong;
 }
 
@@ -93,15 +109,18 @@ std::span<const double> Problem::compute(Task task, std::span<double> operands) 
   else
     multiply(block(0), block(1), signature);
   for (int pair = 2 - odd; pair < shape_.gets_per_task; pair += 2) add_product(block(0), block(pair), block(pair + 1));
+  if (shape_.full_precision) fill_all_bits(block(0));
   return operands.first(kBlockLength);
 }
 
 std::size_t Problem::count_wrong(Block block, std::span<const double> values) const {
   const std::uint64_t popularity = output_by_popularity_.inverse(number(block));
   double a = 0, b = 0, c = 0;  // Of a·x² + b·x + c.
+  double terms = 0;
   for (std::uint64_t slot = first_slot(popularity), end = first_slot(popularity + 1); slot < end; ++slot) {
     const Task task{slot_of_task_.inverse(slot)};
     if (number(task) >= tasks_done_) continue;
+    ++terms;
     c += signature_of(task);
     for (int operand = shape_.gets_per_task - 1; operand >= 0; operand -= 2) {
       const Line p = line_of(input_of(task, operand));
@@ -111,7 +130,11 @@ std::size_t Problem::count_wrong(Block block, std::span<const double> values) co
       c += p.u * q.u;
     }
   }
-  return count_off_quadratic(values.data(), x_.data(), a, b, c);
+  if (!shape_.full_precision) return count_off_quadratic(values.data(), x_.data(), a, b, c);
+  // Each term is rounded three times, by at most half a unit in the last place of the largest possible sum. With a
+  // million terms that allows 2^20, and a term that is lost or doubled is about 2^28.
+  const double largest_sum = terms * shape_.gets_per_task * 0x1p30;
+  return count_far_off(values.data(), x_.data(), a, b, c, 4 * terms * largest_sum * 0x1p-53);
 }
 
 }  // namespace halcyon

@@ -19,6 +19,9 @@ namespace halcyon {
 inline constexpr std::size_t kBlockLength = 8192;
 inline constexpr std::size_t kBlockBytes = kBlockLength * sizeof(double);
 inline constexpr double kQuantum = 0.5;  // Every contribution is a multiple of this, so all sums are exact.
+// With full precision a contribution has up to 2^54 of these, and is scaled so that all its bits vary. No sum of many
+// such numbers can be exact.
+inline constexpr double kFineQuantum = 0x1p-24;
 
 enum class Block : std::uint64_t {};  // Counted through a whole array.
 enum class Task : std::uint64_t {};   // Counted from 0 in each iteration.
@@ -29,6 +32,7 @@ class Problem {
     std::uint64_t seed, blocks, tasks;
     int gets_per_task;
     double zipf;
+    bool full_precision = false;
   };
   Problem(const Shape& shape, int iteration);
 

@@ -141,6 +141,14 @@ module ferry_c_interface
       import
       type(c_ptr), value :: buffer
     end function
+    integer(c_int) function c_fill(to, bytes, type, element, request) bind(c, name='ferry_fill')
+      import
+      type(ferry_address), value :: to
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: type
+      type(c_ptr), value :: element
+      type(ferry_request), optional :: request
+    end function
     integer(c_int) function c_put_strided(to, from, shape, request) bind(c, name='ferry_put_strided')
       import
       type(ferry_address), value :: to

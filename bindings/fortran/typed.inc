@@ -4,13 +4,16 @@
   private
   public :: ferry_put, ferry_get, ferry_accumulate, ferry_start_put, ferry_start_get, ferry_start_accumulate, &
     ferry_accumulate_vector, ferry_allreduce, ferry_access_begin, ferry_access_end, ferry_pointer, &
-    ferry_buffer_alloc, ferry_buffer_free
+    ferry_buffer_alloc, ferry_buffer_free, ferry_fill
 
   ELEMENT, parameter :: sample = 0
   integer, parameter :: element_bytes = storage_size(sample)/8
 
   interface ferry_put
     module procedure typed_put
+  end interface
+  interface ferry_fill
+    module procedure typed_fill
   end interface
   interface ferry_get
     module procedure typed_get
@@ -76,6 +79,16 @@ contains
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
     call report(c_put_strided(to, c_loc(values), patch_of(values, within)), stat)
+  end subroutine
+
+  ! Sets `count` elements to `element`, which also says what type they have.
+  subroutine typed_fill(to, count, element, request, stat)
+    type(ferry_address), intent(in) :: to
+    integer(c_size_t), intent(in) :: count
+    ELEMENT, intent(in), target :: element
+    type(ferry_request), intent(out), optional :: request
+    integer, intent(out), optional :: stat
+    call report(c_fill(to, count*element_bytes, TYPE_CODE, c_loc(element), request), stat)
   end subroutine
 
   subroutine typed_get(values, from, within, stat)

@@ -30,7 +30,7 @@ struct Rows {
   }
 };
 
-// At most kMaxPayload, its runs included.
+// At most kMaxPayload, its runs included; or kMaxFill of a fill.
 struct Piece {
   std::span<const Rows> rows;
   std::uint32_t bytes;

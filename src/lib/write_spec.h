@@ -14,6 +14,9 @@ struct Write {
   Action model;  // All but the range, which each piece supplies.
   std::optional<std::array<std::byte, 16>> scale;
   ShardId destination = shard;  // The shard that the caller named. It differs if the write goes to a partial sum.
+  Pattern pattern{};            // Of a fill, whose pieces have no local bytes.
+
+  bool is_fill() const { return model.has(Action::fill); }
 };
 
 }  // namespace ferry

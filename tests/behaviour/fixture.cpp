@@ -88,6 +88,16 @@ testing::AssertionResult same_bits(const Bytes& actual, const Bytes& expected) {
                                      << " of " << actual.size() << " differs";
 }
 
+uint64_t bytes_sent_by_all_nodes() {
+  EXPECT_OK(ferry_barrier());
+  ferry_counters counters{.size = sizeof counters};
+  EXPECT_OK(ferry_node_counters(&counters));
+  const int me = ferry_rank();
+  uint64_t sent = me == 0 || ferry_node_of(me - 1) != ferry_node_of(me) ? counters.bytes_sent : 0;
+  EXPECT_OK(ferry_allreduce(&sent, 1, FERRY_INT64, FERRY_SUM));
+  return sent;
+}
+
 int ranks_per_node() { return ferry_size() / (ferry_node_of(ferry_size() - 1) + 1); }
 
 std::vector<int64_t> gather(const std::vector<int64_t>& mine) {

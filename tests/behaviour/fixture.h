@@ -58,6 +58,7 @@ class OnEveryPath : public InJob, public testing::WithParamInterface<std::tuple<
 Bytes get(ferry_address from, size_t bytes);
 testing::AssertionResult same_bits(const Bytes& actual, const Bytes& expected);
 int ranks_per_node();
+uint64_t bytes_sent_by_all_nodes();  // Collective. Counts every write that was issued before it.
 
 template <class Value>
 Value get(ferry_address from) {

@@ -15,6 +15,7 @@ program fortran_test
   there = ferry_at(segment, next)
   call job()
   call every_type()
+  call fills()
   call patches()
   call requests()
   call vectors()
@@ -46,6 +47,14 @@ contains
     call ferry_free(pair)
     call ferry_node_counters(counters)
     call expect(counters%failovers == 0, 'the counters')
+  end subroutine
+
+  subroutine fills()
+    complex(real64) :: values(3)
+    call ferry_fill(there, 3_int64, (1d0, 2d0))
+    call ferry_fill(there, 2_int64, 0d0)
+    call ferry_get(values, there)
+    call expect(all(abs(values - [(0d0, 0d0), (1d0, 2d0), (1d0, 2d0)]) < 1d-300), 'a fill')
   end subroutine
 
   subroutine every_type()

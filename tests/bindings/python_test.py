@@ -36,6 +36,23 @@ class Interface(unittest.TestCase):
                     assert_array_equal(remote[index].get(), model[index])
                     assert_array_equal(remote, model)
 
+    def test_fill(self):
+        for dtype in np.int8, np.int16, np.int32, np.float64, np.complex128, "S3":
+            with ferry.alloc((4, 5, 6), dtype) as segment:
+                remote, model = segment[self.next], np.zeros((4, 5, 6), dtype)
+                indices = np.s_[...], np.s_[1:3], np.s_[1:3, ::2, 1:], np.s_[0, 0, 1:], np.s_[2, 3, 4], np.s_[3:3]
+                for number, index in enumerate(indices):
+                    value = np.asarray(111 * (number % 2) + number).astype(dtype)
+                    remote[index].fill(value)
+                    model[index] = value
+                    assert_array_equal(remote.get(), model)
+        with ferry.alloc(1_000_000) as segment:
+            before = ferry.node_counters()["bytes_sent"]
+            segment[self.next].fill(0.1, wait=False).wait()
+            ferry.barrier()
+            self.assertLess(ferry.node_counters()["bytes_sent"] - before, 100_000)
+            assert_array_equal(segment[self.me].get(), 0.1)
+
     def test_scattered_elements(self):
         with ferry.alloc((3, 4)) as segment:
             remote = segment[self.next][:, 1:]

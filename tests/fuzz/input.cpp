@@ -17,7 +17,7 @@ Action Input::action() {
           .runs = std::uint32_t(mostly(below(4) / 3)),
           .verb = Verb(below(10)),
           .type = below(7),
-          .flags = below(8),
+          .flags = below(16),
           .quantum_exponent = std::int32_t(number())};
 }
 

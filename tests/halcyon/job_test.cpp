@@ -56,7 +56,7 @@ TEST_P(HalcyonOptions, Verify) { expect_verified(run(GetParam())); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonOptions,
                          testing::Values("--iterations 3", "--zipf 0 --seed 9", "--no-mirror", "--no-cache",
                                          "--prefetch 16", "--prefetch 2 --gets-per-task 5",
-                                         "--seconds 0.02 --iterations 2"),
+                                         "--seconds 0.02 --iterations 2", "--full-precision --iterations 2"),
                          name_of);
 
 using HalcyonWrongAnswer = testing::TestWithParam<const char*>;
@@ -85,6 +85,10 @@ INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
 
 TEST(Halcyon, NoticesALostAccumulateInATimedRun) {
   EXPECT_THAT(run("--seconds 0.02", "1 accumulate 3 lose").output, HasSubstr("verified=no"));
+}
+
+TEST(Halcyon, NoticesALostAccumulateThroughTheRoundingOfFullPrecision) {
+  EXPECT_THAT(run("--full-precision", "1 accumulate 3 lose").output, HasSubstr("verified=no"));
 }
 
 TEST(Halcyon, SaysWhenUnmirroredMemoryIsLost) {

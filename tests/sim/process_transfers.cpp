@@ -36,13 +36,14 @@ Task Process::write(Order order) {
 Process::Slot& Process::prepare(const Order& order, const Write& write) {
   constexpr Verb kVerbs[] = {Verb::accumulate, Verb::fetch_add, Verb::swap, Verb::put, Verb::put};
   const bool adds = write.kind == Write::accumulate;
-  const Action action{.segment = order.segment.id,
-                      .offset = order.segment.start + write.word * kWord,
-                      .bytes = adds ? kLedgerWords * kWord : kWord,
-                      .runs = order.strided && (adds || write.kind >= Write::put),
-                      .verb = write.expected ? Verb::compare_swap : kVerbs[write.kind],
-                      .type = FERRY_INT64,
-                      .flags = std::uint8_t(adds && order.mergeable ? Action::mergeable : 0)};
+  Action action{.segment = order.segment.id,
+                .offset = order.segment.start + write.word * kWord,
+                .bytes = adds ? kLedgerWords * kWord : kWord,
+                .runs = order.strided && (adds || write.kind >= Write::put),
+                .verb = write.expected ? Verb::compare_swap : kVerbs[write.kind],
+                .type = FERRY_INT64,
+                .flags = std::uint8_t(adds && order.mergeable ? Action::mergeable : 0)};
+  if (write.kind == Write::put && !order.strided && write.id % 2 == 0) action.flags |= Action::fill;
   Slot& slot = prepare(write.part.shard, action);
   slot.write = const_cast<Write*>(&write);
   world_.trace("rank {} calls it write #{}", raw(rank), write.id);

@@ -97,6 +97,7 @@ _PARAMETERS = {
     "segment_size": [Handle, c_int, POINTER(c_size_t)],
     "buffer_alloc": [c_size_t, _pointer],
     "buffer_free": [c_void_p],
+    "fill": [Address, c_size_t, c_int, c_void_p, _handle],
     "put_strided": [Address, c_void_p, _shape, _handle],
     "get_strided": [c_void_p, Address, _shape, _handle],
     "accumulate_strided": [Address, c_void_p, _shape, c_int, c_void_p, _handle],

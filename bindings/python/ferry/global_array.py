@@ -129,7 +129,7 @@ class GlobalArray(NoValue):
         """Sets every element."""
         element = np.asarray(value, self.dtype).reshape(())
         survival.share_out(len(self._owners), lambda holder: survival.finished(
-            survival.started(self._part(holder).put, element)))
+            survival.started(self._part(holder).fill, element)))
 
     def seal(self) -> None:
         """From now on writes are refused, and each node may cache what it reads."""

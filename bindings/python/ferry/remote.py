@@ -82,6 +82,17 @@ class RemoteArray(RemoteValues):
         arguments = (self._address, data.ctypes.data, self._patch())
         return run(lib.ferry_put_strided, arguments, data, returns=False, wait=wait)
 
+    def fill(self, value: ArrayLike, *, wait: bool = True) -> Any:
+        """Sets every element to `value`. Only that one value travels, if the view is contiguous and its elements have
+        4, 8 or 16 bytes, or if the same bytes can be described by such elements, as zeros usually can."""
+        element = self._operand(value, ())
+        nbytes = self.size * self.dtype.itemsize
+        word = _repeated_word(element.tobytes(), nbytes)
+        if word is None or self._patch().dimensions > 1:
+            return self.put(element.reshape(()), wait=wait)
+        arguments = (self._address, nbytes, _c.type_of(word.dtype), word.ctypes.data)
+        return run(lib.ferry_fill, arguments, word, returns=False, wait=wait)
+
     def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
         """Adds scale * values, exactly once, and atomically for each element."""
         data = self._operand(values, self.shape)
@@ -216,3 +227,12 @@ class RemoteArray(RemoteValues):
         operands = [_c.integer(operand, ctypes.c_int64) for operand in operands]
         arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *operands, old.ctypes.data)
         return run(call, arguments, old, returns=True, wait=wait)
+
+
+def _repeated_word(element: bytes, nbytes: int) -> np.ndarray | None:
+    """One value of a type that ferry_fill takes, which gives the same nbytes as `element` when both are repeated."""
+    for dtype in map(np.dtype, ("int32", "int64", "complex128")):
+        word = (element * dtype.itemsize)[:dtype.itemsize]
+        if word and nbytes % len(word) == 0 and word * len(element) == element * len(word):
+            return np.frombuffer(word, dtype)
+    return None

@@ -32,6 +32,9 @@ struct Work {
   MutableBytes payload, landing;
   std::uint32_t local_rank;
   std::uint64_t checksum;  // As Op::checksum.
+
+  // What a write counts against its stream's window. A fill is a small message, but as much work as a put.
+  std::size_t weight() const { return weight_of(action.has(Action::fill) ? action.bytes : payload.size()); }
 };
 
 struct Envelope {

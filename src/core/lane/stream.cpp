@@ -97,7 +97,7 @@ void Stream::pump() {
     if (is_retrying()) return;  // That write may be blocked again, and so would be all behind it.
     const bool is_get = next.work.action.verb == Verb::get;
     if (!is_get && in_flight_ >= context_.limits.stream_window) return;
-    if (!is_get) in_flight_ += weight_of(next.work.payload.size());
+    if (!is_get) in_flight_ += next.work.weight();
     next.sequence = is_get ? numbered_ : ++numbered_;
     next.acked = acked_;
     Requests& sent = is_get ? gets_ : writes_;
@@ -111,7 +111,7 @@ void Stream::pump() {
 
 std::uint64_t Stream::adopt(const Work& work) {
   FERRY_CHECK(held_.empty());
-  in_flight_ += weight_of(work.payload.size());
+  in_flight_ += work.weight();
   writes_.push_back({.work = work, .sequence = ++numbered_, .acked = acked_});
   return numbered_;
 }
@@ -239,7 +239,7 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
     }
     if (result.status == FERRY_OK)
       result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
-    in_flight_ -= weight_of(writes_.front().work.payload.size());
+    in_flight_ -= writes_.front().work.weight();
     writes_.front().loan.repay();
     if (is_put_off(result.status))
       put_off(writes_, writes_.begin(), result.status);

@@ -55,6 +55,20 @@ Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* 
   return accepted(with_stable_source(client, target, patch, write), request);
 }
 
+Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_type& type, const void* value,
+            ferry_request* request) {
+  static constexpr Pattern kZero{};
+  if (request) request->id = 0;
+  Target target;
+  if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
+  if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
+  const Bytes element(value ? static_cast<const std::byte*>(value) : kZero.data(), size_of(type));
+  if (const Status status = Patch(element.data(), to.offset, bytes).check(target.size, element.size(), 1))
+    return status;
+  const Metered metered(CallKind::put, &to, bytes);
+  return accepted(client.rma.writer.fill(target, to.offset, bytes, element), request);
+}
+
 Status accumulate(Client& client, ferry_address to, const Patch& patch, const ferry_type& type, const void* scale,
                   ferry_request* request) {
   if (request) request->id = 0;
@@ -128,6 +142,10 @@ using namespace ferry;
 
 ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
   return in_job(__func__, [&](Client& client) { return put(client, to, {from, to.offset, bytes}, request); });
+}
+
+ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request) {
+  return in_job(__func__, [&](Client& client) { return fill(client, to, bytes, type, value, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {

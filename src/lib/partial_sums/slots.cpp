@@ -144,9 +144,7 @@ Status PartialSums::prepare(const SetPlace& place, std::uint32_t way, SlotKey ke
                                   ? untouched<std::uint64_t>(scratch_, type)
                                   : untouched<std::uint32_t>(scratch_, type) * std::uint64_t{0x1'0000'0001};
   if (blank != 0) {
-    const std::vector<std::uint64_t> block(kBlockBytes / sizeof blank, blank);
-    if (const Status status = rma_.writer.put(place.host, Patch(block.data(), place.sum(way), kBlockBytes)))
-      return status;
+    if (const Status status = rma_.writer.fill(place.host, place.sum(way), kBlockBytes, bytes_of(blank))) return status;
   }
   return rma_.writer.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key));
 }

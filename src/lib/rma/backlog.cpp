@@ -3,31 +3,35 @@
 namespace ferry {
 namespace {
 
-// A deferred piece is stored as this, its Rows, and its bytes, packed and padded to a multiple of 8.
+// A deferred piece is stored as this, its Rows, and its bytes, packed and padded to a multiple of 8. A fill has none.
 struct Header {
   Write write;
   std::uint32_t rows, bytes;
 
-  std::size_t body_bytes() const { return rows * sizeof(Rows) + round_up(bytes, 8); }
+  std::size_t body_bytes() const { return rows * sizeof(Rows) + (write.is_fill() ? 0 : round_up(bytes, 8)); }
 };
 
 constexpr std::size_t kLongestBody = kMaxPayload / sizeof(Run) * sizeof(Rows);
 constexpr std::uint64_t kSpareBytes = 2 * MiB;
 
+}  // namespace
+
 // Cutting adds at most one Rows to each piece. Long rows and partial sums make the smallest pieces, and even those
 // average far more than 8 KiB.
-std::uint64_t room_for(const Patch& patch) {
+std::uint64_t Backlog::room_for(const Patch& patch) {
   const std::uint64_t body = patch.bytes() + std::min(patch.runs(), kMaxSegmentBytes) * sizeof(Rows);
   const std::uint64_t pieces = 8 + body / (8 * KiB);
   return body + pieces * (sizeof(Header) + sizeof(Rows) + 8);
 }
 
-}  // namespace
+std::uint64_t Backlog::room_for_fill(std::uint64_t bytes) {
+  return (bytes / kMaxFill + 1) * (sizeof(Header) + sizeof(Rows));
+}
 
 Backlog::Entry::Entry(std::uint64_t capacity) : copy(capacity, kLongestBody) {}
 
-Backlog::Reservation::Reservation(Backlog& backlog, const Patch& patch) : backlog_(backlog) {
-  const std::uint64_t room = std::max(room_for(patch), kSpareBytes);
+Backlog::Reservation::Reservation(Backlog& backlog, std::uint64_t room) : backlog_(backlog) {
+  room = std::max(room, kSpareBytes);
   if (room == kSpareBytes) {
     const std::lock_guard lock(backlog_.mutex_);
     if (!backlog_.spares_.empty()) entry_.splice(entry_.end(), backlog_.spares_, backlog_.spares_.begin());
@@ -51,6 +55,7 @@ void Backlog::Reservation::defer(const Write& write, const Piece& piece) {
   entry.destination = write.destination;
   entry.copy.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
   entry.copy.append(std::as_bytes(piece.rows));
+  if (write.is_fill()) return;
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
     entry.copy.append({from, bytes});
   });
@@ -63,7 +68,7 @@ Status Backlog::issue_next(Entry& entry) try {
   std::byte* body = entry.copy.read(entry.issued + sizeof header, header.body_bytes()).data();
   const std::span rows(reinterpret_cast<Rows*>(body), header.rows);
   std::byte* data = body + rows.size_bytes();
-  for (Rows& some : rows) {
+  for (Rows& some : header.write.is_fill() ? std::span<Rows>() : rows) {
     some.local = data;
     some.local_stride = some.remote.bytes;
     data += some.remote.bytes * some.remote.count;

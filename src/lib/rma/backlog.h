@@ -19,10 +19,13 @@ class Backlog {
  public:
   Backlog(const Attachment& attachment, PieceWriter& pieces) : attachment_(attachment), pieces_(pieces) {}
 
+  static std::uint64_t room_for(const Patch& patch);
+  static std::uint64_t room_for_fill(std::uint64_t bytes);
+
   // Room for all of one write. What has been deferred joins the backlog when this is destroyed.
   class Reservation {
    public:
-    Reservation(Backlog& backlog, const Patch& patch);  // Throws std::bad_alloc.
+    Reservation(Backlog& backlog, std::uint64_t room);  // Throws std::bad_alloc.
     Reservation(const Reservation&) = delete;
     ~Reservation();
     void defer(const Write& write, const Piece& piece);  // Cannot fail.

@@ -7,7 +7,11 @@ namespace ferry {
 namespace {
 
 // From here on the caller's buffer is not needed, and the scale is part of the data.
-void fill_payload(std::byte* payload, const Action& action, const Write& write, const Piece& piece) {
+void write_payload(std::byte* payload, const Action& action, const Write& write, const Piece& piece) {
+  if (write.is_fill()) {
+    std::ranges::copy(write.pattern, payload);
+    return;
+  }
   piece.store_runs(payload);
   std::byte* data = payload + action.data_offset();
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
@@ -19,12 +23,17 @@ void fill_payload(std::byte* payload, const Action& action, const Write& write, 
   });
 }
 
+bool is_long_fill(const Action& action) { return action.has(Action::fill) && action.bytes > kMaxPayload; }
+
 }  // namespace
 
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
   if (const Status status = wait_for_other_shard(lock, write.shard)) return status;
+  if (is_long_fill(action)) {
+    if (const Status status = wait_for_long_fills(lock, write.shard)) return status;
+  }
   LocalPath path = routes_.shared_memory.path_to(write.shard, action.segment, piece.reach());
   // Programs load unmirrored memory of their own node through pointers, right after writing to it. So such a write is
   // applied before this returns, even when the agent has to make it because a stalled rank holds its stripe.
@@ -44,7 +53,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
     return status;
   pending->destination = write.destination;
   pending->op->action = action;
-  fill_payload(pending->buffer, action, write, piece);
+  write_payload(pending->buffer, action, write, piece);
   pending->op->checksum = checksum_of({pending->buffer, action.payload_bytes()});
   send(*pending, RequestId::none);
   try {
@@ -88,6 +97,15 @@ Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
   const std::uint64_t last = in_flight_.last_serial();
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
     return pending.is_write() && pending.slot.shard == shard && pending.serial <= last;
+  });
+  return refuse_if_timed_out(status, attachment_, shard);
+}
+
+// Bounce buffers limit how much work other writes can heap on a lane. Fills take none, so long ones go one at a time.
+Status PieceWriter::wait_for_long_fills(Lock& lock, ShardId shard) {
+  const std::uint64_t last = in_flight_.last_serial();
+  const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
+    return pending.slot.shard == shard && pending.serial <= last && is_long_fill(pending.op->action);
   });
   return refuse_if_timed_out(status, attachment_, shard);
 }

@@ -24,6 +24,7 @@ class PieceWriter {
   // These need InFlight's lock.
   Status wait_for_other_shard(Lock& lock, ShardId shard);
   Status wait_for_writes(Lock& lock, ShardId shard);
+  Status wait_for_long_fills(Lock& lock, ShardId shard);
   WriteRoute route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access);
   bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
   void send(PendingOp& pending, RequestId request);

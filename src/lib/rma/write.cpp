@@ -43,6 +43,18 @@ Status Writer::write(const Write& write, const Patch& patch) {
   return whole.status();
 }
 
+Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element) {
+  Write write{target.shard, {.segment = target.segment->id, .verb = Verb::put, .flags = Action::fill}};
+  for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[i % element.size()];
+
+  PiecewiseWrite whole(*this, write.shard, Backlog::room_for_fill(bytes));
+  for (std::uint64_t done = 0; done < bytes; done += kMaxFill) {
+    const Rows row{{offset + done, 0, std::uint32_t(std::min(bytes - done, kMaxFill)), 1}, nullptr, 0};
+    if (!whole.add(write, Piece(row))) break;
+  }
+  return whole.status();
+}
+
 Status Writer::atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
                       RequestId& request) {
   if (const Status status = admit(target.shard)) return status;
@@ -51,9 +63,9 @@ Status Writer::atomic(const Target& target, const Action& action, AtomicOperands
 
 // ---- PiecewiseWrite ----
 
-PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch)
+PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t backlog_room)
     : writer_(writer), destination_(destination), status_(writer.admit(destination)) {
-  if (status_ == FERRY_OK) reservation_.emplace(writer.backlog_, patch);
+  if (status_ == FERRY_OK) reservation_.emplace(writer.backlog_, backlog_room);
 }
 
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {

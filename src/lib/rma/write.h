@@ -14,9 +14,11 @@ class Writer {
   Writer(const Attachment& attachment, PieceWriter& pieces, Backlog& backlog)
       : attachment_(attachment), pieces_(pieces), backlog_(backlog) {}
 
-  // Both return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is in the backlog.
+  // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is in the backlog.
   Status write(const Write& write, const Patch& patch);
   Status put(const Target& target, const Patch& patch) { return write(describe_put(target), patch); }
+  // The size of the element divides that of a Pattern.
+  Status fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element);
   // Never waits for the old value: that is the caller's to do, if `request` is set.
   Status atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
                 RequestId& request);
@@ -37,7 +39,10 @@ class Writer {
 // A stage above may cut the patch's pieces further, and change where each goes.
 class PiecewiseWrite {
  public:
-  PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch);  // Throws std::bad_alloc.
+  // Both throw std::bad_alloc.
+  PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t backlog_room);
+  PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch)
+      : PiecewiseWrite(writer, destination, Backlog::room_for(patch)) {}
 
   // Returns false once the write is refused or has failed. Further pieces are then of no use.
   bool add(const Write& write, const Piece& piece);

@@ -50,6 +50,8 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
     std::byte* to = path.base() + offset;
     if (write.model.verb == Verb::accumulate)
       in_range &= add_row(write, to, from, bytes);
+    else if (write.is_fill())
+      fill_bytes(write.pattern, to, bytes);
     else if (to != from)  // They are equal at the end of an access in place.
       std::memmove(to, from, bytes);
   });

@@ -7,6 +7,8 @@ namespace ferry {
 bool is_well_formed(const Action& action, Bytes payload) {
   if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
   if (payload.size() != action.payload_bytes()) return false;
+  if (action.has(Action::fill))
+    return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
   if (!touches_bytes(action.verb)) return action.runs == 0 && action.bytes <= kMaxReserve;
   if (action.bytes == 0 || action.data_offset() + action.bytes > kMaxPayload) return false;
 

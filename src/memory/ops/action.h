@@ -1,6 +1,7 @@
 // What an operation does to a shard. The same description is used in shared memory, on the wire and in the log.
 #pragma once
 
+#include <array>
 #include <bit>
 
 #include "base/bytes.h"
@@ -28,6 +29,10 @@ constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= 
 constexpr bool touches_bytes(Verb verb) { return verb <= Verb::compare_swap; }
 inline constexpr std::size_t kMaxReserve = 4 * MiB;  // So that one reservation holds up a lane only briefly.
 
+// A fill is a contiguous put whose payload is only a Pattern, which it repeats from its first byte on.
+using Pattern = std::array<std::byte, 16>;
+inline constexpr std::size_t kMaxFill = 4 * MiB;  // So that one fill holds up a lane only briefly.
+
 struct AtomicOperands {
   std::int64_t value, expected;
 };
@@ -42,7 +47,7 @@ struct Run {
 
 // A payload holds the runs and then, for a write, the data of all rows, packed. The scale is already in it.
 struct Action {
-  enum Flag : std::uint8_t { exact = 1, mergeable = 2, sealed = 4 };
+  enum Flag : std::uint8_t { exact = 1, mergeable = 2, sealed = 4, fill = 8 };
 
   SegmentId segment{};
   std::uint64_t offset = 0;  // Used when there are no runs.
@@ -58,6 +63,7 @@ struct Action {
   std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);
+    if (has(fill)) return sizeof(Pattern);
     return touches_bytes(verb) ? data_offset() + (verb == Verb::get ? 0 : bytes) : 0;
   }
   bool operator==(const Action&) const = default;

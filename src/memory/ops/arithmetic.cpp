@@ -151,6 +151,17 @@ void scale_elements(ferry_type type, const void* scale, std::byte* to, const std
   });
 }
 
+void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes) {
+  if (std::ranges::count(pattern, pattern[0]) == std::ssize(pattern)) {
+    std::memset(to, int(pattern[0]), bytes);
+    return;
+  }
+  const Pattern own = pattern;  // The compiler knows that no store changes this one.
+  std::size_t at = 0;
+  for (; at + sizeof own <= bytes; at += sizeof own) store(to + at, own);
+  std::memcpy(to + at, own.data(), bytes - at);
+}
+
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes) {
   with_component(type, [&]<class T>(T) {
@@ -169,6 +180,10 @@ std::int64_t old_value(const Action& action, const std::byte* base) {
 
 Result apply(const Action& action, Bytes payload, std::byte* base) {
   if (is_atomic(action.verb)) return {apply_atomic(action, load<AtomicOperands>(payload.data()), base)};
+  if (action.has(Action::fill)) {
+    fill_bytes(load<Pattern>(payload.data()), base + action.offset, action.bytes);
+    return {};
+  }
   const std::byte* data = payload.data() + action.data_offset();
   bool in_range = true;
   for_each_run(action, payload, [&](const Run& run) {

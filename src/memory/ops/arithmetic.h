@@ -12,6 +12,9 @@ bool add_elements(const Action& action, std::byte* to, const std::byte* from, st
 // to = scale * from. This happens once, at the origin.
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes);
 
+// Repeats the pattern, the last time perhaps in part.
+void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes);
+
 // to = reduction(to, from), for collectives.
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes);
