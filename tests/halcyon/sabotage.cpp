@@ -43,6 +43,8 @@ std::string_view action_for(std::string_view call) {
 
 WRAP(alloc, (size_t bytes, const ferry_alloc_options* options, ferry_segment* segment), (bytes, options, segment))
 WRAP(put, (ferry_address to, const void* from, size_t bytes, ferry_request* request), (to, from, bytes, request))
+WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request),
+     (to, bytes, type, value, request))
 WRAP(seal, (ferry_segment segment), (segment))
 WRAP(barrier, (), ())
 WRAP(allreduce, (void* values, size_t count, ferry_type type, ferry_reduction how), (values, count, type, how))
