@@ -1,4 +1,6 @@
 // Fills, when their target is paused or crashes.
+#include <algorithm>
+
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -38,7 +40,7 @@ TEST(Fill, IsOnTheMirrorOnceFlushed) {
       EXPECT_OK(ferry_fill(memory, kBytes, FERRY_INT64, &kValue, nullptr));
       flush(1);
     });
-    job.kill_node(1);
+    job.crash_node(1);
     job.on(2, [=] { expect_filled(memory); });
   }
 }
