@@ -12,6 +12,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [buffers](buffers.md) | Who owns a payload, and until when |
 | [large-writes](large-writes.md) | Writes that time out midway without memory, and writes that overlap their source |
 | [routes](routes.md) | Choosing each operation's route in one place |
+| [typed-wire](typed-wire.md) | A struct for each kind of message, and what a transport may know |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
