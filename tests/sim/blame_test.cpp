@@ -44,6 +44,37 @@ TEST_P(Blame, OfTwoNodesTheOneThatWentOnAloneStays) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+// The job is full. Node 1 takes the shard of r0, node 2 declines to mirror it, and n0 still has its old copy.
+TEST_P(Blame, ADeposedNodeDoesNotTakeItsShardBackAfterADecline) {
+  start({.node_of = {0, 1, 2}, .memory = std::vector<std::uint64_t>(3, 2 * kPageBytes)});
+  job->store.cut_off(n0, 3 * kLease / 2);
+  job->cut(n0, n1, 6 * kLease);
+  job->cut(n1, n0, 6 * kLease);
+  job->store.on_change = [this, inner = job->store.on_change](const Event& event, const View& before) {
+    if (event.kind == EventKind::decline && event.rank == r0) job->store.cut_off(n1, 2 * kLease);
+    inner(event, before);
+  };
+  pass(5 * kLease);
+  EXPECT_EQ(placement(r0).primary, n1);
+}
+
+// Node 1 has decided to expel n0, and before that is in the log, n0 goes on without a mirror.
+TEST(Expulsion, IsVoidIfItsSubjectHasComeToHoldOnlyCopies) {
+  const std::uint32_t node_of[] = {0, 1};
+  View view(node_of);
+  for (NodeId node : {n0, n1}) view.apply({.kind = EventKind::join, .author = node, .incarnation = Incarnation{1}});
+  ASSERT_TRUE(view.apply({.kind = EventKind::remirror, .author = n0, .incarnation = Incarnation{1}, .epoch = 1}));
+  Event expel{.kind = EventKind::expel,
+              .author = n1,
+              .incarnation = Incarnation{1},
+              .subject = n0,
+              .subject_incarnation = Incarnation{1},
+              .status = kSparesOnlyCopies};
+  EXPECT_FALSE(view.apply(expel));
+  expel.status = 0;
+  EXPECT_TRUE(view.apply(expel));
+}
+
 // Its mirror crashes just as it is cut off, so n0 has the only copy of its shard. Its links heal one by one.
 TEST_P(Blame, ANodeWithOnlyCopiesOutlastsACutOfLessThanTwiceTheLimit) {
   const Duration expel = 8 * kLease;

@@ -25,8 +25,10 @@ void Conductor::on_events(std::span<const Event> events) {
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
     if (!view_.apply(event)) continue;
     if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
-    if (event.kind == EventKind::decline && event.status != kOutOfTouch && event.incarnation == join_.incarnation)
-      room_offers_.on_own_decline(now);
+    if (event.kind == EventKind::decline && event.status != kOutOfTouch) {
+      failover_.on_lack_of_room(event.rank);
+      if (event.incarnation == join_.incarnation) room_offers_.on_own_decline(now);
+    }
     joined_ |= view_.node(self_).incarnation == join_.incarnation;
   }
   if (joined_ && !view_.is_live(self_, join_.incarnation)) memory_.header().expelled = true;

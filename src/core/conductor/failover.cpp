@@ -5,8 +5,8 @@
 namespace ferry {
 namespace {
 
-constexpr int kLeasesToRecover =
-    4;  // After a fault has ended, its connections must still time out and be dialled anew.
+// After a fault has ended, its connections must still time out and be dialled anew.
+constexpr int kLeasesToRecover = 4;
 
 }  // namespace
 
@@ -20,9 +20,11 @@ void Failover::on_view() {
     if (shard.state != PlacementState::lost &&
         (shard.successor() == kNoNode || shard.state == PlacementState::orphaned))
       sole_holders_.insert(shard.state == PlacementState::orphaned ? shard.previous : shard.primary);
-    if (shard.previous != self_ || shard.mirror == kNoNode || shard.mirror == self_) continue;
+    if (shard.previous != self_ || shard.mirror == self_) continue;
     const auto found = known.find(Rank{rank});
     const bool same = found != known.end() && found->second.epoch == shard.epoch;
+    // A primary leaves it to a rival with only copies to go on alone.
+    if (shard.mirror == kNoNode && (!same || view_.holds_only_copy(self_))) continue;
     standing_by_[Rank{rank}] = {shard.epoch, same ? found->second.since : outbox_.now()};
   }
   std::erase_if(proposed_, [&](const auto& entry) {
@@ -33,6 +35,12 @@ void Failover::on_view() {
     if (takeover) liveness_.took_shard_from(proposal.deposes);
     return true;
   });
+}
+
+// A mirror that lacked room had heard from the primary, which will now choose another. So standing by goes on.
+void Failover::on_lack_of_room(Rank rank) {
+  const Placement shard = view_.placement(shard_of(rank, false));
+  if (shard.previous == self_) standing_by_[rank] = {shard.epoch, outbox_.now()};
 }
 
 // Those with whom this node shares a shard, and two neighbours each way, so that every node is watched.
@@ -62,9 +70,9 @@ bool Failover::may_grant(NodeId node) const {
 void Failover::poll(Instant now, bool store_is_up) {
   const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
   const bool suspect = may_be_at_fault(now), trusted = hears && !suspect;
-  if (suspect) suspect_until_ = now + kLeasesToRecover * view_.rules().lease;
+  if (suspect && liveness_.partners().size() > 1) suspect_until_ = now + kLeasesToRecover * view_.rules().lease;
   alone_for_good_ |= checkup_.is_hopeless();
-  if (alone_for_good_) return expel(self_);
+  if (alone_for_good_) return expel(self_, false);
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
   if (!hears || paths_.are_mending(now) || now < deaf_until_) return;
@@ -75,14 +83,18 @@ void Failover::poll(Instant now, bool store_is_up) {
     // that sickness is why the other is silent.
     const bool has_only_copy = view_.holds_only_copy(self_);
     const bool is_cleared = trusted && (has_only_copy || now >= suspect_until_);
-    if (paths_.is_blocked(node) ? is_cleared : trusted || has_only_copy) expel(node);
+    if (paths_.is_blocked(node) ? is_cleared : trusted || has_only_copy) expel(node, spares_only_copies(node, now));
   }
 }
 
 // Expelling a node that holds only copies would lose them, so it gets the time to expel us instead.
+bool Failover::spares_only_copies(NodeId node, Instant now) const {
+  return liveness_.silence(node, now) < 2 * view_.rules().expel && !view_.serves_alone(self_);
+}
+
 bool Failover::is_overdue(NodeId node, Instant now) const {
-  const Duration silence = liveness_.silence(node, now), expel = view_.rules().expel;
-  return silence >= expel && (silence >= 2 * expel || !view_.holds_only_copy(node) || view_.serves_alone(self_));
+  if (liveness_.silence(node, now) < view_.rules().expel) return false;
+  return !view_.holds_only_copy(node) || !spares_only_copies(node, now);
 }
 
 // A node that hears fewer than half of its partners is more likely cut off than they are dead.
@@ -141,6 +153,8 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     const bool out_of_touch = mirror == kNoNode && shard.state != PlacementState::orphaned &&
                               liveness_.is_silent(rival == kNoNode ? shard.mirror : rival, now);
     if (out_of_touch && view_.holds_only_copy(rival)) return;
+    // If the fault is this node's after all, the only copy would be expelled with it.
+    if (out_of_touch && paths_.is_blocked(rival) && now < suspect_until_) return;
     proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
     outbox_.propose({.kind = kind,
                      .subject = mirror,
@@ -206,10 +220,13 @@ bool Failover::has_room(NodeId node, Rank rank) const {
 // Going home is optional, and protection is not. So a node's room goes first to any shard that it could protect.
 bool Failover::is_room_needed(NodeId node) const { return sole_holders_.size() > sole_holders_.count(node); }
 
-void Failover::expel(NodeId node) {
+void Failover::expel(NodeId node, bool spare_only_copies) {
   const Incarnation incarnation = view_.node(node).incarnation;
-  if (accused_.emplace(node, incarnation).second)
-    outbox_.propose({.kind = EventKind::expel, .subject = node, .subject_incarnation = incarnation});
+  if (accused_.emplace(node, incarnation, spare_only_copies).second)
+    outbox_.propose({.kind = EventKind::expel,
+                     .subject = node,
+                     .subject_incarnation = incarnation,
+                     .status = spare_only_copies ? kSparesOnlyCopies : 0});
 }
 
 }  // namespace ferry

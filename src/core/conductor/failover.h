@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "core/conductor/checkup.h"
 
@@ -22,6 +23,7 @@ class Failover {
         outbox_(outbox) {}
 
   void on_view();
+  void on_lack_of_room(Rank rank);  // The view has just applied such a decline.
   void add_partners(std::set<NodeId>& partners) const;
 
   // Nothing is proposed on the strength of silence unless the store is answering: it would land much too late.
@@ -52,7 +54,8 @@ class Failover {
   bool has_room(NodeId node, Rank rank) const;
   bool is_room_needed(NodeId node) const;
   bool is_overdue(NodeId node, Instant now) const;
-  void expel(NodeId node);
+  bool spares_only_copies(NodeId node, Instant now) const;
+  void expel(NodeId node, bool spare_only_copies);
 
   NodeMemory memory_;
   const NodeId self_;
@@ -65,8 +68,8 @@ class Failover {
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   std::map<Rank, Invitation> invited_;   // The latest for each shard.
-  std::set<std::pair<NodeId, Incarnation>> accused_;
-  std::set<NodeId> sole_holders_;  // The primaries of all shards that have no second copy.
+  std::set<std::tuple<NodeId, Incarnation, bool>> accused_;  // And whether that spared only copies.
+  std::set<NodeId> sole_holders_;                            // The primaries of all shards that have no second copy.
   Instant doubt_from_ = kNever, doubt_until_;
   Instant suspect_until_;  // Until then, a blocked path may be this node's own fault.
   Instant deaf_until_;     // It has heard nobody lately, and until then any silence may be what is left of that.

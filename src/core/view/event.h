@@ -44,6 +44,8 @@ struct JobRules {
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
 // decline for that reason.
 inline constexpr std::int32_t kOutOfTouch = 1;
+// Marks an expel that is void if its subject holds the only copy of a shard by then.
+inline constexpr std::int32_t kSparesOnlyCopies = 2;
 
 struct Event {
   EventKind kind{};
@@ -53,7 +55,7 @@ struct Event {
   Rank rank{};
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
   std::uint32_t epoch = 0;            // The shard's epoch, or for a join the node's earlier joins.
-  std::int32_t status = 0;            // For abort; or kOutOfTouch.
+  std::int32_t status = 0;            // For abort; or one of the marks above.
   std::uint64_t too_large = 0;        // For decline and offer: as NodeInfo::too_large.
   // For join.
   Endpoint endpoint;

@@ -56,6 +56,7 @@ bool View::apply(const Event& event) {
       effective = join(event);
       break;
     case EventKind::expel:
+      if (event.status == kSparesOnlyCopies && holds_only_copy(event.subject)) return false;
       effective = authorised && fail_node(event.subject, event.subject_incarnation, false);
       break;
     case EventKind::agent_exited:
