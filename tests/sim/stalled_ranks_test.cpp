@@ -153,6 +153,20 @@ TEST_P(StalledRank, BlockedWritesOnASlowLinkDoNotStarveTheRest) {
   job->process(r0).resume();
 }
 
+// While the blocked write of r2 is being tried again, its sum to the other ledger looks as if it were about to go.
+TEST_P(StalledRank, ASumDoesNotGatherBehindOneThatIsSetAside) {
+  start_unmirrored();
+  stall(Point::half_applied);
+  const Order to_other_ledger{.what = accumulate, .segment = segment, .target = r0, .which = 1};
+  job->network.slow_down(n1, n0, kLease / 4);
+  issue(r2, accumulate);
+  job->process(r2).give(to_other_ledger);
+  for (int sum = 0; sum < 12; ++sum) {
+    pass(sum * kLease / 64);
+    complete_order(r3, to_other_ledger);
+  }
+}
+
 TEST_P(StalledRank, AStripeThatItHasOnlyLockedDelaysNothingUnmirrored) {
   start_unmirrored();
   stall(Point::locked);

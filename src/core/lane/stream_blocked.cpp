@@ -28,6 +28,7 @@ void Stream::set_next_aside() {
   if (unmerge(ready_, ready_.begin())) return;
   ready_.front().was_blocked = false;
   aside_.splice(aside_.end(), ready_, ready_.begin());
+  release_held();  // Another rank's sum must not go on gathering behind one that is not on its way.
 }
 
 // Makes each term of a merged sum a request of its own again. Returns whether there was more than one.
