@@ -270,7 +270,8 @@ for 5 s made up to 626 such reports against one healthy link, and no call failed
 ended if it must record the first warning about a write, or makes a thread's first call; and it loses an op's slot if
 it cannot record that op.
 
-**The changed tests.** Three are as strict as before: the numbers of a group's rounds, the barrier after a crash without
+**The changed tests.** The stories of the `carry-on` rule are stricter.
+Three tests are as strict as before: the numbers of a group's rounds, the barrier after a crash without
 room, and the repair that is held open by the store. Three had lost something, which is now back. With no repair after
 a death inside a write, no scenario demanded that a damaged copy gives way. The test of lending no longer tried pages
 as the agent reserves them, nor checked that a page was really small or split. And the test of going home no longer
