@@ -30,12 +30,12 @@ Four virtual machines of 4 cores, each running its own job of 4 ranks with 512 M
 
 | | Median | Range |
 |---|--:|--:|
-| `ferry_save`, checksums and all syncs included | 3,230 | 3,010 to 3,770 |
+| `ferry_save`, checksums and all syncs included | 3,230 | 3,005 to 3,772 |
 | `dd conv=fsync oflag=direct` | 2,870 | 1,500 to 4,970 |
 | `dd conv=fsync` | 2,040 | 290 to 2,730 |
 | `ferry_save` on a disk capped at 200 MiB/s (one run each) | 200 | 200 |
 
-In the worst pair the save had 71% of what `dd` had just reached; in the other eleven, 79% or more. These were local
+In the worst pair the save had 71% of what `dd` had just reached; in the other eleven, 88% or more. These were local
 disks. No parallel file system was tried.
 
 ## Faults
