@@ -1,5 +1,6 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
+set(without_descriptors "UBSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/support/no_descriptors.ubsan")
 
 add_subdirectory(store)
 add_subdirectory(lending)

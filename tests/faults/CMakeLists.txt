@@ -8,7 +8,7 @@ list(FILTER scenarios EXCLUDE REGEX /resets.cpp$)
 add_executable(faults_test ${scenarios})
 target_include_directories(faults_test PRIVATE ..)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
-                           RESETS_LIBRARY="$<TARGET_FILE:resets>")
+                           WITHOUT_DESCRIPTORS="${without_descriptors}" RESETS_LIBRARY="$<TARGET_FILE:resets>")
 target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nlohmann_json fmt::fmt)
 add_dependencies(faults_test resets)
 gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES

@@ -172,7 +172,9 @@ TEST(HalfFailure, AnAgentWithAStuckLaneIsExpelledAndEnds) {
 }
 
 TEST(HalfFailure, AnAgentWithoutDescriptorsLosesItsShardsUntilItHasSome) {
-  Job job(ring(6, "10min"));
+  Shape shape = ring(6, "10min");
+  shape.settings.push_back(WITHOUT_DESCRIPTORS);
+  Job job(shape);
   const ferry_address far = {job.allocate(KiB), 4, 0};
   rlimit usual{};
   ASSERT_EQ(prlimit(job.agent(4), RLIMIT_NOFILE, nullptr, &usual), 0);

@@ -85,7 +85,7 @@ class AnAgentWithoutDescriptors : public testing::Test {
   Launcher job{
       "--nodes 1 --ranks-per-node 2",
       fmt::format("sh -c 'until [ -e {} ]; do sleep 0.01; done; exec {}'", scratch / "start", program.command()),
-      "FERRY_LOG=info"};
+      "FERRY_LOG=info " WITHOUT_DESCRIPTORS};
   pid_t agent;
   rlimit usual;
 };
