@@ -5,6 +5,7 @@ set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/ferry)
 install(TARGETS ferry_cli ferry_agent)
 install(TARGETS ferry EXPORT ferry INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/ TYPE INCLUDE)
+install(FILES docs/ferry.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 
 install(EXPORT ferry NAMESPACE ferry:: FILE ferry-config.cmake DESTINATION ${package_directory})
 write_basic_package_version_file(ferry-config-version.cmake COMPATIBILITY SameMinorVersion)

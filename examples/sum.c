@@ -10,7 +10,7 @@ int main(void) {
   ferry_segment segment;
   check(ferry_init());
   check(ferry_alloc(sizeof(double), NULL, &segment)); /* every rank exposes one double */
-  ferry_address total = {segment, .rank = 0, .offset = 0};
+  ferry_address total = {.segment = segment, .rank = 0, .offset = 0};
   double mine = ferry_rank() + 1, sum;
   check(ferry_accumulate(total, &mine, sizeof mine, FERRY_DOUBLE, NULL, NULL)); /* rank 0 takes no part */
   check(ferry_barrier()); /* now every addition is visible, and on a second node */

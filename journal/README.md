@@ -21,6 +21,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |
 | [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
+| [clusters-as-they-are](clusters-as-they-are.md) | Slurm with no set-up, Global Arrays 5.9, and older systems |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
 | [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |

@@ -6,6 +6,42 @@ jobs=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
 
 say() { echo "${0##*/}: $*" >&2; }
 
+# with_progress LABEL LOG COMMAND...: runs the command with its output in the file LOG, and shows only how far it is: on
+# a terminal in one line that changes, and otherwise in a line every 15 s. If it fails, shows what went wrong.
+with_progress() {
+  local label=$1 log=$2 status ticker
+  shift 2
+  : >"$log"
+  show_progress "$label" "$log" 9>&- >/dev/null &
+  ticker=$!
+  set +e
+  (set -e && "$@") >>"$log" 2>&1 9>&-
+  status=$?
+  kill $ticker
+  wait $ticker 2>/dev/null
+  set -e
+  [[ ! -t 2 ]] || printf '\r\e[K' >&2
+  ((status != 0)) || return 0
+  { grep -m 1 -A 30 '^FAILED: ' "$log" || tail -n 20 "$log"; } >&2
+  say "$label failed; all of its output is in $log"
+  exit 1
+}
+
+# Ninja counts its steps. For other programs, the length of the log shows that they are moving.
+show_progress() {
+  local began=$SECONDS said=$SECONDS steps line
+  while sleep 0.5 2>/dev/null && kill -0 $$ 2>/dev/null; do
+    steps=$(tail -n 50 "$2" | sed -nE 's|^\[([0-9]+)/([0-9]+)\].*|step \1 of \2|p' | tail -n 1)
+    line="$1: ${steps:-$(wc -l <"$2") lines of output}, $((SECONDS - began)) s"
+    if [[ -t 2 ]]; then
+      printf '\r\e[K%s: %s' "${0##*/}" "$line" >&2
+    elif ((SECONDS - said >= 15)); then
+      say "$line"
+      said=$SECONDS
+    fi
+  done
+}
+
 # install_packages PURPOSE...: installs what scripts/packages lists for these purposes and this machine lacks.
 install_packages() {
   local wanted missing=() package as_root=()
@@ -26,8 +62,9 @@ install_packages() {
   fi
   say "installing missing Debian packages: ${missing[*]}"
   "${as_root[@]}" apt-get -qq update
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "${missing[@]}" >/dev/null
+  mkdir -p build
+  with_progress installing build/packages.log "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "${missing[@]}"
 }
 
 # configure DIRECTORY [CMAKE OPTION...]
@@ -40,3 +77,6 @@ configure() {
   fi
   cmake -S . -B "$directory" --log-level=WARNING "${first_time[@]}" "$@" >/dev/null
 }
+
+# compile DIRECTORY [CMAKE --BUILD OPTION...]
+compile() { with_progress "building in $1/" "$1/build.log" cmake --build "$1" --parallel "$jobs" "${@:2}"; }

@@ -15,9 +15,7 @@ step() {
     flock 9
     [[ ! -e $work/log/$name.done ]] || exit 0
     say "$name (log: $work/log/$name.log)"
-    set +e
-    (set -e && "$@") >"$work/log/$name.log" 2>&1 9>&-
-    (($? == 0)) || { tail -n 20 "$work/log/$name.log" >&2 && die "$name failed"; }
+    with_progress "$name" "$work/log/$name.log" "$@"
     touch "$work/log/$name.done"
   ) 9>"$work/log/$name.lock"
 }
@@ -87,7 +85,6 @@ build_native() {
 build_ferry() {
   install_packages build mpi peers
   configure build -DCMAKE_BUILD_TYPE=Release
-  cmake --build build --parallel "$jobs" --target halcyon ferry-armci-openmpi ferry_agent >"$work/ferry.log" ||
-    { tail -n 20 "$work/ferry.log" >&2 && die "ferry did not build"; }
+  compile build --target halcyon ferry-armci-openmpi ferry_agent
   ferry_libraries="-L$root/build/lib -Wl,-rpath,$root/build/lib -lferry-armci-openmpi"
 }

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 
 #include "base/descriptors.h"
+#include "base/newer_linux.h"
 
 namespace ferry {
 namespace {
@@ -39,7 +39,7 @@ bool RankListener::admit() {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != geteuid()) return true;
-  RankProcess& client = clients_.emplace_back(RankProcess{std::move(socket), Fd(syscall(SYS_pidfd_open, peer.pid, 0))});
+  RankProcess& client = clients_.emplace_back(RankProcess{std::move(socket), Fd(newer_linux::pidfd_open(peer.pid))});
   client.on_socket = [this, &client](std::uint32_t) { greet(client); };
   client.on_process = [this, &client](std::uint32_t) { see_off(client); };
   poller_.add(client.socket.get(), client.on_socket);

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "launcher/signals.h"
 
 namespace ferry {
 namespace {
@@ -86,8 +87,8 @@ int Exit::code() const { return by_signal() ? 128 + WTERMSIG(wait_status) : WEXI
 
 std::string Exit::text() const {
   if (!by_signal()) return fmt::format("exited with status {}", code());
-  const char* name = sigabbrev_np(WTERMSIG(wait_status));
-  return fmt::format("was killed by signal {}{}", WTERMSIG(wait_status), name ? fmt::format(" (SIG{})", name) : "");
+  const std::string name = signal_name(WTERMSIG(wait_status));
+  return fmt::format("was killed by signal {}{}", WTERMSIG(wait_status), name.empty() ? "" : " (" + name + ")");
 }
 
 }  // namespace ferry

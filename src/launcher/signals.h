@@ -2,9 +2,13 @@
 
 #include <signal.h>
 
+#include <string>
+
 #include "base/fd.h"
 
 namespace ferry {
+
+std::string signal_name(int number);  // "SIGKILL". Empty for one that does not usually end a process.
 
 // Turns the signals that matter to a launcher into a readable descriptor. Must be made before any thread.
 class Signals {

@@ -162,7 +162,7 @@ void Supervisor::on_expel(const Event& event) {
 
 // A machine that is shutting down sends SIGTERM, and that is a death like any other.
 void Supervisor::on_stop_request(int signal) {
-  const std::string cause = fmt::format("interrupted by SIG{}", sigabbrev_np(signal));
+  const std::string cause = "interrupted by " + signal_name(signal);
   if (plan_.survive && plan_.machines > 1 && (signal == SIGTERM || signal == SIGHUP))
     end_here(128 + signal, cause + "; this machine leaves the job");
   else

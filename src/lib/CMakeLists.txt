@@ -12,7 +12,7 @@ add_library(ferry SHARED
   api/collectives.cpp api/job.cpp api/memory.cpp api/segments.cpp api/transfers.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket)
+target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE_DL_LIBS})
 target_link_options(ferry PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_definitions(ferry PRIVATE FERRY_INSTALLED_PROGRAMS="${CMAKE_INSTALL_FULL_BINDIR}")
 set_target_properties(ferry PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION 0)

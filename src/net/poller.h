@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/fd.h"
+#include "base/newer_linux.h"
 
 namespace ferry {
 
@@ -44,8 +45,8 @@ class Poller {
   int collect(epoll_event* ready, int room, Duration limit) {
     if (limit > Duration{} && precise_) {
       const timespec timeout{limit / 1s, (limit % 1s).count()};
-      const int count = epoll_pwait2(epoll_.get(), ready, room, &timeout, nullptr);
-      precise_ = count >= 0 || errno == EINTR;  // Linux has it since 5.11.
+      const int count = newer_linux::epoll_pwait2(epoll_.get(), ready, room, timeout);
+      precise_ = count >= 0 || errno == EINTR;  // Otherwise, waits are whole milliseconds.
       return count;
     }
     return epoll_wait(epoll_.get(), ready, room,

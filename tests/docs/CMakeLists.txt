@@ -4,6 +4,7 @@ endif()
 
 find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_test(NAME docs.references COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/references.py $<TARGET_FILE:ferry_cli>)
+add_test(NAME docs.manual COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/manual.py $<TARGET_FILE:ferry_cli>)
 add_test(NAME docs.layers COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/layers.py)
 foreach(document README.md docs/guide.md docs/clusters.md docs/slurm.md docs/global-arrays.md)
   cmake_path(GET document STEM name)

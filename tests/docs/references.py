@@ -7,7 +7,8 @@ import sys
 sys.dont_write_bytecode = True
 from examples import FENCED, ROOT, blocks_of
 
-DOCUMENTS = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", ROOT / "journal/README.md", *ROOT.glob("docs/*.md")]
+DOCUMENTS = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", ROOT / "CHANGELOG.md", ROOT / "journal/README.md",
+             *ROOT.glob("docs/*.md")]
 MISTYPED_ON_PURPOSE = {"FERRY_TIMOUT"}
 
 

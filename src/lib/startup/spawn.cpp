@@ -74,7 +74,11 @@ void start_detached(const std::string& program, const Fd& lifeline, const Fd& li
   posix_spawn_file_actions_adddup2(&files, listener.get(), kRankListenerFd);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&files, kFirstFree);
+  // One by one, because glibc has had a call that closes them all only since 2.34. One that has gone is no error.
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd", ignored))
+    if (const int fd = std::atoi(entry.path().filename().c_str()); fd >= kFirstFree)
+      posix_spawn_file_actions_addclose(&files, fd);
 
   sigset_t none, all;
   sigemptyset(&none);

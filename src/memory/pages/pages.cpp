@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/newer_linux.h"
 #include "memory/node/node_memory.h"
 
 namespace ferry {
@@ -50,13 +51,12 @@ std::uint64_t spare_in_control_groups() {
 bool reserve_pages(std::byte* start, std::size_t bytes) {
   // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
   // and one page to start from; where it is refused, small pages do.
-  constexpr int kCollapse = 25;
+  using newer_linux::kCollapse, newer_linux::kPopulateWrite;
   for (std::size_t at = -reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes; at + kHugePageBytes <= bytes;
        at += kHugePageBytes)
-    if (madvise(start + at, kPageBytes, MADV_POPULATE_WRITE) != 0 ||
-        madvise(start + at, kHugePageBytes, kCollapse) != 0)
+    if (madvise(start + at, kPageBytes, kPopulateWrite) != 0 || madvise(start + at, kHugePageBytes, kCollapse) != 0)
       break;
-  if (madvise(start, round_up(bytes, kPageBytes), MADV_POPULATE_WRITE) == 0) return true;
+  if (madvise(start, round_up(bytes, kPageBytes), kPopulateWrite) == 0) return true;
   if (errno != EINVAL) return false;
   for (std::size_t at = 0; at < bytes; at += kPageBytes)  // Before Linux 5.14.
     (void)*static_cast<volatile const std::byte*>(start + at);

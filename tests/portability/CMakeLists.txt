@@ -1,0 +1,24 @@
+if(FERRY_SANITIZE)
+  return()
+endif()
+
+set(binaries $<TARGET_FILE:ferry> $<TARGET_FILE:ferry_agent> $<TARGET_FILE:ferry_cli> $<TARGET_FILE:halcyon>)
+if(TARGET ferry-armci)
+  list(APPEND binaries $<TARGET_FILE:ferry-armci>)
+endif()
+find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
+add_test(NAME old_glibc COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/old_glibc.py ${binaries})
+
+# Other suites again. Every allocation and every wait takes a fallback, and so does every death of a rank.
+add_executable(old_linux old_linux.c)
+add_test(NAME old_linux.behaviour COMMAND old_linux $<TARGET_FILE:ferry_cli> run --nodes 2 --ranks-per-node 2 --
+                                          $<TARGET_FILE:behaviour_test> --gtest_filter=InJob.*:*/other_node*)
+add_test(NAME old_linux.lifetime COMMAND old_linux $<TARGET_FILE:lifetime_test>)
+add_test(NAME old_linux.deaths COMMAND old_linux $<TARGET_FILE:launcher_test> --gtest_filter=*Killed*-*Stopped*:*Sigterm*)
+set_tests_properties(old_linux.behaviour PROPERTIES PROCESSORS 2)
+
+add_executable(example_sum_as_cpp sum.cpp)
+target_compile_options(example_sum_as_cpp PRIVATE -pedantic-errors)
+target_link_libraries(example_sum_as_cpp PRIVATE ferry)
+add_test(NAME example_as_cpp COMMAND ferry_cli run --nodes 2 -- $<TARGET_FILE:example_sum_as_cpp>)
+set_tests_properties(example_as_cpp PROPERTIES PASS_REGULAR_EXPRESSION "2 = 3")

@@ -1,0 +1,2 @@
+// The README's example is C++ as well as C.
+#include "../../examples/sum.c"
