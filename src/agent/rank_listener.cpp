@@ -1,6 +1,7 @@
 #include "agent/rank_listener.h"
 
 #include <fcntl.h>
+#include <signal.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -10,7 +11,7 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kRetryDelay = 50ms, kLookEvery = 100ms;
 constexpr std::uint32_t kMostTries = 5s / kRetryDelay;
 
 }  // namespace
@@ -39,11 +40,13 @@ bool RankListener::admit() {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != geteuid()) return true;
-  RankProcess& client = clients_.emplace_back(RankProcess{std::move(socket), Fd(newer_linux::pidfd_open(peer.pid))});
+  RankProcess& client =
+      clients_.emplace_back(RankProcess{std::move(socket), Fd(newer_linux::pidfd_open(peer.pid)), peer.pid});
   client.on_socket = [this, &client](std::uint32_t) { greet(client); };
   client.on_process = [this, &client](std::uint32_t) { see_off(client); };
   poller_.add(client.socket.get(), client.on_socket);
   if (client.process) poller_.add(client.process.get(), client.on_process);
+  if (!client.process) look_at_ = Clock::now();
   return true;
 }
 
@@ -125,12 +128,23 @@ void RankListener::report_exit(Rank rank) {
   on_exit_(layout_.local_rank(rank));
 }
 
+// A pid of 0 belongs to another namespace. One that has been reused only hides the death.
+void RankListener::look_for_processes(Instant now) {
+  look_at_ = kNever;
+  for (RankProcess& client : clients_) {
+    if (client.process || client.pid == 0) continue;
+    if (kill(client.pid, 0) != 0 && errno == ESRCH) see_off(client);
+    look_at_ = now + kLookEvery;
+  }
+}
+
 void RankListener::tidy(Instant now) {
   if (now >= resume_at_) {
     resume_at_ = kNever;
     poller_.add(listener_.get(), on_listener_);
   }
   if (closing_ && resume_at_ == kNever) close_doors();
+  if (now >= look_at_) look_for_processes(now);
   clients_.remove_if([](const RankProcess& client) { return !client.socket; });
 }
 

@@ -23,17 +23,19 @@ class RankListener {
   // Every rank that will ever come has sent its greeting. The others count as having exited.
   void expect_no_more() { closing_ = true; }
   void tidy(Instant now);  // Not from a handler, and again by next_poll.
-  Instant next_poll() const { return resume_at_; }
+  Instant next_poll() const { return std::min(resume_at_, look_at_); }
 
  private:
   struct RankProcess {
     Fd socket, process;  // A pidfd, where there are any: a child of the rank may keep the socket open.
+    pid_t pid = 0;       // Looked for now and then, if there is no pidfd.
     std::int64_t local_rank = -1;
     Poller::Handler on_socket, on_process;
   };
   bool admit();
   void wait_for_descriptors();
   void close_doors();
+  void look_for_processes(Instant now);
   void greet(RankProcess& client);
   void welcome(const RankProcess& client) const;
   void see_off(RankProcess& client);
@@ -52,6 +54,7 @@ class RankListener {
   std::vector<bool> taken_;  // By local rank. A rank is let in only once.
   bool closing_ = false;
   Instant resume_at_ = kNever;  // Until then the listener is not watched.
+  Instant look_at_ = kNever;
   std::uint32_t failed_tries_ = 0;
   std::vector<int> descriptors_;
 };

@@ -42,7 +42,7 @@ class Dashboard {
  public:
   Dashboard(const Snapshot& earlier, const Snapshot& job, Frame& frame) : job_(job), frame_(frame) {
     for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
-      Activity& node = nodes_.emplace_back(id, health_of(job, id));
+      Activity& node = nodes_.emplace_back(Activity{id, health_of(job, id)});
       if (!job.nodes.contains(id)) continue;
       const NodeReport& now = job.nodes.at(id);
       node.counts = now.counts;

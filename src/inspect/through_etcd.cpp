@@ -3,8 +3,6 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "inspect/survey.h"
 #include "store/etcd_meeting.h"
 
@@ -75,8 +73,11 @@ Inquirer::Inquirer(const EtcdAccess& access, const std::string& job) : members_(
   const auto runs = from_any_member([&] { return announced_runs(etcd_, job); });
   if (runs.empty())
     throw std::runtime_error(job.empty() ? "etcd knows of no job" : "etcd knows of no job named " + job);
-  if (runs.size() > 1)
-    throw std::runtime_error(fmt::format("which job? etcd knows of {}", fmt::join(std::views::keys(runs), ", ")));
+  if (runs.size() > 1) {
+    std::vector<std::string> names;
+    for (const auto& [name, run] : runs) names.push_back(name);
+    throw std::runtime_error(fmt::format("which job? etcd knows of {}", fmt::join(names, ", ")));
+  }
   run_ = runs.begin()->second;
 }
 

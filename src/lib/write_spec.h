@@ -10,7 +10,7 @@ namespace ferry {
 
 // What all pieces of one put or accumulate have in common.
 struct Write {
-  ShardId shard;
+  ShardId shard{};
   Action model;  // All but the range, which each piece supplies.
   std::optional<std::array<std::byte, 16>> scale;
   ShardId destination = shard;  // The shard that the caller named. It differs if the write goes to a partial sum.

@@ -22,3 +22,10 @@ target_compile_options(example_sum_as_cpp PRIVATE -pedantic-errors)
 target_link_libraries(example_sum_as_cpp PRIVATE ferry)
 add_test(NAME example_as_cpp COMMAND ferry_cli run --nodes 2 -- $<TARGET_FILE:example_sum_as_cpp>)
 set_tests_properties(example_as_cpp PROPERTIES PASS_REGULAR_EXPRESSION "2 = 3")
+
+# Rank 0 is on the same node, which keeps the launcher from ending that node's processes.
+add_executable(forked_rank forked_rank.c)
+target_link_libraries(forked_rank PRIVATE ferry)
+add_test(NAME old_linux.forked_rank COMMAND old_linux $<TARGET_FILE:ferry_cli> run --ranks-per-node 2 --survive --
+                                            $<TARGET_FILE:forked_rank>)
+set_tests_properties(old_linux.forked_rank PROPERTIES PASS_REGULAR_EXPRESSION "gives FERRY_ERR_RANKS_FAILED")

@@ -60,7 +60,11 @@ template <class T, class Step>
   std::size_t at = 0;
   for (; at + kAhead + kStride <= bytes; at += kStride) {
     for (std::size_t line = 0; line < kStride; line += 64) __builtin_prefetch(to + at + kAhead + line, 1);
+#ifdef __clang__
+#pragma clang loop vectorize(assume_safety)
+#else
 #pragma GCC ivdep
+#endif
     for (std::size_t i = 0; i < kStride / sizeof(T); ++i) step(at + i * sizeof(T));
   }
   for (std::size_t i = 0; i < (bytes - at) / sizeof(T); ++i) step(at + i * sizeof(T));
