@@ -43,11 +43,15 @@ that has no soname; programs then record its full path.
 Misaligned accumulates take a mutex of the target, and get, add and put. Allowing them in ferry itself would be faster, but
 partial sums rely on elements that do not straddle blocks, and Global Arrays never makes one.
 
-GA_RESULT
+We built Global Arrays 5.9.2 with that option and Open MPI, and ran its parallel tests once on two nodes of one machine. All 73
+that we ran passed. Left out were `cache_test`, which takes too long, and `testspd`, which needs ScaLAPACK.
 
 ## Older systems
 
 `base/newer_linux.h` has all that ferry uses of kernels after 4.18. The tests force the fallbacks with a seccomp filter that
-refuses every later system call and advice, so it also covers calls that are added in future. For glibc, a test compares
+refuses every later system call and advice, so it also covers calls that are added in future. That showed one fallback to be missing:
+without pidfds, a rank that forked and then died was never missed, and the job hung. The agent now looks for its process.
+
+For glibc, a test compares
 what the binaries import with the versions in today's libc. We have not built on a real glibc 2.28. The compiler must
 still know C++20.

@@ -28,4 +28,4 @@ add_executable(forked_rank forked_rank.c)
 target_link_libraries(forked_rank PRIVATE ferry)
 add_test(NAME old_linux.forked_rank COMMAND old_linux $<TARGET_FILE:ferry_cli> run --ranks-per-node 2 --survive --
                                             $<TARGET_FILE:forked_rank>)
-set_tests_properties(old_linux.forked_rank PROPERTIES PASS_REGULAR_EXPRESSION "gives FERRY_ERR_RANKS_FAILED")
+set_tests_properties(old_linux.forked_rank PROPERTIES TIMEOUT 60 PASS_REGULAR_EXPRESSION "gives FERRY_ERR_RANKS_FAILED")
