@@ -47,7 +47,9 @@ typedef enum ferry_status {
   FERRY_ERR_LOST,     /* every copy of the target's memory is gone */
   FERRY_ERR_EXPELLED, /* the job went on without this node; its unfenced operations may be lost */
   /* Refused, by ferry_save and ferry_restore only. */
-  FERRY_ERR_DISK /* a file cannot be written or read, or a save is missing, cut short or altered */
+  FERRY_ERR_DISK, /* a file cannot be written or read, or a save is missing, cut short or altered */
+  /* Final, and only in a pool of tasks. */
+  FERRY_ERR_TASK /* some task could not be made to count exactly once; ferry_last_error says which, and why */
 } ferry_status;
 
 /* The enumerator's name, such as "FERRY_ERR_BOUNDS". */
@@ -249,6 +251,58 @@ ferry_status ferry_barrier(void);
  * It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and keep their values. */
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction);
 int ferry_rank_failed(int rank); /* as of the last collective */
+
+/* ---- Tasks that count exactly once, whoever fails ----
+ *
+ *     ferry_tasks_begin(count, &fock, 1, &pool);
+ *     while (ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0) { get; compute; accumulate; }
+ *     ferry_tasks_end(pool);
+ *
+ * A task is finished when its thread calls ferry_tasks_next again. One that is left unfinished, as by a rank that
+ * fails, is run again on another rank. Each of its accumulates into the outputs counts once all the same, provided that
+ * every run makes the same ones (segment, rank, type, offsets and shape) in the same order. A run that is seen to
+ * differ gets FERRY_ERR_TASK. Values are not compared: each element of an accumulate is that of one run or another.
+ * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
+ *
+ * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
+ * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
+typedef struct ferry_tasks {
+  uint64_t id;
+} ferry_tasks;
+
+/* Collective, and a barrier. Makes a pool of the tasks 0 to count - 1, at most 2^55 of them, and begins an
+ * accumulate-only phase on each output. There may be any number of outputs, with any kind of sums; a group's segment is
+ * refused. An output takes accumulates only from threads that have a task, and gives others FERRY_ERR_STATE.
+ * If any output is unmirrored, no task is ever run again: one that is left unfinished gives FERRY_ERR_TASK. */
+ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool);
+/* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has
+ * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left
+ * unfinished. Failed ranks are no error here, and warnings are kept for ferry_tasks_end. After FERRY_ERR_TIMEOUT or
+ * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
+ * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain. */
+ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
+/* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
+ * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all
+ * the same. After FERRY_ERR_TASK or FERRY_ERR_LOST they are not.
+ * A rank may come here without having been given -1. Its unfinished tasks are then run again by the ranks that are
+ * still in the loop. If none is, and tasks remain, the end gives FERRY_ERR_TASK. */
+ferry_status ferry_tasks_end(ferry_tasks pool);
+
+/* Leaves the thread's task unfinished, if it has one, so that it is run again. A thread that quits the loop must call
+ * this if other threads of its rank go on, since they would wait for it. */
+ferry_status ferry_tasks_give_back(ferry_tasks pool);
+/* From now on this rank claims no new task, though it still runs unfinished ones again. Once every rank has stopped,
+ * the pool ends early, and exactly the tasks below ferry_tasks_report's `claimed` have counted. */
+ferry_status ferry_tasks_stop(ferry_tasks pool);
+
+/* What the caller's rank knows. Once ferry_tasks_next has given -1, the two counts are the same on every rank. */
+typedef struct ferry_tasks_report {
+  size_t size;        /* sizeof(ferry_tasks_report), set by the caller */
+  int64_t claimed;    /* the tasks below this have been handed out */
+  int64_t repeated;   /* times that a task was handed out again */
+  uint64_t waited_ns; /* with no task left to claim: for slower ranks, and for silent ones to be expelled */
+} ferry_tasks_report;
+ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
 
 /* ---- Direct access ---- */
 

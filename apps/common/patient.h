@@ -94,6 +94,18 @@ inline bool allreduce(std::span<std::int64_t> values, ferry_reduction reduction)
   return collective([&] { return ferry_allreduce(values.data(), values.size(), FERRY_INT64, reduction); });
 }
 
+// Returns false once every task of the pool has counted.
+inline bool next_task(ferry_tasks pool, std::int64_t& task) {
+  require(repeat([&] { return ferry_tasks_next(pool, &task); }));
+  return task >= 0;
+}
+
+inline ferry_tasks_report progress(ferry_tasks pool) {
+  ferry_tasks_report report{.size = sizeof report};
+  require(ferry_tasks_progress(pool, &report));
+  return report;
+}
+
 inline ferry_segment alloc(std::size_t bytes, ferry_alloc_options options = {}) {
   ferry_segment segment;
   options.size = sizeof options;

@@ -16,9 +16,8 @@ Arrays::Arrays(const Options& options)
                              {.unmirrored = options.no_mirror,
                               .sums = FERRY_SUMS_EXACT,
                               .quantum = options.full_precision ? kFineQuantum : kQuantum})),
-      words_(patient::alloc(2 * sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
-      scratch_(patient::buffer(kBlockLength)),
-      in_phases_(options.hot != Hot::none) {}
+      words_(patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
+      scratch_(patient::buffer(kBlockLength)) {}
 
 ferry_address Arrays::address(ferry_segment segment, Block block) const {
   const auto number = static_cast<std::uint64_t>(block);
@@ -52,12 +51,10 @@ void Arrays::seal_input() {
   patient::collective([&] { return ferry_seal(input_); });
 }
 
-void Arrays::begin_sums() {
-  if (in_phases_) patient::collective([&] { return ferry_accumulate_begin(output_); });
-}
-
-void Arrays::end_sums() {
-  if (in_phases_) patient::collective([&] { return ferry_accumulate_end(output_); });
+ferry_tasks Arrays::begin_pool(std::int64_t claims) {
+  ferry_tasks pool;
+  patient::collective([&] { return ferry_tasks_begin(claims, &output_, 1, &pool); });
+  return pool;
 }
 
 // A part is cleared by its own rank. Those of failed ranks are dealt out among the survivors.
@@ -68,7 +65,6 @@ void Arrays::clear_output() {
     const Survivors survivors;
     for (int rank : survivors.failed())
       if (holders_.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank()) clear_part_of(rank);
-    if (is_leader()) patient::clear(next_task(), sizeof(std::int64_t));
   } while (!patient::barrier());
 }
 

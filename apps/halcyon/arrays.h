@@ -20,16 +20,14 @@ class Arrays {
   explicit Arrays(const Options& options);
   void fill_input(const Problem& problem);
   void seal_input();
-  void begin_sums();  // Between these two, the output takes only accumulates.
-  void end_sums();
-  void clear_output();  // And sets the task counter back to 0.
+  ferry_tasks begin_pool(std::int64_t claims);  // Of tasks that add to the output.
+  void clear_output();
   std::int64_t count_wrong(const Problem& problem);
 
   std::uint64_t blocks() const { return blocks_per_rank_ * holders_.count(); }
   ferry_address input(Block block) const { return address(input_, block); }
   ferry_address output(Block block) const { return address(output_, block); }
-  ferry_address next_task() const { return {words_, holders_.rank_at(0), 0}; }
-  ferry_address reported() const { return {words_, holders_.rank_at(0), 8}; }
+  ferry_address reported() const { return {words_, holders_.rank_at(0), 0}; }
 
  private:
   ferry_address address(ferry_segment segment, Block block) const;
@@ -39,7 +37,6 @@ class Arrays {
   ferry_segment input_, output_, words_;
   Survivors holders_;  // Taken after the allocations: a rank that failed before they ended holds no blocks.
   std::span<double> scratch_;
-  bool in_phases_;
 };
 
 }  // namespace halcyon

@@ -66,9 +66,9 @@ bool run(Options options) {
   arrays.fill_input(Problem(shape, 0));
   if (!options.no_cache) arrays.seal_input();
 
-  int iteration = 0, redone = 0;
+  int iteration = 0;
   apps::Duration folding{}, clearing{}, iterating{};
-  std::int64_t wrong = 0, tasks_done = 0;
+  std::int64_t wrong = 0, tasks_done = 0, redone = 0;
   for (; iteration < options.iterations && wrong == 0; ++iteration) {
     Problem problem(shape, iteration);
     // The first iteration has fresh zeros, but clears them all the same, so that it is timed like any other.
@@ -78,40 +78,33 @@ bool run(Options options) {
     say("iteration {} of {}: {}{} tasks", iteration + 1, options.iterations, options.seconds > 0 ? "up to " : "",
         options.tasks);
 
-    // Every task that is claimed gets done, so when the time is up those that are done are the first so many.
-    std::int64_t done = 0;
-    const auto pass = [&] {
-      arrays.begin_sums();
-      trace(options, "work");
-      done = worker.run(problem);
-      trace(options, "wait");
-      const bool whole = options.seconds > 0 ? patient::allreduce({&done, 1}, FERRY_SUM) : patient::barrier();
-      trace(options, "fold");
-      const auto fold_start = apps::Clock::now();
-      arrays.end_sums();  // Whoever fails from here on has fenced all its tasks.
-      folding += apps::Clock::now() - fold_start;
-      return whole;
-    };
+    // The pool sees to it that each claim counts exactly once, so a failure needs no code here.
     meter.start();
-    // Nobody knows how much of its last claim a failed rank added. But the input is safe, and once a collective has
-    // reported that rank nothing more from it will arrive, so the survivors can start afresh.
-    while (!pass()) {
-      say("ranks have failed; the {} survivors redo the iteration", Survivors().count());
-      ++redone;
-      trace(options, "clear");
-      arrays.clear_output();
-    }
+    const ferry_tasks pool = arrays.begin_pool((options.tasks + kTasksPerClaim - 1) / kTasksPerClaim);
+    trace(options, "work");
+    worker.run(problem, pool);
+    const ferry_tasks_report report = patient::progress(pool);
+    trace(options, "fold");
+    const auto fold_start = apps::Clock::now();
+    const bool whole = patient::collective([&] { return ferry_tasks_end(pool); });
+    folding += apps::Clock::now() - fold_start;
     meter.stop();
     iterating += apps::Clock::now() - iteration_start;
+    if (!whole) {
+      say("ranks have failed; the {} survivors ran {} claims again", Survivors().count(), report.repeated);
+      meter.record_expulsion_wait(std::chrono::nanoseconds(report.waited_ns));
+    }
+    redone += report.repeated * kTasksPerClaim;
 
+    // When the time is up, the tasks that are done are the first so many.
     trace(options, "check");
-    if (options.seconds == 0) done = options.tasks;
+    const std::int64_t done = std::min<std::int64_t>(report.claimed * kTasksPerClaim, options.tasks);
     problem.stop_after(done);
     tasks_done += done;
     wrong = arrays.count_wrong(problem);
   }
 
-  // Work that had to be redone takes time, and is not counted.
+  // Tasks that had to be redone take time, and are counted once.
   trace(options, "end");
   const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);
   print_once(arrays, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
@@ -126,6 +119,7 @@ bool run(Options options) {
 
 int main(int argc, char** argv) try {
   const halcyon::Options options = halcyon::parse_options(argc, argv);
+  if (options.hot == halcyon::Hot::none) setenv("FERRY_PHASE_NODES", "1000000", true);  // More than any job has.
   apps::patient::require(ferry_init());
   const bool verified = halcyon::run(options);
   apps::patient::collective(ferry_finalize);

@@ -24,11 +24,16 @@ class Meter {
   void time(Wait kind, auto&& call) {
     const auto begin = apps::Clock::now();
     call();
-    const apps::Duration wait = apps::Clock::now() - begin;
+    record(kind, apps::Clock::now() - begin);
+  }
+  void record(Wait kind, apps::Duration wait) {
     if (!disturbed_ && (kind == Wait::fence || wait > kSuspicious)) look_for_failover();
     if (kind != Wait::other) (kind == Wait::get ? gets_ : fences_)[disturbed_].record(wait);
     longest_stall_ = std::max(longest_stall_, wait);
   }
+
+  // For a time that this rank spent out of work, until failed ranks were reported.
+  void record_expulsion_wait(apps::Duration wait) { expulsion_wait_ = std::max(expulsion_wait_, wait); }
 
   // Collective, and the meter's last call. Returns the whole job's figures as key=value pairs.
   std::string summarise(double operations);
@@ -46,7 +51,7 @@ class Meter {
   Totals totals_{};
   bool disturbed_ = false;               // This rank has heard of a failover.
   apps::Histogram gets_[2], fences_[2];  // Before that, and after.
-  apps::Duration longest_stall_{};
+  apps::Duration longest_stall_{}, expulsion_wait_{};
   apps::Duration longest_repair_{};  // The watcher's, until it has been joined.
   std::jthread watcher_;
 };

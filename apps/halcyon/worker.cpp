@@ -49,22 +49,27 @@ Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
     trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task)};
 }
 
-std::int64_t Worker::run(const Problem& problem) {
+void Worker::run(const Problem& problem, ferry_tasks pool) {
   Progress progress(options_.tasks);
   const auto deadline =
       options_.seconds > 0 ? Clock::now() + apps::from_seconds(options_.seconds) : Clock::time_point::max();
-  std::int64_t done = 0;
-  do {
-    std::uint64_t first;
-    meter_.time(Wait::other, [&] { first = patient::fetch_add(arrays_.next_task(), kTasksPerClaim); });
-    if (first >= options_.tasks) break;
+  for (std::int64_t claim; next_claim(pool, claim);) {
+    const std::uint64_t first = claim * kTasksPerClaim;
     progress.show(first);
-    const std::uint64_t end = std::min(first + kTasksPerClaim, options_.tasks);
-    run_claimed(problem, first, end);
-    meter_.time(Wait::fence, patient::fence);
-    done += end - first;
-  } while (Clock::now() < deadline);
-  return done;
+    run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
+    meter_.time(Wait::fence, patient::fence);  // The next claim would begin with it, but here it can be timed apart.
+    if (Clock::now() >= deadline) patient::require(ferry_tasks_stop(pool));
+  }
+}
+
+// With nothing left to claim, the call goes on to wait for the other ranks. That part is no stall.
+bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
+  const std::uint64_t waited_ns = patient::progress(pool).waited_ns;
+  const auto begin = Clock::now();
+  const bool claimed = patient::next_task(pool, claim);
+  const std::chrono::nanoseconds idle(patient::progress(pool).waited_ns - waited_ns);
+  meter_.record(Wait::other, Clock::now() - begin - idle);
+  return claimed;
 }
 
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {

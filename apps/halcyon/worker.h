@@ -18,8 +18,8 @@ class Worker {
  public:
   Worker(const Options& options, const Arrays& arrays, Meter& meter);
 
-  // Returns how many tasks this rank did, when none is left to claim or the time is up. All of them are fenced.
-  std::int64_t run(const Problem& problem);
+  // A task of the pool is one claim of kTasksPerClaim. Returns once every claim that any rank made has counted.
+  void run(const Problem& problem, ferry_tasks pool);
 
  private:
   // Where one task's input blocks arrive.
@@ -29,6 +29,7 @@ class Worker {
   };
   Tray& tray_of(std::uint64_t task) { return trays_[task % trays_.size()]; }
 
+  bool next_claim(ferry_tasks pool, std::int64_t& claim);
   void run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end);
   void start_gets(const Problem& problem, std::uint64_t task);
 

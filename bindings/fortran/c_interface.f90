@@ -7,7 +7,7 @@ module ferry_c_interface
   enum, bind(c)
     enumerator :: FERRY_OK = 0, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, &
       FERRY_ERR_UNREACHABLE, FERRY_ERR_TIMEOUT, FERRY_ERR_UNPROTECTED, FERRY_ERR_INEXACT, FERRY_ERR_RANKS_FAILED, &
-      FERRY_ERR_LOST, FERRY_ERR_EXPELLED, FERRY_ERR_DISK
+      FERRY_ERR_LOST, FERRY_ERR_EXPELLED, FERRY_ERR_DISK, FERRY_ERR_TASK
     enumerator :: FERRY_INT32 = 0, FERRY_INT64, FERRY_FLOAT, FERRY_DOUBLE, FERRY_COMPLEX_FLOAT, FERRY_COMPLEX_DOUBLE
     enumerator :: FERRY_SUM = 0, FERRY_MIN, FERRY_MAX
     enumerator :: FERRY_READ = 0, FERRY_WRITE
@@ -43,6 +43,13 @@ module ferry_c_interface
     integer(c_size_t) :: size
     integer(c_int64_t) :: agent_cpu_ns, requests_served, bytes_sent, cache_hits, cache_misses, merges, retries, &
       failovers, shards_at_risk, bytes_received
+  end type
+  type, bind(c) :: ferry_tasks
+    integer(c_int64_t) :: id = 0
+  end type
+  type, bind(c) :: ferry_tasks_report
+    integer(c_size_t) :: size
+    integer(c_int64_t) :: claimed, repeated, waited_ns
   end type
   type, bind(c) :: alloc_options
     integer(c_size_t) :: size = 0
@@ -117,6 +124,35 @@ module ferry_c_interface
       import
       character(kind=c_char), intent(in) :: path(*)
       type(ferry_segment), intent(out) :: segment
+    end function
+    integer(c_int) function c_tasks_begin(count, outputs, output_count, pool) bind(c, name='ferry_tasks_begin')
+      import
+      integer(c_int64_t), value :: count
+      type(ferry_segment), intent(in) :: outputs(*)
+      integer(c_int), value :: output_count
+      type(ferry_tasks), intent(out) :: pool
+    end function
+    integer(c_int) function c_tasks_next(pool, task) bind(c, name='ferry_tasks_next')
+      import
+      type(ferry_tasks), value :: pool
+      integer(c_int64_t), intent(out) :: task
+    end function
+    integer(c_int) function c_tasks_end(pool) bind(c, name='ferry_tasks_end')
+      import
+      type(ferry_tasks), value :: pool
+    end function
+    integer(c_int) function c_tasks_give_back(pool) bind(c, name='ferry_tasks_give_back')
+      import
+      type(ferry_tasks), value :: pool
+    end function
+    integer(c_int) function c_tasks_stop(pool) bind(c, name='ferry_tasks_stop')
+      import
+      type(ferry_tasks), value :: pool
+    end function
+    integer(c_int) function c_tasks_progress(pool, progress) bind(c, name='ferry_tasks_progress')
+      import
+      type(ferry_tasks), value :: pool
+      type(ferry_tasks_report), intent(inout) :: progress
     end function
     integer(c_int) function c_accumulate_begin(segment) bind(c, name='ferry_accumulate_begin')
       import

@@ -176,6 +176,73 @@ contains
     call report(c_accumulate_end(segment), stat)
   end subroutine
 
+  ! A pool exists to outlive ranks and silent nodes. So without `stat`, these three wait through timeouts, and take
+  ! failed ranks for no error.
+  logical function must_repeat(status, stat)
+    integer(c_int), intent(inout) :: status
+    integer, optional :: stat
+    must_repeat = .false.
+    if (present(stat)) return
+    must_repeat = status == FERRY_ERR_UNREACHABLE .or. status == FERRY_ERR_TIMEOUT
+    if (status == FERRY_ERR_RANKS_FAILED) status = FERRY_OK
+  end function
+
+  subroutine ferry_tasks_begin(count, outputs, pool, stat)
+    integer(c_int64_t), intent(in) :: count
+    type(ferry_segment), intent(in) :: outputs(:)
+    type(ferry_tasks), intent(out) :: pool
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+    do
+      status = c_tasks_begin(count, outputs, size(outputs), pool)
+      if (.not. must_repeat(status, stat)) exit
+    end do
+    call report(status, stat)
+  end subroutine
+
+  subroutine ferry_tasks_next(pool, task, stat)
+    type(ferry_tasks), intent(in) :: pool
+    integer(c_int64_t), intent(out) :: task
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+    do
+      status = c_tasks_next(pool, task)
+      if (.not. must_repeat(status, stat)) exit
+    end do
+    call report(status, stat)
+  end subroutine
+
+  subroutine ferry_tasks_end(pool, stat)
+    type(ferry_tasks), intent(in) :: pool
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+    do
+      status = c_tasks_end(pool)
+      if (.not. must_repeat(status, stat)) exit
+    end do
+    call report(status, stat)
+  end subroutine
+
+  subroutine ferry_tasks_give_back(pool, stat)
+    type(ferry_tasks), intent(in) :: pool
+    integer, intent(out), optional :: stat
+    call report(c_tasks_give_back(pool), stat)
+  end subroutine
+
+  subroutine ferry_tasks_stop(pool, stat)
+    type(ferry_tasks), intent(in) :: pool
+    integer, intent(out), optional :: stat
+    call report(c_tasks_stop(pool), stat)
+  end subroutine
+
+  subroutine ferry_tasks_progress(pool, progress, stat)
+    type(ferry_tasks), intent(in) :: pool
+    type(ferry_tasks_report), intent(out) :: progress
+    integer, intent(out), optional :: stat
+    progress%size = c_sizeof(progress)
+    call report(c_tasks_progress(pool, progress), stat)
+  end subroutine
+
   subroutine ferry_segment_size(segment, rank, bytes, stat)
     type(ferry_segment), intent(in) :: segment
     integer, intent(in) :: rank

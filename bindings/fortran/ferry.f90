@@ -2,6 +2,7 @@
 !
 !  - Calls are subroutines with an optional last argument `stat`. Without it, an error stops the program with a message.
 !    Only ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
+!    So do the calls of a pool of tasks, which also go on if ranks have failed.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section
 !    of it that begins at the address.
@@ -12,12 +13,14 @@ module ferry
   use ferry_core, only: ferry_segment, ferry_request, ferry_address, ferry_piece, ferry_bootstrap, ferry_counters, &
     FERRY_OK, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, FERRY_ERR_UNREACHABLE, &
     FERRY_ERR_TIMEOUT, FERRY_ERR_UNPROTECTED, FERRY_ERR_INEXACT, FERRY_ERR_RANKS_FAILED, FERRY_ERR_LOST, &
-    FERRY_ERR_EXPELLED, FERRY_ERR_DISK, &
+    FERRY_ERR_EXPELLED, FERRY_ERR_DISK, FERRY_ERR_TASK, &
     FERRY_INT32, FERRY_INT64, FERRY_SUM, FERRY_MIN, FERRY_MAX, FERRY_READ, FERRY_WRITE, &
     FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED, &
     ferry_status_name, ferry_last_error, ferry_init, ferry_init_with, ferry_finalize, ferry_rank, ferry_size, &
     ferry_node_of, ferry_alloc, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, &
     ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &
+    ferry_tasks, ferry_tasks_report, ferry_tasks_begin, ferry_tasks_next, ferry_tasks_end, ferry_tasks_give_back, &
+    ferry_tasks_stop, ferry_tasks_progress, &
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters

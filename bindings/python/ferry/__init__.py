@@ -12,7 +12,7 @@ ferry.h says what each call guarantees.
 
 from ._library import VERSION as __version__
 from .errors import (ArgumentError, BoundsError, DiskError, Error, Expelled, Inexact, Lost, NoMemory, RanksFailed,
-                     StateError, Timeout, Unprotected, Unreachable)
+                     StateError, TaskError, Timeout, Unprotected, Unreachable)
 from .global_array import GlobalArray, array, load, zeros
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)
@@ -22,7 +22,8 @@ from .segment import Segment, alloc, buffer, restore
 from .survival import agree
 
 __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "GlobalArray", "Inexact", "Lost",
-           "NoMemory", "RanksFailed", "RemoteArray", "Request", "Segment", "StateError", "Timeout", "Unprotected",
-           "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer", "failed_ranks",
+           "NoMemory", "RanksFailed", "RemoteArray", "Request", "Segment", "StateError", "TaskError", "Timeout",
+           "Unprotected", "Unreachable",
+           "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer", "failed_ranks",
            "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore", "session",
            "size", "zeros"]

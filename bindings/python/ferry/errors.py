@@ -59,8 +59,12 @@ class DiskError(Error):
     """A file cannot be written or read, or a save is missing, cut short or altered. An earlier save is still whole."""
 
 
+class TaskError(Error):
+    """Some task of a pool could not be made to count exactly once, so the pool's sums are not to be trusted."""
+
+
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
-              RanksFailed, Lost, Expelled, DiskError]
+              RanksFailed, Lost, Expelled, DiskError, TaskError]
 UNREACHABLE = _BY_STATUS.index(Unreachable)
 
 

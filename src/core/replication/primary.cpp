@@ -266,16 +266,16 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
       context_.send(from, reply);
     return true;
   }
-  const std::byte* base = replica_.find(action.segment, reach_of(action, runs));
-  if (base == nullptr) reply.status = FERRY_ERR_BOUNDS;
-  const bool stable = base == nullptr || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
+  const bool found = replica_.can_read(action, runs);
+  if (!found) reply.status = FERRY_ERR_BOUNDS;
+  const bool stable = !found || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
   const StripeSet stripes = stable ? 0 : stripes_to_lock(action, runs);
   if (!stable && !lock(stripes)) return false;
 
   // The bytes cannot change while we hold their stripes, so they are those of this instant.
   if (is_logged() && context_.outbox.now() >= context_.memory.entry(placement_.mirror).lease.load()) {
     context_.send(from, retry_of(get));
-  } else if (base == nullptr) {
+  } else if (!found) {
     context_.send(from, reply);
   } else {
     context_.inbox.requests_served += 1;

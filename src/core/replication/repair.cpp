@@ -48,6 +48,7 @@ void Repair::append_image() {
 }
 
 void Repair::append_end() {
+  replica_.receipts().for_each_image([this](const Action& action, Bytes some) { append(action, Payload(some)); });
   if (!planted(Bug::repair_without_filter))
     for (const auto& [origin, progress] : replica_.filter())
       log_.append(wire::LogFilter{.origin = origin, .applied = progress.applied},

@@ -26,6 +26,7 @@ std::byte* Replica::find(SegmentId segment, std::uint64_t reach) const {
 }
 
 Payload Replica::read(const Action& get, Bytes runs) const {
+  if (get.has(Action::lists_receipts)) return receipts_.list(get);
   const std::byte* base = find(get.segment, reach_of(get, runs));
   const bool shadowed = !stalled_.empty() && is_shadowed(range_of(get, runs));
   if (get.runs == 0 && !shadowed) return Payload({base + get.offset, get.bytes});
@@ -41,9 +42,14 @@ Payload Replica::read(const Action& get, Bytes runs) const {
 
 Result Replica::execute(const Action& action, Bytes payload) {
   if (action.verb == Verb::define) return {0, define(action.segment, action.offset)};
-  if (action.verb == Verb::drop) return drop(action.segment), Result{};
+  if (action.verb == Verb::drop) drop(action.segment);
+  if (action.verb == Verb::drop || is_about_receipts(action.verb)) {
+    receipts_.execute(action, payload);
+    return {};
+  }
   std::byte* base = find(action.segment, reach_of(action, payload));
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
+  receipts_.on_sum(action);
   if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);
   if (action.verb != Verb::reserve) return apply(action, payload, base);
   return {0, reserve(action.segment, action.offset, action.bytes)};

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/replication/receipts.h"
 #include "core/replication/shadow.h"
 #include "memory/node/heap.h"
 #include "wire/message.h"
@@ -28,6 +29,7 @@ class Replica {
 
   Gate& gate() const { return gate_; }
   std::unordered_map<NodeId, Progress>& filter() { return filter_; }
+  const Receipts& receipts() const { return receipts_; }
   const std::map<SegmentId, std::uint64_t>& segments() const { return segments_; }  // With their sizes.
 
   // The ranges of a segment that have memory, from each start to its end. Nothing is written outside them.
@@ -41,6 +43,9 @@ class Replica {
 
   // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
   std::byte* find(SegmentId segment, std::uint64_t reach) const;
+  bool can_read(const Action& get, Bytes runs) const {
+    return get.has(Action::lists_receipts) || find(get.segment, reach_of(get, runs)) != nullptr;
+  }
   // The rows of a well-formed get that is within bounds, packed. Unless the payload owns them, they are the segment's.
   Payload read(const Action& get, Bytes runs) const;
   // Carries out a well-formed write. One that is refused changes nothing.
@@ -87,6 +92,7 @@ class Replica {
   Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
   void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
   void write_row(SegmentId segment, std::byte* base, std::uint64_t offset, Bytes row);
+  void take_over_tasks(DirectTasks& tasks);
   template <class Over>
   void drop_shadows(Over is_over);
   std::vector<ByteRange> accessed_ranges() const;
@@ -102,6 +108,7 @@ class Replica {
   std::uint64_t bytes_ = 0;
   Room claimed_;
   std::unordered_map<NodeId, Progress> filter_;
+  Receipts receipts_;
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.

@@ -8,6 +8,7 @@ namespace ferry {
 void Replica::on_logged(std::uint32_t local_rank, std::uint64_t ticket, const Action& action, Bytes payload) {
   if (last_logged_.size() <= local_rank) last_logged_.resize(local_rank + 1);
   last_logged_[local_rank] = {ticket, action, payload};
+  receipts_.on_sum(action);
 }
 
 // The rank may be running. If its ticket is unchanged after the copies were taken, they are those of this write; and
@@ -130,7 +131,22 @@ void Replica::shrink() {
   }
 }
 
+// The dead rank still holds the stripes of its unfinished write, and has claimed its bytes, so nobody has seen them.
+// The shards of one node share their fate, so any of them can keep the receipts. The one that undoes the write does.
+void Replica::take_over_tasks(DirectTasks& tasks) {
+  if (tasks.shard != gate_.shard) return;
+  if (std::exchange(tasks.unfinished, false) && tasks.undo.payload_bytes() <= kMaxPayload) {
+    const Bytes payload(tasks.undo_payload, tasks.undo.payload_bytes());
+    if (tasks.undo.verb == Verb::put && is_well_formed(tasks.undo, payload)) execute(tasks.undo, payload);
+    tasks.receipts[tasks.changed % DirectTasks::kReceipts] = tasks.before;
+  }
+  for (std::uint32_t i = 0; i < std::min(tasks.used, DirectTasks::kReceipts); ++i)
+    if (!tasks.receipts[i].is_empty()) receipts_.add(tasks.receipts[i]);
+  tasks.used = 0;
+}
+
 void Replica::evict(std::uint32_t local_rank) {
+  if (memory_.shape().nodes == 1) take_over_tasks(memory_.local_rank(local_rank).direct_tasks);
   drop_shadows([local_rank](const StalledWrite& write) { return write.local_rank == local_rank; });
   const std::uint64_t place = raw(memory_.place_of(&gate_));
   for (auto& hold : memory_.local_rank(local_rank).holds) {

@@ -5,6 +5,7 @@
 #include "lib/node/meters.h"
 #include "lib/rma/accesses.h"
 #include "lib/rma/mutexes.h"
+#include "lib/tasks/pool.h"
 
 namespace ferry {
 
@@ -20,6 +21,7 @@ struct Client {
   Mutexes mutexes{attachment, rma};
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
+  std::optional<Pool> pool;
 
   Status check_rank(int rank) const {
     if (std::uint32_t(rank) < attachment.ranks()) return FERRY_OK;

@@ -1,4 +1,6 @@
 // The C interface: the collectives that make, free, seal, open, save and restore segments.
+#include "lib/api/segments.h"
+
 #include <cmath>
 
 #include "lib/api/collective.h"
@@ -67,15 +69,6 @@ Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::
   return status;
 }
 
-// The partial sums of an open phase go with their segment.
-Status destroy(Client& client, Rounds& rounds, Segment& segment) {
-  if (const Status status = Allocation(client.attachment, client.rma, rounds).destroy(segment.id, segment))
-    return status;
-  segment.id = SegmentId{};
-  const auto partial_sums = std::exchange(segment.partial_sums, {});
-  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
-}
-
 Exposure& exposure_of(Client& client, const Segment& segment) {
   return client.attachment.memory().local_rank(client.attachment.local_rank()).exposure[segment.unmirrored];
 }
@@ -123,6 +116,10 @@ void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment
     rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
 }
 
+void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
+  if (segment.in_pool) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is an output of a pool; end that first"));
+}
+
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
@@ -141,40 +138,14 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   });
 }
 
-// Partial sums only save traffic, so where there is no room for them the phase goes ahead without.
-Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
-  if (segment.sealing != 0) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is sealed"));
-  refuse_while_writing(client, rounds, segment);
-  if (const Status status = rounds.run()) return status;
-  if (std::exchange(segment.accumulating, true)) return FERRY_OK;
-  PartialPlan plan(client.attachment, segment, rounds.failures());
-  if (plan.sets == 0) return FERRY_OK;
-  Segment* scratch;
-  const Status status =
-      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
-             plan.bytes, scratch);
-  if (status != FERRY_OK) return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
-  segment.partial_sums = std::make_shared<PartialSums>(client.attachment, client.rma, std::move(plan), *scratch);
-  return FERRY_OK;
-}
-
-Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
-  const Status status =
-      segment.partial_sums ? Fold(client.attachment, client.rma, rounds, segment).run() : rounds.run();
-  if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
-  segment.accumulating = false;
-  segment.lost |= status == FERRY_ERR_LOST;
-  if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
-  const auto partial_sums = std::exchange(segment.partial_sums, {});
-  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
-}
-
 Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
   const std::uint64_t signature = signature_of("phase", handle.id, begin, client.attachment.settings().phase_nodes);
-  return collective(client, segment->team, signature,
-                    [&](Rounds& rounds) { return (begin ? begin_phase : end_phase)(client, rounds, *segment); });
+  return collective(client, segment->team, signature, [&](Rounds& rounds) {
+    refuse_while_in_pool(rounds, *segment);
+    return (begin ? begin_phase : end_phase)(client, rounds, *segment);
+  });
 }
 
 Status check_path(const char* path) { return require(path != nullptr && *path != 0, "the path is empty"); }
@@ -212,6 +183,52 @@ Status restore(Client& client, const char* path, ferry_segment* handle) {
 }
 
 }  // namespace
+
+Status create_hidden(Client& client, Rounds& rounds, bool unmirrored, std::size_t bytes, Segment*& segment) {
+  return create(client, client.world, rounds, {unmirrored, FERRY_SUMS_SERIAL, 0}, bytes, segment);
+}
+
+// The partial sums of an open phase go with their segment.
+Status destroy(Client& client, Rounds& rounds, Segment& segment) {
+  if (const Status status = Allocation(client.attachment, client.rma, rounds).destroy(segment.id, segment))
+    return status;
+  segment.id = SegmentId{};
+  const auto partial_sums = std::exchange(segment.partial_sums, {});
+  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
+}
+
+void refuse_unless_phase_can_begin(Client& client, Rounds& rounds, const Segment& segment) {
+  if (segment.sealing != 0) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is sealed"));
+  refuse_while_writing(client, rounds, segment);
+}
+
+// Partial sums only save traffic, so where there is no room for them the phase goes ahead without.
+Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
+  refuse_unless_phase_can_begin(client, rounds, segment);
+  if (const Status status = rounds.run()) return status;
+  if (std::exchange(segment.accumulating, true)) return FERRY_OK;
+  PartialPlan plan(client.attachment, segment, rounds.failures());
+  if (plan.sets == 0) return FERRY_OK;
+  Segment* scratch;
+  const Status status =
+      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
+             plan.bytes, scratch);
+  if (status != FERRY_OK) return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
+  segment.partial_sums = std::make_shared<PartialSums>(client.attachment, client.rma, std::move(plan), *scratch);
+  return FERRY_OK;
+}
+
+Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
+  const Status status =
+      segment.partial_sums ? Fold(client.attachment, client.rma, rounds, segment).run() : rounds.run();
+  if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
+  segment.accumulating = false;
+  segment.lost |= status == FERRY_ERR_LOST;
+  if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
+  const auto partial_sums = std::exchange(segment.partial_sums, {});
+  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
+}
+
 }  // namespace ferry
 
 using namespace ferry;
@@ -248,6 +265,7 @@ ferry_status ferry_free(ferry_segment handle) {
     if (const Status status = find_together(client, handle, segment)) return status;
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
+      refuse_while_in_pool(rounds, *segment);
       const Status status = destroy(client, rounds, *segment);
       if (status != FERRY_OK) return status;
       client.attachment.memory().header().exposed -= mine;

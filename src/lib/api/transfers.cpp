@@ -80,6 +80,7 @@ Status accumulate(Client& client, ferry_address to, const Patch& patch, const fe
   const Write sum = describe_accumulate(target, type, scale, client.attachment.settings());
   PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
   const auto write = [&](const Patch& source) {
+    if (target.segment->in_pool) return client.pool->accumulate(partial_sums, sum, source);
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
     return client.rma.writer.write(sum, source);
   };

@@ -16,7 +16,6 @@
 
 namespace ferry {
 
-inline constexpr std::uint64_t kBlockBytes = 64 * KiB;
 inline constexpr std::uint32_t kWays = 4;
 inline constexpr std::uint64_t kMostSets = 1024;
 

@@ -24,17 +24,26 @@ class Redirector {
     const auto part = [&](std::uint64_t from, std::uint64_t to) {
       return Rows{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
     };
+    const auto write_of = [&](std::uint64_t from, std::uint64_t to) {
+      Write some = write_;
+      some.model.receipt = write_.model.receipt.of_blocks(start, from, to);
+      return some;
+    };
+    const auto add_unchanged = [&](std::uint64_t from, std::uint64_t to) {
+      return from == to || out_.add(write_of(from, to), Piece(part(from, to)));
+    };
     std::uint64_t added = start;  // Neighbouring blocks that have no slot stay in one piece.
     for (std::uint64_t at = start; at < end;) {
       const std::uint64_t next = std::min(end, round_up(at + 1, kBlockBytes));
       if (const auto slot = slot_at(at)) {
         Rows hot = part(at, next);
-        if (!add_unchanged(part(added, at)) || !add_to_slot(*slot, {&hot, 1}, hot.remote.bytes)) return false;
+        if (!add_unchanged(added, at) || !add_to_slot(*slot, write_of(at, next), {&hot, 1}, hot.remote.bytes))
+          return false;
         added = next;
       }
       at = next;
     }
-    return add_unchanged(part(added, end));
+    return add_unchanged(added, end);
   }
 
   bool add_whole(const Piece& piece) {
@@ -47,13 +56,10 @@ class Redirector {
     } catch (const std::bad_alloc&) {
       return out_.add(write_, piece);
     }
-    return add_to_slot(*slot, rows, piece.bytes);
+    return add_to_slot(*slot, write_, rows, piece.bytes);
   }
 
-  bool add_unchanged(const Rows& row) { return row.remote.bytes == 0 || out_.add(write_, Piece(row)); }
-
-  bool add_to_slot(const Slot& slot, std::span<Rows> rows, std::uint32_t bytes) {
-    Write redirected = write_;
+  bool add_to_slot(const Slot& slot, Write redirected, std::span<Rows> rows, std::uint32_t bytes) {
     redirected.shard = slot.host.shard;
     redirected.model.segment = slot.host.segment->id;
     for (Rows& some : rows) some.remote.offset = slot.offset + some.remote.offset % kBlockBytes;
@@ -78,9 +84,12 @@ class Redirector {
 
 Status accumulate_in_phase(Writer& writer, PartialSums& sums, const Write& write, const Patch& patch) {
   PiecewiseWrite whole(writer, write.shard, patch);
-  Redirector redirector(sums, write, whole);
-  patch.cut([&](const Piece& piece) { return redirector.add(piece); });
+  patch.cut([&](const Piece& piece) { return add_in_phase(whole, sums, write, piece); });
   return whole.status();
+}
+
+bool add_in_phase(PiecewiseWrite& out, PartialSums& sums, const Write& write, const Piece& piece) {
+  return Redirector(sums, write, out).add(piece);
 }
 
 }  // namespace ferry

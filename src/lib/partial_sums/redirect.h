@@ -8,5 +8,7 @@ namespace ferry {
 
 // As Writer::write, for an accumulate whose sums may be made in any order.
 Status accumulate_in_phase(Writer& writer, PartialSums& sums, const Write& write, const Patch& patch);
+// The same for one piece, as PiecewiseWrite::add.
+bool add_in_phase(PiecewiseWrite& out, PartialSums& sums, const Write& write, const Piece& piece);
 
 }  // namespace ferry

@@ -111,7 +111,9 @@ Status PieceWriter::wait_for_long_fills(Lock& lock, ShardId shard) {
 }
 
 WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access) {
-  if (!path) return route_of_write({.served_here = false});
+  // A rank saves the old bytes of its own writes, and the range of a claim can be too long for that.
+  if (!path || (action.verb == Verb::claim && action.bytes > kMaxPayload))
+    return route_of_write({.served_here = false});
   return route_of_write({
       .served_here = true,
       .logged = path.is_logged(),

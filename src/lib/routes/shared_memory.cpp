@@ -37,6 +37,36 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
   return FERRY_OK;
 }
 
+// Applies an unlogged write so that a lane can take it back. Fails, having done nothing, if there is no room for its
+// receipt. `piece` is null for a claim.
+template <class Apply>
+bool SharedMemoryRoute::apply_for_task(LocalPath& path, ShardId shard, const Action& action, const Piece* piece,
+                                       Apply apply) const {
+  const std::lock_guard lock(direct_tasks_mutex_);
+  DirectTasks& tasks = direct_tasks();
+  const std::uint32_t place = action.receipt.is_empty() ? 0 : tasks.place_for(action.receipt);
+  if (place == DirectTasks::kReceipts) return false;
+  if (piece != nullptr) piece->store_runs(tasks.undo_payload);
+  tasks.begin_write(shard, action, path.base(), place);
+  apply();
+  tasks.end_write();
+  return true;
+}
+
+std::vector<Receipt> SharedMemoryRoute::receipts_of(std::uint64_t task) const {
+  const std::lock_guard lock(direct_tasks_mutex_);
+  std::vector<Receipt> found;
+  for (const Receipt& receipt : std::span(direct_tasks().receipts, direct_tasks().used))
+    if (!receipt.is_empty() && receipt.task == task) found.push_back(receipt);
+  return found;
+}
+
+void SharedMemoryRoute::forget_receipts_of(std::uint64_t task) const {
+  const std::lock_guard lock(direct_tasks_mutex_);
+  for (Receipt& receipt : std::span(direct_tasks().receipts, direct_tasks().used))
+    if (receipt.task == task) receipt.end = receipt.first;
+}
+
 std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& write, const Piece& piece) const {
   const SegmentId segment = write.model.segment;
   const ByteRange range = piece.range(segment);
@@ -46,16 +76,24 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
   if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
 
   bool in_range = true;
-  piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
-    std::byte* to = path.base() + offset;
-    if (write.model.verb == Verb::accumulate)
-      in_range &= add_row(write, to, from, bytes);
-    else if (write.is_fill())
-      fill_bytes(write.pattern, to, bytes);
-    else if (to != from)  // They are equal at the end of an access in place.
-      std::memmove(to, from, bytes);
-  });
+  const auto apply_rows = [&] {
+    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
+      std::byte* to = path.base() + offset;
+      if (write.model.verb == Verb::accumulate)
+        in_range &= add_row(write, to, from, bytes);
+      else if (write.is_fill())
+        fill_bytes(write.pattern, to, bytes);
+      else if (to != from)  // They are equal at the end of an access in place.
+        std::memmove(to, from, bytes);
+    });
+  };
+  bool applied = true;
+  if (write.model.receipt.is_empty())
+    apply_rows();
+  else
+    applied = apply_for_task(path, write.shard, piece.describe(write.model), &piece, apply_rows);
   path.end_write();
+  if (!applied) return std::nullopt;
 
   if (!in_range) {
     const Lock lock = in_flight_.lock();
@@ -71,7 +109,12 @@ std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, 
   if (const Status status = lock_or_wait(attachment_, path, shard, stripes_of(action, {}), range, locked))
     return status;
   if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
-  const Result result = apply(action, bytes_of(operands), path.base());
+  Result result;
+  const auto apply_atomic = [&] { result = apply(action, bytes_of(operands), path.base()); };
+  if (action.verb == Verb::claim && !is_unmirrored(shard))
+    apply_for_task(path, shard, action, nullptr, apply_atomic);
+  else
+    apply_atomic();
   path.end_write();
   if (old != nullptr) *old = result.value;
   return FERRY_OK;

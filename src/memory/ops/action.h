@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "ferry.h"
+#include "memory/ops/receipt.h"
 
 namespace ferry {
 
@@ -20,13 +21,19 @@ enum class Verb : std::uint8_t {
   accumulate,
   fetch_add,  // The data of an atomic is an AtomicOperands.
   swap,
+  claim,  // Adds 1 to the first word of its range, and copies the sum to the last. See lib/tasks/cell.h.
   compare_swap,
   define,   // Gives the segment `offset` bytes of address space.
   reserve,  // Backs a range of it with memory.
-  drop,
+  deposit,  // The data is Receipts. If the action has one of its own, they wait for the merged sum that has it too.
+  forget,   // Drops the receipts of the tasks below that of the action's own, except those that the data lists.
+  drop,     // Also forgets the pool, if the segment is that of one.
 };
 constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= Verb::compare_swap; }
 constexpr bool touches_bytes(Verb verb) { return verb <= Verb::compare_swap; }
+constexpr bool is_about_receipts(Verb verb) { return verb == Verb::deposit || verb == Verb::forget; }
+constexpr std::uint32_t pool_of(SegmentId hidden) { return std::uint32_t(raw(hidden)); }
+inline constexpr std::size_t kMostReceipts = kMaxPayload / sizeof(Receipt);  // In one payload.
 inline constexpr std::size_t kMaxReserve = 4 * MiB;  // So that one reservation holds up a lane only briefly.
 
 // A fill is a contiguous put whose payload is only a Pattern, which it repeats from its first byte on.
@@ -47,7 +54,16 @@ struct Run {
 
 // A payload holds the runs and then, for a write, the data of all rows, packed. The scale is already in it.
 struct Action {
-  enum Flag : std::uint8_t { exact = 1, mergeable = 2, sealed = 4, fill = 8 };
+  enum Flag : std::uint8_t {
+    exact = 1,
+    mergeable = 2,
+    sealed = 4,
+    fill = 8,
+    // A sum for several tasks, whose other receipts have been deposited.
+    merged = 64,
+    // A get, not of bytes, but of the receipts of one task from `receipt.first` on, and then zeros.
+    lists_receipts = 128,
+  };
 
   SegmentId segment{};
   std::uint64_t offset = 0;  // Used when there are no runs.
@@ -58,16 +74,20 @@ struct Action {
   std::uint8_t flags = 0;
   std::uint8_t unused = 0;
   std::int32_t quantum_exponent = 0;
+  Receipt receipt;  // Empty unless this is an accumulate of a task.
 
   constexpr bool has(Flag flag) const { return (flags & flag) != 0; }
   std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);
     if (has(fill)) return sizeof(Pattern);
+    if (is_about_receipts(verb)) return bytes;
     return touches_bytes(verb) ? data_offset() + (verb == Verb::get ? 0 : bytes) : 0;
   }
-  bool operator==(const Action&) const = default;
+  // Whether both do the same to the same bytes, for whichever task.
+  bool operator==(const Action& other) const { return std::memcmp(this, &other, offsetof(Action, receipt)) == 0; }
 };
+static_assert(std::has_unique_object_representations_v<Action>, "actions are compared and sent as their bytes");
 
 struct Result {
   std::int64_t value = 0;  // The old value of an atomic.

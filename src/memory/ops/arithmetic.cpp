@@ -1,6 +1,7 @@
 #include "memory/ops/arithmetic.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cfenv>
 #include <cmath>
 #include <limits>
@@ -119,6 +120,11 @@ std::int64_t apply_atomic(const Action& action, AtomicOperands operands, std::by
   const bool narrow = action.type == FERRY_INT32;
   const std::int64_t old = old_value(action, base);
   std::uint64_t next = operands.value;
+  if (action.verb == Verb::claim) {
+    next = old + std::uint64_t{1};
+    store(base + action.offset + action.bytes - sizeof next, next);
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // A claim that is cut short must not skip a task.
+  }
   if (action.verb == Verb::fetch_add) next += old;
   if (action.verb == Verb::compare_swap && old != (narrow ? std::int32_t(operands.expected) : operands.expected))
     return old;

@@ -1,0 +1,140 @@
+// The C interface: pools of tasks.
+#include "lib/api/collective.h"
+#include "lib/api/segments.h"
+
+namespace ferry {
+namespace {
+
+Status find_outputs(Client& client, const ferry_segment* handles, int count, std::vector<Segment*>& outputs) {
+  if (const Status status = require(count == 0 || (count > 0 && handles), "the list of outputs is null")) return status;
+  for (const ferry_segment handle : std::span(handles, count)) {
+    Segment* segment;
+    if (const Status status = client.find(handle, segment)) return status;
+    if (const Status status = require(segment->team.id == client.world.id,
+                                      "an output belongs to a group, but any rank may have to run any task"))
+      return status;
+    if (std::ranges::count(outputs, segment) == 0) outputs.push_back(segment);
+  }
+  return FERRY_OK;
+}
+
+// A host that fails during the allocation has no part, and the next survivor takes its place.
+Status create_counter(Client& client, Rounds& rounds, Pool::Plan& plan) {
+  const bool unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored);
+  for (;;) {
+    plan.host = first_survivor(client.attachment, rounds.failures());
+    const std::uint64_t bytes = plan.host == client.attachment.rank() ? Ledger::bytes_for(ferry_size()) : 0;
+    if (const Status status = create_hidden(client, rounds, unmirrored, bytes, plan.hidden)) return status;
+    if (plan.hidden->sizes.of(plan.host) > 0) return FERRY_OK;
+    if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
+  }
+}
+
+Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
+  if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
+  for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
+  if (const Status status = rounds.run()) return status;
+  if (const Status status = create_counter(client, rounds, plan)) return status;
+  for (Segment* output : plan.outputs)
+    if (const Status status = begin_phase(client, rounds, *output)) return status;
+  for (Segment* output : plan.outputs) output->in_pool = true;
+  plan.failures = rounds.failures();
+  client.pool.emplace(client.attachment, client.rma, client.history, std::move(plan));
+  return FERRY_OK;
+}
+
+void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
+  for (std::uint32_t rank = 0; rank < client.attachment.ranks(); ++rank) {
+    const ShardId shard = shard_of(Rank{rank}, output.unmirrored);
+    if (client.attachment.is_lost(shard) && output.sizes.of(Rank{rank}) > 0)
+      return rounds.warn(explain(FERRY_ERR_LOST, client.attachment.describe(shard)));
+  }
+}
+
+// Each shard forgets the pool's receipts when it drops the pool's segment.
+Status end_pool(Client& client, Rounds& rounds) {
+  const Pool::Plan plan = client.pool->plan();
+  const Meetings::Verdict verdict = client.pool->verdict();
+  rounds.warn(client.pool->warning());
+  for (Segment* output : plan.outputs) output->in_pool = false;
+  client.pool.reset();
+  for (Segment* output : plan.outputs)
+    if (const Status status = end_phase(client, rounds, *output)) return status;
+  if (client.history.failures != plan.failures) {
+    rounds.warn(FERRY_ERR_RANKS_FAILED);
+    for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
+  }
+  if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
+  if (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST)
+    rounds.warn(explain(verdict.status, verdict.reason));
+  return FERRY_OK;
+}
+
+// Runs body(Client&, Pool&).
+template <class Body>
+Status with_pool(const char* call, ferry_tasks handle, Body body) {
+  return in_job(call, [&](Client& client) {
+    const bool is_open = client.pool && raw(client.pool->plan().hidden->id.load()) == handle.id;
+    if (const Status status = require(is_open, "the pool has ended, or never began")) return status;
+    return body(client, *client.pool);
+  });
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
+  return in_job(__func__, [&](Client& client) {
+    Pool::Plan plan{.count = std::uint64_t(count)};
+    Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
+    if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
+    if (refusal == FERRY_OK) refusal = find_outputs(client, outputs, output_count, plan.outputs);
+    std::uint64_t signature = signature_of("tasks", count, client.attachment.settings().phase_nodes);
+    for (const Segment* output : plan.outputs) signature = scramble(signature + raw(output->id.load()));
+    return collective(client, client.world, signature, [&](Rounds& rounds) {
+      rounds.refuse(refusal);
+      const Status status = begin_pool(client, rounds, std::move(plan));
+      if (status == FERRY_OK) pool->id = raw(client.pool->plan().hidden->id.load());
+      return status;
+    });
+  });
+}
+
+ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
+  if (task != nullptr) *task = -1;
+  return with_pool(__func__, pool, [&](Client&, Pool& open) {
+    return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
+  });
+}
+
+ferry_status ferry_tasks_give_back(ferry_tasks pool) {
+  return with_pool(__func__, pool, [](Client&, Pool& open) { return open.give_back(); });
+}
+
+ferry_status ferry_tasks_stop(ferry_tasks pool) {
+  return with_pool(__func__, pool, [](Client&, Pool& open) {
+    open.stop();
+    return FERRY_OK;
+  });
+}
+
+ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) {
+  return with_pool(__func__, pool, [&](Client&, Pool& open) {
+    if (const Status status = require(report && report->size >= sizeof(size_t), "report->size is not set"))
+      return status;
+    ferry_tasks_report all = open.report();
+    all.size = report->size;
+    std::memcpy(report, &all, std::min(report->size, sizeof all));
+    return FERRY_OK;
+  });
+}
+
+ferry_status ferry_tasks_end(ferry_tasks pool) {
+  return with_pool(__func__, pool, [](Client& client, Pool& open) {
+    if (const Status status = open.leave()) return status;
+    return collective(client, client.world, signature_of("end of tasks"),
+                      [&](Rounds& rounds) { return end_pool(client, rounds); });
+  });
+}

@@ -1,0 +1,60 @@
+// The collective in which ranks that have run out of tasks learn whether the pool is done, or else share out what is
+// left. Nobody runs a task meanwhile, and failed ranks are cut off. So every task that is still in a cell is an orphan,
+// and its receipts are final.
+#pragma once
+
+#include "lib/collectives/rounds.h"
+#include "lib/tasks/ledger.h"
+
+namespace ferry {
+
+struct Orphan {
+  std::uint64_t cell;
+  Cell value;
+};
+
+class Meetings {
+ public:
+  // What one rank brings.
+  struct Report {
+    bool willing;    // It is still in the loop, and would run orphans.
+    bool stopped;    // It has asked for no new tasks.
+    bool gave_back;  // It may have left a task in a cell.
+    std::uint64_t claimed;
+  };
+  // The same on every rank, once the pool is done.
+  struct Verdict {
+    Status status = FERRY_OK;
+    std::string reason;
+  };
+
+  // `failures` counts those from before the first claim. Without `can_repeat`, outputs keep no receipts.
+  Meetings(const Attachment& attachment, Ledger& ledger, std::uint64_t count, std::uint32_t failures, bool can_repeat)
+      : attachment_(attachment), ledger_(ledger), count_(count), can_repeat_(can_repeat), failures_(failures) {}
+
+  // Waits for as long as it takes. Afterwards there is a verdict, or some ranks have a share to run.
+  Status meet(Rounds& rounds, const Report& mine, std::vector<Orphan>& share);
+
+  const std::optional<Verdict>& verdict() const { return verdict_; }
+  std::uint64_t claimed() const { return claimed_; }
+  std::uint64_t repeated() const { return repeated_; }
+
+ private:
+  struct Survey;
+  Status take_survey(Rounds& rounds, bool willing, Survey& survey, std::vector<Rank>& volunteers);
+  Status read_orphans(Survey& survey);
+  Verdict judge(const Survey& survey, bool any_stopped) const;
+
+  const Attachment& attachment_;
+  Ledger& ledger_;
+  const std::uint64_t count_;
+  const bool can_repeat_;
+  const std::uint32_t failures_;
+  std::uint64_t claimed_ = 0, repeated_ = 0;
+  std::optional<Verdict> verdict_;
+};
+
+// The lowest rank that is not among the first `failures` to fail.
+Rank first_survivor(const Attachment& attachment, std::uint32_t failures);
+
+}  // namespace ferry

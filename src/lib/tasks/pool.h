@@ -1,0 +1,101 @@
+// One rank's side of a pool of tasks that each count exactly once, whoever fails. Thread-safe.
+//
+//  1. A claim records its task in the claimer's cell, and follows a fence (cell.h). So after a failure, only the tasks
+//     that are still in cells are in doubt.
+//  2. Each piece of a task's accumulates leaves a receipt, in the same copies as its terms (attempt.h).
+//  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
+//     run them again without the parts that have one, and meet again.
+//
+// journal/task-pools.md has the reasoning.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+
+#include "lib/tasks/attempt.h"
+#include "lib/tasks/meeting.h"
+
+namespace ferry {
+
+class Pool {
+ public:
+  struct Plan {
+    std::uint64_t count;
+    std::vector<Segment*> outputs;
+    Segment* hidden;  // The counter and the cells, in the part of `host`. It is unmirrored if any output is.
+    Rank host;
+    std::uint32_t failures;  // As of the collective that began the pool.
+  };
+
+  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan);
+
+  const Plan& plan() const { return plan_; }
+
+  // These three are for the calling thread and its task. ferry.h says what they do.
+  Status next(std::int64_t& task);
+  Status give_back();
+  Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
+
+  void stop();
+  ferry_tasks_report report();
+
+  // Collective, and alone. Gives back the tasks of all threads, and attends meetings until the pool is done.
+  Status leave();
+  // These two need leave to have succeeded.
+  const Meetings::Verdict& verdict() const { return *meetings_.verdict(); }
+  Status warning() const { return warning_; }  // The worst that this rank's fences and meetings have met.
+
+ private:
+  // One thread's progress. Any step may time out, and the next call takes it up again.
+  struct Worker {
+    enum Step {
+      idle,
+      enrolling,  // It is getting a cell of its own.
+      claiming,
+      gathering,  // The receipts of an orphan.
+      adopting,   // It counts the repeat in the orphan's cell, before the task can kill it.
+      running,    // The caller has the task.
+      releasing,  // It clears the cell of a task that no claim will replace.
+    };
+    Step step = idle;
+    std::optional<std::uint64_t> own_cell;
+    std::optional<Orphan> orphan;    // If that is what it is running.
+    std::optional<Attempt> attempt;  // Until its cell no longer holds the task.
+    Ledger::Pending pending;
+  };
+
+  Worker* find_worker() const;
+  Worker& worker();
+  Status advance(Worker& me);
+  Status finish(Worker& me);
+  Status claim(Worker& me);
+  Status gather(Worker& me);
+  Status release(Worker& me);
+  Status give_back(Worker& me);
+  void forget_attempt(Worker& me);
+  void rest(Worker& me);
+  Status await_work(Worker& me);
+  Status meet(std::unique_lock<std::mutex>& lock, bool willing);
+  bool may_claim() const { return !stopped_ && claimed_ < plan_.count; }
+
+  const Attachment& attachment_;
+  Rma& rma_;
+  CollectiveHistory& history_;
+  const Plan plan_;
+  const std::uint64_t serial_;  // Never the same twice in a process.
+  Ledger ledger_;
+  Meetings meetings_;  // For the thread that has set `meeting_`.
+
+  std::mutex mutex_;  // Guards all that follows.
+  std::condition_variable changed_;
+  std::deque<Worker> workers_;  // But each belongs to its thread.
+  std::size_t busy_ = 0;        // Workers that are not idle. The rank meets the others only when there is none.
+  bool meeting_ = false, done_ = false, stopped_ = false, gave_back_ = false;
+  std::vector<Orphan> share_;
+  std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.
+  std::uint64_t repeated_ = 0;
+  Duration waited_{};
+  Status warning_ = FERRY_OK;
+};
+
+}  // namespace ferry
