@@ -71,7 +71,7 @@ INSTANTIATE_TEST_SUITE_P(, HalcyonWrongAnswer,
 
 TEST(Halcyon, RepeatsARefusedAccumulateAndNotAnAcceptedOne) { expect_verified(run("", "1 accumulate 3 time-out")); }
 
-// With two iterations a rank's barriers end: the filling, then a clearing and an iteration twice, the printing.
+// With two iterations a rank's barriers end: the filling, the two clearings, the printing.
 // Its reductions are the two checks and then the figures.
 using HalcyonCrash = testing::TestWithParam<const char*>;
 TEST_P(HalcyonCrash, IsSurvived) { expect_verified(run("--iterations 2", GetParam(), "--survive")); }
@@ -79,8 +79,9 @@ INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
                          testing::Values("0 alloc 1 kill-node", "3 alloc 2 kill-node", "0 alloc 3 kill-rank",
                                          "0 put 5 kill-node", "0 seal 1 kill-node", "0 accumulate 5 kill-node",
                                          "3 accumulate 5 kill-rank", "0 allreduce 1 kill-node", "0 fill 1 kill-node",
-                                         "0 fill 3 kill-node", "0 allreduce 3 kill-node", "0 allreduce 6 kill-rank",
-                                         "0 barrier 5 kill-node", "0 barrier 6 kill-node", "0 finalize 1 kill-node"),
+                                         "0 fill 2 kill-node", "0 allreduce 3 kill-node", "0 allreduce 6 kill-rank",
+                                         "0 tasks_next 1 kill-node", "0 tasks_end 2 kill-node", "0 barrier 4 kill-node",
+                                         "0 finalize 1 kill-node"),
                          name_of);
 
 TEST(Halcyon, NoticesALostAccumulateInATimedRun) {

@@ -48,6 +48,7 @@ WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, 
 WRAP(seal, (ferry_segment segment), (segment))
 WRAP(barrier, (), ())
 WRAP(allreduce, (void* values, size_t count, ferry_type type, ferry_reduction how), (values, count, type, how))
+WRAP(tasks_end, (ferry_tasks pool), (pool))
 WRAP(finalize, (), ())
 
 extern "C" decltype(ferry_accumulate) __real_ferry_accumulate;
@@ -68,12 +69,13 @@ extern "C" ferry_status __wrap_ferry_accumulate(ferry_address to, const void* fr
 }
 
 // The victim makes the first claim, so it has tasks however it is scheduled.
-extern "C" decltype(ferry_fetch_add) __real_ferry_fetch_add;
-extern "C" ferry_status __wrap_ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old,
-                                               ferry_request* request) {
+extern "C" decltype(ferry_tasks_next) __real_ferry_tasks_next;
+extern "C" ferry_status __wrap_ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   static bool first = true;
-  if (std::exchange(first, false) && plan.call == "accumulate" && ferry_rank() != plan.rank)
-    for (int64_t claimed = 0; ferry_get(&claimed, at, sizeof claimed, nullptr) == FERRY_OK && claimed == 0;)
-      usleep(1000);
-  return __real_ferry_fetch_add(at, type, add, old, request);
+  action_for("tasks_next");
+  if (!std::exchange(first, false) || plan.call != "accumulate") return __real_ferry_tasks_next(pool, task);
+  if (ferry_rank() != plan.rank) __real_ferry_barrier();
+  const ferry_status status = __real_ferry_tasks_next(pool, task);
+  if (ferry_rank() == plan.rank) __real_ferry_barrier();
+  return status;
 }
