@@ -36,7 +36,7 @@ A stuck lane and a lack of descriptors need no peer to be noticed. The conductor
 agent that has had either fault for 7 leases stops answering pings. That wake-up is all that an idle job pays.
 
 Large collective messages travel on the conductors' connections, where a probe would hold up pings. So the lanes try the
-path for them, at most once in a lease.
+path for them with a probe of the same size, once in a lease.
 
 ## Wrong guesses
 
@@ -54,7 +54,7 @@ path for them, at most once in a lease.
 ## Limits
 
 - A fault that nothing meets goes unnoticed until something does.
-- If only messages of well over 64 KiB are harmed, examinations pass, and the fault counts as one between two nodes. If
-  those are collective messages alone, and pings get through between them, it is not noticed.
+- Probes match the size of what they stand for, but not its bytes. A link that damages only certain contents, every time,
+  is not noticed: `ferry status` names it, operations time out, and a collective waits.
 - A fault that begins just after an examination takes up to 4 leases longer to move the shards.
 - The loaded clusters of [busy-links](busy-links.md) were not run again with this.

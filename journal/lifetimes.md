@@ -53,4 +53,4 @@ each round of the whole job proves it for free, and groups are forgotten there. 
 everything since the job's last collective.
 
 The same fact ends a wait. A member that has entered the whole job's next round can never join its group first, so its
-node refuses for it. Two groups that wait for each other are still not detected.
+node refuses for it. Groups that wait for each other were left to [a later review](reviews.md).

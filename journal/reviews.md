@@ -276,3 +276,50 @@ room, and the repair that is held open by the store. Three had lost something, w
 a death inside a write, no scenario demanded that a damaged copy gives way. The test of lending no longer tried pages
 as the agent reserves them, nor checked that a page was really small or split. And the test of going home no longer
 wrote during the pause.
+
+## Half-failures, little memory and groups: a separate review
+
+Its reader had written none of this code. The scenarios are in `tests/sim/blame_test.cpp`, and each runs 20 times.
+
+| Finding | Runs that failed | Fix (`8fd58d7`, `9014053`, `8d6ebdf`, `6c7f8f3`) |
+|---|--:|---|
+| A sick node expelled a healthy one. Its other bad path still carried a small answer now and then, or healed first, and for that moment the node thought itself well. Random seeds met this three times | 20 | Its doubt lasts for 4 leases |
+| Damage to collective messages larger than a probe hung the job | 20 | The probe is as large as the message |
+| A fault that spared the usual probe passed for one between two nodes, so the healthy one could be expelled | 2, and 14 of the previous row's | After half of the 7 leases, examinations use the size that fails |
+| The others give a node with only copies twice `FERRY_EXPEL`. But if it was cut off, it gave itself up after half of that, and the copies were lost | 20 | It waits as long as they do, and expels nobody while its links heal |
+| A node that alone had lost the view store answered pings and probes, but never heard of a failure. The next collective after one hung | 20 | It counts as silent in the end (`core/conductor/strays.h`) |
+| **One fault lost mirrored memory in a full job.** The new mirror declined, the deposed sick node took that for a repair that had stopped, took its shard back alone, and was expelled with it. Random seeds met this three times | 20 | It stands by through a decline for lack of room, and does not go on alone while it doubts itself |
+| An expulsion could land just after its subject had come to hold an only copy | The one run | The event states that precondition |
+| A sum that was gathering behind another rank's waited for good once that one was set aside for a stopped rank (`stalled_ranks_test.cpp`). Random seeds met this twice | 20 | Setting a write aside releases what it held up |
+| Groups that wait for each other hung (`tests/faults/groups.cpp`, with real processes) | The one run | Queries carry the rounds that wait for theirs, and a cycle is refused |
+
+A cycle needs no timer to be certain. Each step in it says that some rank entered one round before another, and that stays
+true however late it is heard. Only a failure can make it false, so each failure clears what was gathered.
+
+**The first fix was wrong, and the seeds said so at once.** Of two nodes, the one that had gone on alone was still in doubt
+when the other expelled it, and all memory was lost: 2 seeds in 8,000. Past doubt no longer holds back a node with only
+copies (`9d62f66`). That has a scenario too, which failed 9 times.
+
+**Found and not fixed.** Mirrors that left a paused node do not go back to it. It stays emptier than the others, and an
+allocation that would have fitted can then fail. In the simulator, three half-full nodes could not be filled after one pause,
+in 20 runs of 20. Moving the mirrors back would stop their shards a second time, unless a repair runs in the background.
+
+**Suspicions that proved false,** by reading unless a run is named.
+
+- *A swap of roles skips a lease.* The old primary stops before it says `drained`. Leases belong to pairs of nodes, so the
+  new primary reads under the same promise that any primary needs.
+- *A write access that ends during a drain leaves the copies different.* Its put is with the lane before its hold is
+  released, and is sent again in the next epoch. A rank that dies before that leaves the hold, and the copy counts as damaged.
+- *A mirror's refusal of an allocation is lost in a swap or a reset.* Every acknowledgement repeats it, and a drain waits for one.
+- *An offer that crosses a decline leaves a node unasked for good.* A late offer costs one more decline, and each decline
+  makes the node measure again.
+- *A repair leaves out partial sums that were written before their memory was reserved.* A slot is used only after its
+  reservation has succeeded on both copies.
+- *Forgetting a group reuses a round's number, and so a cached block or a segment's id.* The era is in the upper half of the
+  number, and everything that keeps one keeps 64 bits.
+
+After the last fix, 120,000 fresh seeds passed. So did 50,000 of a campaign that was not kept, with one fault in every job,
+tight memory in three of four, small probes in half, and cuts of one link or of one node's store that may never heal. It had
+found two of the three losses above, in its first 94,000 seeds, so these runs are too few to show that none is left.
+
+The `Room` line of `ferry status` was read and not attacked with runs. It counts crashes of nodes, not of machines.
