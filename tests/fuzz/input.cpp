@@ -50,6 +50,7 @@ void steer(Body& body, Input& input) {
   if constexpr (requires { body.after; }) body.after = input.mostly(1);
   if constexpr (requires { body.index; }) body.index = input.mostly(1);
   if constexpr (requires { body.tag; }) body.tag = input.mostly(1);
+  if constexpr (requires { body.era; }) body.era = input.mostly(input.below(3));
   if constexpr (requires { body.team; }) body.team = input.mostly(1);
   if constexpr (requires { body.number; }) body.number = input.mostly(1);
   if constexpr (requires { body.status; }) body.status = input.mostly(FERRY_OK);
@@ -81,7 +82,9 @@ Message Input::message(Kind kind, std::vector<std::byte>& payload) {
       payload = payload_for(body.action);
     } else {
       payload = bytes(number() % 4096);
-      if (!body.is_valid(payload) && below(4) < 3) payload.clear();
+      // Most kinds want no payload, and the others a list or at least a Tally.
+      if (!body.is_valid(payload) && below(4) < 3)
+        payload = bytes(body.is_valid({}) ? 0 : sizeof(Tally) + 8 * below(4));
     }
     message = body;
   });
