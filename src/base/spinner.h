@@ -31,7 +31,10 @@ class Spinner {
     Instant now = Clock::now();
     if (now < resume_at_) return false;
     for (const Instant end = now + limit; now < end;) {
-      if (ready()) return pause_ = std::max(pause_ - pause_ / 16, kShortestPause), true;
+      if (ready()) {
+        pause_ = std::max(pause_ - pause_ / 16, kShortestPause);
+        return true;
+      }
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();

@@ -35,7 +35,10 @@ class Detective {
       return holdup;
     }
     holdup.targets = {waiter.target};
-    if (waiter.holders.empty()) return explain_transfer(node, waiter, holdup), holdup;
+    if (waiter.holders.empty()) {
+      explain_transfer(node, waiter, holdup);
+      return holdup;
+    }
     holdup.awaited_ranks = waiter.holders;
     holdup.reason = fmt::format("for a {}, held by {}", waiter.what == For::mutex ? "mutex" : "lock on its memory",
                                 introduce(waiter.holders));
