@@ -36,6 +36,8 @@ const SettingDefinition kDefinitions[] = {
      "The most that a node may hold in segments and mirrors. 0B means whatever the machine has free."},
     {"FERRY_MERGE", &Settings::merge, "on", "",
      "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
+    {"FERRY_PACK", &Settings::pack, "auto", "auto|on|off",
+     "Whether exact sums travel at the width that they need. auto packs where that saves more than it costs."},
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
@@ -82,6 +84,9 @@ void parse(std::string_view text, std::uint32_t& value) {
 void parse(std::string_view text, bool& value) {
   value = text == "on" || text == "1";
   if (!value && text != "off" && text != "0") throw std::invalid_argument("expected on or off");
+}
+void parse(std::string_view text, Switch& value) {
+  value = text == "on" ? Switch::on : text == "off" ? Switch::off : Switch::automatic;
 }
 
 template <class Value>

@@ -13,11 +13,14 @@ namespace ferry {
 
 enum class Size : std::uint64_t {};  // Bytes, written with a unit.
 
+enum class Switch { off, on, automatic };
+
 struct Settings {
   Duration timeout, lease, expel, spin, give_up;
   Size staging, cache, memory;
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
   bool merge;
+  Switch pack;
   bool separate_jobs;
   std::string sums, interface, agent, log, connect;
 
@@ -28,7 +31,7 @@ struct Settings {
 
 struct SettingDefinition {
   std::string_view name;
-  std::variant<Duration Settings::*, Size Settings::*, std::uint32_t Settings::*, bool Settings::*,
+  std::variant<Duration Settings::*, Size Settings::*, std::uint32_t Settings::*, bool Settings::*, Switch Settings::*,
                std::string Settings::*>
       field;
   std::string_view fallback;

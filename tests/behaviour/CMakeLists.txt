@@ -1,6 +1,6 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
-               fills.cpp overlap.cpp pools.cpp requests.cpp sealing.cpp sums.cpp transfers.cpp)
+               fills.cpp overlap.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp transfers.cpp)
 target_include_directories(behaviour_test PRIVATE ..)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
 
@@ -19,6 +19,8 @@ behaviour_job(two_nodes_relayed 2 2 InJob.*:*/other_node* FERRY_DIRECT_GETS=0)
 behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node* FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)
+behaviour_job(packed 3 2 *Exact*:*HotBlock*:InPhase.*:InPool.*:WithPacking.* FERRY_PACK=on FERRY_DIRECT_GETS=0)
+behaviour_job(not_packed 2 2 *Exact*:WithoutPacking.* FERRY_PACK=off)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)
 behaviour_job(above_4GiB 2 1 WithMuchMemory.*)

@@ -18,7 +18,8 @@ Action Input::action() {
           .verb = Verb(below(10)),
           .type = below(7),
           .flags = below(16),
-          .quantum_exponent = std::int32_t(number())};
+          .quantum_exponent = std::int32_t(number()),
+          .packed_bytes = mostly(below(8) == 7 ? 8 : 0)};  // Eight bytes are a group of equal numbers.
 }
 
 std::vector<std::byte> Input::bytes(std::size_t count) {

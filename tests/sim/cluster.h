@@ -49,7 +49,7 @@ class Cluster : public Surroundings {
   // Demands, with the faults still there, that no rank waits for good.
   void require_no_hang();
 
-  Model model{world};
+  Model model{world, config.exact_sums};
   std::deque<Process> processes;
 
  private:

@@ -1,6 +1,7 @@
 // The shape of one simulated job.
 #pragma once
 
+#include <cstdlib>
 #include <vector>
 
 #include "core/lane/lane_context.h"
@@ -22,6 +23,8 @@ struct Config {
   Duration reaction = 20us;           // The most that a woken thread takes to run.
   double drift = 0;                   // Clocks run this much fast or slow.
   std::vector<std::uint64_t> memory;  // FERRY_MEMORY of each node. Empty gives them plenty.
+  // Accumulates are packed exact sums, and not integers. Any story can be told both ways.
+  bool exact_sums = std::getenv("SIM_EXACT_SUMS") != nullptr;
   bool may_expel_the_living = true;
   bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
 };

@@ -15,6 +15,8 @@ Write* Model::issue(Write::Kind kind, Rank rank, Part part, std::uint32_t which)
   History& history = parts_[part];
   const std::uint32_t words[] = {which % kLedgers * kLedgerWords, kFirstCounter + which % kCounters, kToken,
                                  kFirstRegister + raw(rank), kFirstNote + raw(rank)};
+  if (exact_sums && kind == Write::accumulate && history.nibbles_used[words[kind]] % 16 == 12)
+    history.nibbles_used[words[kind]] += 4;
   const std::uint32_t nibble = kind <= Write::fetch_add ? history.nibbles_used[words[kind]]++ : 0;
   if (nibble >= (kind == Write::accumulate ? kLedgerWords / 2 * 16 : 16)) return nullptr;
   Write& write = writes_.emplace_back(Write{writes_.size() + 1, kind, rank, part, words[kind], nibble, ++clock_});

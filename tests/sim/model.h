@@ -63,7 +63,11 @@ struct Read {
 
 class Model {
  public:
-  explicit Model(World& world) : world_(world) {}
+  Model(World& world, bool exact_sums) : exact_sums(exact_sums), world_(world) {}
+
+  // If so, ledgers are doubles with the smallest quantum. Those have the bits of their number of quanta, so a ledger
+  // looks the same, provided that it leaves the top nibbles of each word alone.
+  const bool exact_sums;
 
   // Null if the part has no identities of that kind left.
   Write* issue(Write::Kind kind, Rank rank, Part part, std::uint32_t which);

@@ -2,6 +2,7 @@
 #include "base/checksum.h"
 #include "lib/rma/route.h"
 #include "memory/ops/arithmetic.h"
+#include "memory/ops/packing.h"
 #include "sim/process.h"
 
 namespace ferry::sim {
@@ -44,6 +45,11 @@ Process::Slot& Process::prepare(const Order& order, const Write& write) {
                 .type = FERRY_INT64,
                 .flags = std::uint8_t(adds && order.mergeable ? Action::mergeable : 0)};
   if (write.kind == Write::put && !order.strided && write.id % 2 == 0) action.flags |= Action::fill;
+  if (adds && model_.exact_sums) {
+    action.type = FERRY_DOUBLE;
+    action.flags |= Action::exact;
+    action.quantum_exponent = -1074;
+  }
   Slot& slot = prepare(write.part.shard, action);
   slot.write = const_cast<Write*>(&write);
   world_.trace("rank {} calls it write #{}", raw(rank), write.id);
@@ -56,6 +62,9 @@ Process::Slot& Process::prepare(const Order& order, const Write& write) {
   const MutableBytes payload = payload_of(slot);
   put_run(action, payload);
   std::memcpy(&payload[action.data_offset()], data, payload.size() - action.data_offset());
+  std::byte scratch[sizeof data];
+  if (can_pack(action) && write.id % 4 != 0)  // Some stay plain, so that the two forms meet.
+    world_.require(pack_in_place(slot.op->action, payload.data(), scratch), "a sum could not be packed");
   return slot;
 }
 
@@ -93,9 +102,11 @@ Task Process::write_directly(LocalPath path, Slot& slot, bool& done) {
   if (action.verb == Verb::accumulate) {
     const std::size_t half = action.bytes / 2;
     std::byte* const to = path.base() + action.offset;
-    add_elements(action, to, &payload[action.data_offset()], half);
+    std::byte terms[kLedgerWords * kWord];
+    std::ranges::copy(Unpacked(action, payload).payload().subspan(action.data_offset()), terms);
+    add_elements(action, to, terms, half);
     co_await reach(Point::half_applied);
-    add_elements(action, to + half, &payload[action.data_offset() + half], half);
+    add_elements(action, to + half, terms + half, half);
   } else {
     result = apply(action, payload, path.base());
   }

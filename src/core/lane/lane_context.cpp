@@ -1,8 +1,22 @@
 #include "core/lane/lane_context.h"
 
 #include "base/check.h"
+#include "memory/ops/packing.h"
 
 namespace ferry {
+
+void Work::pack(std::byte* scratch) {
+  if (action.packed_bytes != 0 || !pack_in_place(action, payload.data(), scratch)) return;
+  payload = payload.first(action.payload_bytes());
+  checksum = 0;
+}
+
+void Work::unpack(std::byte* scratch) {
+  if (action.packed_bytes == 0) return;
+  unpack_in_place(action, payload.data(), scratch);
+  payload = {payload.data(), action.payload_bytes()};
+  checksum = 0;
+}
 
 std::optional<Work> LaneContext::accept(Op& op) {
   Work work{.op = &op,
@@ -11,7 +25,8 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .local_rank = memory.local_rank_of(op),
             .checksum = op.checksum};
   const bool is_get = work.action.verb == Verb::get;
-  work.payload = memory.checked_bytes(op.payload, work.action.payload_bytes());
+  const MutableBytes buffer = memory.checked_bytes(op.payload, work.action.unpacked().payload_bytes());
+  work.payload = buffer.first(std::min(buffer.size(), work.action.payload_bytes()));
   if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
   ++unfinished_;
   unfinished_writes_[work.local_rank] += !is_get;

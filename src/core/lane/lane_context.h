@@ -33,6 +33,10 @@ struct Work {
   std::uint32_t local_rank;
   std::uint64_t checksum;  // As Op::checksum.
 
+  // Both work in the op's own buffer, which has room for the plain form. Packing may fail, and then changes nothing.
+  void pack(std::byte* scratch);
+  void unpack(std::byte* scratch);
+
   // What a write counts against its stream's window. A fill is a small message, but as much work as a put.
   std::size_t weight() const { return weight_of(action.has(Action::fill) ? action.bytes : payload.size()); }
 };
@@ -76,6 +80,9 @@ class LaneContext {
   std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
+
+  // kMaxPayload bytes, for the length of one call.
+  const std::unique_ptr<std::byte[]> scratch = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
 
   bool owns(ShardId shard) const {
     return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;

@@ -41,7 +41,8 @@ void Stream::submit(const Work& work) {
   }
   // Whatever this rank has waiting must now go first, unless this op can join it.
   const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.local_rank); });
-  if (earlier != held_.end() && earlier->work.action != work.action) ready_.splice(ready_.end(), held_, earlier);
+  if (earlier != held_.end() && earlier->work.action != work.action)
+    ready_.splice(ready_.end(), held_, earlier);
   if (!merge(work)) {
     // While one sum is on its way to a range, the next one gathers here.
     const bool hold = can_merge(work.action) && held_.size() < kLookBack && is_ahead(work.action);
@@ -64,10 +65,13 @@ bool Stream::share_fetch(const Work& get) {
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
   if (sum == nullptr || (sum->needs_deposit() && sum->merged.size() == kMostReceipts)) return false;
+  sum->wants_packing |= sum->work.action.packed_bytes != 0 || write.action.packed_bytes != 0;
+  sum->work.unpack(context_.scratch.get());
   const bool can_be_put_off = is_unmirrored(shard_) || context_.view->layout().nodes() == 1;
   if (can_be_put_off && sum->merged.empty()) sum->unmerged = Payload(sum->work.payload).keep();
-  if (!add_elements(write.action, sum->work.payload.data(), write.payload.data(), write.action.bytes))
-    sum->warning = FERRY_ERR_INEXACT;
+  Action term = write.action;
+  term.offset = 0;
+  if (apply(term, write.payload, sum->work.payload.data()).status != FERRY_OK) sum->warning = FERRY_ERR_INEXACT;
   sum->work.checksum = 0;
   sum->merged.push_back(write);
   context_.inbox.merges += 1;
@@ -98,6 +102,7 @@ void Stream::pump() {
     const bool is_get = next.work.action.verb == Verb::get;
     if (!is_get && in_flight_ >= context_.limits.stream_window) return;
     if (next.needs_deposit()) deposit_receipts(next);
+    if (next.wants_packing) next.work.pack(context_.scratch.get());
     if (!is_get) in_flight_ += next.work.weight();
     next.sequence = is_get ? numbered_ : ++numbered_;
     next.acked = acked_;

@@ -59,6 +59,8 @@ class Stream {
     std::uint64_t round = 0;     // LaneContext::round when it was first sent.
     std::uint64_t acked = 0;     // As of when it got its `sequence`.
     bool was_blocked = false;
+    bool wants_packing =
+        false;         // A sum is plain while it gathers terms. If any was packed, so is the sum when it goes.
     Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
     Payload receipts;  // Of a deposit, which the stream makes up itself. It has no op and no rank.
     ferry_status warning = FERRY_OK;
@@ -78,7 +80,7 @@ class Stream {
   void deposit_receipts(const Request& sum);
   bool must_wait_aside(const Request& request) const;
   void set_next_aside();
-  static bool unmerge(Requests& list, Requests::iterator sum);
+  bool unmerge(Requests& list, Requests::iterator sum);
   void put_off(Requests& list, Requests::iterator request, std::int64_t reason);
   void retry_blocked();
   void transmit(Request& request);

@@ -34,6 +34,7 @@ void Stream::set_next_aside() {
 // Makes each term of a merged sum a request of its own again. Returns whether there was more than one.
 bool Stream::unmerge(Requests& list, Requests::iterator sum) {
   if (sum->work.action.verb == Verb::get || sum->merged.empty()) return false;
+  sum->work.unpack(context_.scratch.get());
   std::ranges::copy(sum->unmerged.bytes(), sum->work.payload.begin());
   sum->unmerged = {};
   sum->warning = FERRY_OK;

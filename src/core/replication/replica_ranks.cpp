@@ -79,10 +79,11 @@ void Replica::write_row(SegmentId segment, std::byte* base, std::uint64_t offset
 Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::byte* base) {
   Result result;
   std::vector<std::byte> row;
+  const Unpacked plain(action, payload);
   for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
     row.resize(size);
     read_row(action.segment, base, offset, row);
-    if (const Result of_row = apply_to_row(action, payload, packed, row); of_row != Result{}) result = of_row;
+    if (const Result of_row = apply_to_row(plain, packed, row); of_row != Result{}) result = of_row;
     write_row(action.segment, base, offset, row);
   });
   return result;

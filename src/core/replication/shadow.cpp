@@ -24,9 +24,10 @@ Shadow::Shadow(const Action& action, Bytes payload, Bytes before) : range_(range
     for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
       write(offset, before.subspan(packed, size));
     });
+  const Unpacked plain(action, payload);
   for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
     for_each_overlap(offset, size, [&](std::size_t, std::size_t at, std::size_t) {
-      apply_to_row(action, payload, packed, {&bytes_[at], size});  // A row lies within one part.
+      apply_to_row(plain, packed, {&bytes_[at], size});  // A row lies within one part.
     });
   });
 }
@@ -63,12 +64,13 @@ void Shadow::copy_back(std::byte* segment) const {
   for (const Part& part : parts_) std::memcpy(segment + part.begin, &bytes_[part.at], part.end - part.begin);
 }
 
-Result apply_to_row(const Action& write, Bytes payload, std::size_t packed, MutableBytes row) {
-  Action alone = write;
+Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row) {
+  Action alone = write.action();
   alone.offset = 0;
   alone.runs = 0;
   alone.bytes = row.size();
-  return apply(alone, payload.subspan(write.data_offset() + packed, alone.payload_bytes()), row.data());
+  return apply(alone, write.payload().subspan(write.action().data_offset() + packed, alone.payload_bytes()),
+               row.data());
 }
 
 }  // namespace ferry

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "memory/ops/action.h"
+#include "memory/ops/packing.h"
 
 namespace ferry {
 
@@ -48,6 +48,6 @@ void for_each_row(const Action& action, Bytes payload, Visit visit) {
 }
 
 // Carries out one row of a write on a copy of that row.
-Result apply_to_row(const Action& write, Bytes payload, std::size_t packed, MutableBytes row);
+Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row);
 
 }  // namespace ferry

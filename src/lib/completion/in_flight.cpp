@@ -158,7 +158,8 @@ bool InFlight::has_relayed_writes(ShardId shard) {
 bool InFlight::last_write_is(ShardId shard, const Action& action) const {
   if (tracked_.empty()) return false;
   const PendingOp& last = *tracked_.back();
-  return last.is_write() && last.slot.shard == shard && last.op->action == action && !last.op->is_done();
+  return last.is_write() && last.slot.shard == shard && last.op->action == action &&
+         !last.op->is_done();
 }
 
 }  // namespace ferry

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "memory/ops/arithmetic.h"
+#include "memory/ops/packing.h"
 
 namespace ferry {
 namespace {
@@ -52,9 +53,9 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
     return status;
   pending->destination = write.destination;
-  pending->op->action = action;
-  write_payload(pending->buffer, action, write, piece);
-  pending->op->checksum = checksum_of({pending->buffer, action.payload_bytes()});
+  const Action staged = stage(write, piece, action, pending->buffer);
+  pending->op->action = staged;
+  pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
   send(*pending, RequestId::none);
   try {
     if (at_once) (void)wait_for_writes(lock, write.shard);
@@ -84,6 +85,30 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
   request = in_flight_.requests().open();
   send(*pending, request);
   return FERRY_OK;
+}
+
+// Packing takes the place of the copy into the bounce buffer where it can, and otherwise follows it.
+Action PieceWriter::stage(const Write& write, const Piece& piece, Action action, std::byte* payload) {
+  const bool packs = can_pack(action) && should_pack(packing_facts(write.shard, action));
+  const bool is_ready_to_pack = piece.is_contiguous() && !write.scale;
+  if (packs && is_ready_to_pack && pack(action, piece.rows[0].local, payload)) return action;
+  write_payload(payload, action, write, piece);
+  if (packs && !is_ready_to_pack) pack_in_place(action, payload, scratch_.get());
+  return action;
+}
+
+PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) const {
+  const NodeMemory& memory = attachment_.memory();
+  const RankEntry& entry = memory.entry(owner_of(shard));
+  const NodeId primary = is_unmirrored(shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
+  const NodeId mirror = is_unmirrored(shard) ? kNoNode : entry.mirror.load(std::memory_order_relaxed);
+  PackingFacts facts{.setting = attachment_.settings().pack, .bytes = action.bytes};
+  for (const NodeId holder : {primary, mirror}) {
+    if (holder == kNoNode || holder == memory.shape().node) continue;
+    facts.leaves_node = true;
+    facts.leaves_machine |= !memory.entry(holder).same_machine.load(std::memory_order_relaxed);
+  }
+  return facts;
 }
 
 // Writes to one target apply in the order issued. But a target has two shards, mirrored and unmirrored, and the agent

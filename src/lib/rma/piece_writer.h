@@ -22,6 +22,8 @@ class PieceWriter {
 
  private:
   // These need InFlight's lock.
+  Action stage(const Write& write, const Piece& piece, Action action, std::byte* payload);
+  PackingFacts packing_facts(ShardId shard, const Action& action) const;
   Status wait_for_other_shard(Lock& lock, ShardId shard);
   Status wait_for_writes(Lock& lock, ShardId shard);
   Status wait_for_long_fills(Lock& lock, ShardId shard);
@@ -32,6 +34,7 @@ class PieceWriter {
   const Attachment& attachment_;
   InFlight& in_flight_;
   Routes& routes_;
+  const std::unique_ptr<std::byte[]> scratch_ = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
   std::atomic<int> write_accesses_ = 0;
 };
 

@@ -6,6 +6,9 @@
 // that opened that route. The agent takes everything.
 #pragma once
 
+#include "base/bytes.h"
+#include "base/settings.h"
+
 namespace ferry {
 
 enum class GetRoute { shared_memory, cache, own_socket, via_agent };
@@ -49,6 +52,18 @@ constexpr WriteRoute route_of_write(const WriteFacts& write) {
   // The agent adds repeated sums together, and the mirror then hears of them once.
   if (!write.log_open || write.repeats_last_write) return WriteRoute::via_agent;
   return WriteRoute::shared_memory_logged;
+}
+
+// For a write that can be packed, and needs a bounce buffer anyway.
+struct PackingFacts {
+  Switch setting = Switch::off;
+  std::size_t bytes = 0;
+  bool leaves_node = false, leaves_machine = false;  // On its way to the primary or to the mirror.
+};
+
+constexpr bool should_pack(const PackingFacts& write) {
+  if (write.setting != Switch::automatic) return write.setting == Switch::on;
+  return write.leaves_machine && write.bytes >= 512;
 }
 
 }  // namespace ferry

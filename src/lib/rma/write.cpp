@@ -1,5 +1,7 @@
 #include "lib/rma/write.h"
 
+#include "memory/ops/packing.h"
+
 namespace ferry {
 namespace {
 
@@ -12,7 +14,11 @@ bool is_one(ferry_type type, const void* scale) {
 
 }  // namespace
 
-Write describe_put(const Target& target) { return {target.shard, {.segment = target.segment->id, .verb = Verb::put}}; }
+Write describe_put(const Target& target) {
+  const Segment& segment = *target.segment;
+  const Action put{.segment = segment.id, .verb = Verb::put};
+  return {target.shard, segment.sums == FERRY_SUMS_EXACT ? as_packable(put, segment.quantum_exponent) : put};
+}
 
 Write describe_accumulate(const Target& target, ferry_type type, const void* scale, const Settings& settings) {
   const Segment& segment = *target.segment;

@@ -128,7 +128,7 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   if (!try_lock_briefly(path, stripes_of(action, payload))) return false;
   // The op is the agent's once it is in the log, so its result must be there before.
   if (is_atomic(action.verb)) op.result.value = old_value(action, path.base());
-  if (action.has(Action::exact)) op.result.value = PendingOp::kAppliedHere;
+  if (action.verb == Verb::accumulate && action.has(Action::exact)) op.result.value = PendingOp::kAppliedHere;
   if (!path.begin_logged_write(op)) return false;
   const Result result = apply(action, payload, path.base());
   path.end_write();

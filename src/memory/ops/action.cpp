@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "memory/ops/packing.h"
+
 namespace ferry {
 
 bool is_well_formed(const Action& action, Bytes payload) {
   if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
   if (payload.size() != action.payload_bytes()) return false;
+  if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
   if (action.has(Action::fill))
     return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
   if (is_about_receipts(action.verb)) return action.runs == 0 && action.bytes <= kMaxPayload;
@@ -29,7 +32,8 @@ bool is_well_formed(const Action& action, Bytes payload) {
              ((run.offset | run.stride) & alignment_mask) == 0;
     total += std::uint64_t{run.bytes} * run.count;
   });
-  return sound && total == action.bytes;
+  if (!sound || total != action.bytes) return false;
+  return action.packed_bytes == 0 || is_well_packed(action, payload.subspan(action.data_offset()));
 }
 
 std::uint64_t reach_of(const Action& action, Bytes payload) {

@@ -52,7 +52,7 @@ struct Run {
   std::uint64_t span() const { return (count - 1) * stride + bytes; }
 };
 
-// A payload holds the runs and then, for a write, the data of all rows, packed. The scale is already in it.
+// A payload holds the runs and then, for a write, the data of all rows, end to end. The scale is already in it.
 struct Action {
   enum Flag : std::uint8_t {
     exact = 1,
@@ -75,6 +75,7 @@ struct Action {
   std::uint8_t unused = 0;
   std::int32_t quantum_exponent = 0;
   Receipt receipt;  // Empty unless this is an accumulate of a task.
+  std::uint64_t packed_bytes = 0;  // What the data takes in the payload if it is packed (packing.h). Otherwise 0.
 
   constexpr bool has(Flag flag) const { return (flags & flag) != 0; }
   std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
@@ -82,9 +83,15 @@ struct Action {
     if (is_atomic(verb)) return sizeof(AtomicOperands);
     if (has(fill)) return sizeof(Pattern);
     if (is_about_receipts(verb)) return bytes;
+    if (packed_bytes != 0) return data_offset() + packed_bytes;
     return touches_bytes(verb) ? data_offset() + (verb == Verb::get ? 0 : bytes) : 0;
   }
-  // Whether both do the same to the same bytes, for whichever task.
+  Action unpacked() const {
+    Action plain = *this;
+    plain.packed_bytes = 0;
+    return plain;
+  }
+  // Whether both do the same to the same bytes, for whichever task, packed or not.
   bool operator==(const Action& other) const { return std::memcmp(this, &other, offsetof(Action, receipt)) == 0; }
 };
 static_assert(std::has_unique_object_representations_v<Action>, "actions are compared and sent as their bytes");

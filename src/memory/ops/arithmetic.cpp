@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cfenv>
 #include <cmath>
-#include <limits>
+
+#include "memory/ops/packing.h"
+#include "memory/ops/rounding.h"
 
 // Wider vectors change the speed and never a result: each element is computed alone, with the same operations.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
@@ -15,30 +16,6 @@
 
 namespace ferry {
 namespace {
-
-// A program built with fast-math flushes denormals to zero, and the agent does not.
-class DefaultRounding {
- public:
-#ifdef __x86_64__
-  DefaultRounding() {
-    if (unusual()) __builtin_ia32_ldmxcsr(kDefault);
-  }
-  ~DefaultRounding() {
-    if (unusual()) __builtin_ia32_ldmxcsr(saved_);
-  }
-
- private:
-  static constexpr unsigned kDefault = 0x1f80, kStickyFlags = 0x3f;
-  bool unusual() const { return (saved_ & ~kStickyFlags) != kDefault; }
-  const unsigned saved_ = __builtin_ia32_stmxcsr();
-#else
-  DefaultRounding() { std::fegetenv(&saved_), std::fesetenv(FE_DFL_ENV); }
-  ~DefaultRounding() { std::fesetenv(&saved_); }
-
- private:
-  std::fenv_t saved_;
-#endif
-};
 
 template <class T>
 void store(std::byte* to, T value) {
@@ -135,18 +112,28 @@ std::int64_t apply_atomic(const Action& action, AtomicOperands operands, std::by
   return old;
 }
 
+Result apply_packed(const Action& action, Bytes payload, std::byte* base) {
+  Unpacker data(action, payload.subspan(action.data_offset()));
+  bool in_range = true;
+  for_each_run(action, payload, [&](const Run& run) {
+    for (std::uint32_t row = 0; row < run.count; ++row) {
+      std::byte* to = base + run.offset + row * run.stride;
+      if (action.verb == Verb::put)
+        data.copy_to(to, run.bytes);
+      else
+        in_range &= data.add_to(to, run.bytes);
+    }
+  });
+  return {0, in_range ? FERRY_OK : FERRY_ERR_INEXACT};
+}
+
 }  // namespace
 
 bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes) {
   const DefaultRounding rounding;
   return with_component(static_cast<ferry_type>(action.type), [&]<class T>(T) {
     if constexpr (std::is_floating_point_v<T>) {
-      using Limits = std::numeric_limits<T>;
-      if (action.has(Action::exact)) {
-        const int exponent = std::clamp(action.quantum_exponent, Limits::min_exponent - Limits::digits,
-                                        Limits::max_exponent - Limits::digits - 1);
-        return add_exactly<T>(to, from, bytes, std::ldexp(T{1}, exponent + Limits::digits - 1));
-      }
+      if (action.has(Action::exact)) return add_exactly<T>(to, from, bytes, coarse_for<T>(action.quantum_exponent));
     }
     add<T>(to, from, bytes);
     return true;
@@ -194,6 +181,7 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
     fill_bytes(load<Pattern>(payload.data()), base + action.offset, action.bytes);
     return {};
   }
+  if (action.packed_bytes != 0) return apply_packed(action, payload, base);
   const std::byte* data = payload.data() + action.data_offset();
   bool in_range = true;
   for_each_run(action, payload, [&](const Run& run) {

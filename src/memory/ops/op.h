@@ -24,7 +24,7 @@ struct alignas(64) Op {
   Result result;
   std::uint64_t sealing;   // Gets of the same range share one fetch only within one sealing.
   std::uint64_t ticket;    // Of a write in a local log: see LoggedWrite.
-  std::byte small[128];    // Payloads that fit here take no bounce buffer.
+  std::byte small[120];    // Payloads that fit here take no bounce buffer.
   std::uint64_t checksum;  // Of a write's payload, if the rank took it while the bytes were in its cache. Otherwise 0.
 
   bool is_done() const { return state.load(std::memory_order_acquire) == done; }
