@@ -20,6 +20,7 @@ behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node* FERRY_STAGING=
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)
 behaviour_job(packed 3 2 *Exact*:*HotBlock*:InPhase.*:InPool.*:WithPacking.* FERRY_PACK=on FERRY_DIRECT_GETS=0)
+behaviour_job(packed_by_default 2 2 WithPacking.*)
 behaviour_job(not_packed 2 2 *Exact*:WithoutPacking.* FERRY_PACK=off)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)

@@ -61,9 +61,11 @@ struct PackingFacts {
   bool leaves_node = false, leaves_machine = false;  // On its way to the primary or to the mirror.
 };
 
+// Packing a byte costs less CPU than sending it through a socket, even within one machine. So there is no need to find
+// out whether a link is full. Only a short write gains too little, unless its bytes take up a real link.
 constexpr bool should_pack(const PackingFacts& write) {
   if (write.setting != Switch::automatic) return write.setting == Switch::on;
-  return write.leaves_machine && write.bytes >= 512;
+  return write.leaves_node && write.bytes >= (write.leaves_machine ? 512 : 4 * KiB);
 }
 
 }  // namespace ferry
