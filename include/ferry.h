@@ -153,7 +153,7 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
 /* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the
  * handle of a group's segment that the caller does not have is refused without entering. */
 ferry_status ferry_free(ferry_segment segment);
-/* Collective, and a barrier. A sealed segment refuses writes, so each node may cache what it reads.
+/* Collective, and a barrier. A sealed segment refuses writes, so nodes may cache it and read either copy.
  * While any rank has a FERRY_WRITE access to the segment open, sealing it or beginning an accumulate-only phase gives
  * FERRY_ERR_STATE on every rank. */
 ferry_status ferry_seal(ferry_segment segment);

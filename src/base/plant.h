@@ -8,6 +8,9 @@ enum class Bug {
   no_duplicate_filter,
   flush_without_mirror,
   no_direct_lease_check,
+  sealed_get_from_old_view,
+  sealed_get_before_cut_off,
+  sealed_get_without_membership,
   repair_without_filter,
   reuse_lent_buffer
 };

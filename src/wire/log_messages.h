@@ -71,7 +71,18 @@ struct LogEnd {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-using LogEntry = std::variant<LogWrite, LogBegin, LogImage, LogFilter, LogEnd>;
+// The primary has cut off the nodes among that many failures, so no write of theirs follows.
+struct LogCutOff {
+  static constexpr const char* kName = "log_cut_off";
+  LogPosition at;
+  std::uint32_t failures = 0;
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+using LogEntry = std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogEnd>;
 
 template <class Body>
 concept IsLogEntry = std::is_same_v<decltype(Body::at), LogPosition>;

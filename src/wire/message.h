@@ -44,7 +44,8 @@ using Bodies = BodyList<
     Write, Get, Data, Durable, Retry,
     LogWrite, LogBegin, LogImage, LogFilter, LogEnd, Logged, LogRetry,
     Ping, Pong, Probe, Echo,
-    Arrive, Query, Outcome>;
+    Arrive, Query, Outcome,
+    LogCutOff>;
 // clang-format on
 
 template <class Body>

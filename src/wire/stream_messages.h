@@ -1,6 +1,7 @@
 // Between an origin's stream to a shard and the shard's primary. See core/lane/stream.h.
 #pragma once
 
+#include "memory/ops/seal.h"
 #include "wire/handling.h"
 
 namespace ferry {
@@ -19,6 +20,10 @@ struct SavedResult {
 // On its own connection a rank never asks for more than this many bytes of replies at a time, so a lane need never
 // queue more for one.
 inline constexpr std::size_t kDirectGetWindow = 4 * MiB + 4 * KiB;
+
+// In place of an epoch, in a get that any copy which covers its seal may answer, and in the reply to it.
+// See core/lane/sealed_gets.h.
+inline constexpr std::uint32_t kAnyEpoch = 0;
 
 namespace wire {
 
@@ -47,6 +52,7 @@ struct Get {
   std::uint64_t after = 0;  // It must see the stream's writes up to this number.
   std::uint64_t acked = 0;  // The stream was confirmed this far when `after` was chosen.
   std::uint64_t tag = 0;    // Names this sending of it.
+  Seal seal;                // With kAnyEpoch, and then in place of the four fields after that.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
   std::uint32_t unused = 0;

@@ -106,7 +106,7 @@ Task Process::execute(Order order) {
   }
 
   if (order.what <= Order::put) co_await write(order);
-  if (order.what == Order::get) co_await get(order, allocation->sealing);
+  if (order.what == Order::get) co_await get(order, allocation->sealing, allocation->seal);
   if (order.what == Order::access) co_await access(order);
   if (order.what == Order::stray) stray(order);
   if (order.what == Order::think)
@@ -118,7 +118,9 @@ Task Process::execute(Order order) {
   if (order.what == Order::free) co_await release(order.segment);
   if (order.what == Order::seal || order.what == Order::unseal) {
     co_await agree(everybody_, 0, FERRY_OK);
-    if (allocation != nullptr) allocation->sealing = order.what == Order::seal ? rounds_entered[everybody_] : 0;
+    if (allocation == nullptr) co_return;
+    allocation->sealing = order.what == Order::seal ? rounds_entered[everybody_] : 0;
+    allocation->seal = order.what == Order::seal ? outcomes[everybody_].back().seal : Seal{};
   }
 }
 

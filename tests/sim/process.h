@@ -5,6 +5,7 @@
 
 #include "memory/node/cache.h"
 #include "memory/shard/local_path.h"
+#include "memory/shard/mirror_path.h"
 #include "sim/agent.h"
 #include "sim/order.h"
 #include "sim/task.h"
@@ -14,6 +15,7 @@ namespace ferry::sim {
 struct Outcome {
   RankSet present, holders;
   std::uint32_t refusal, warning, failures;
+  Seal seal;
   bool operator==(const Outcome&) const = default;
 };
 
@@ -41,12 +43,13 @@ class Process : public Actor {
   std::map<RankSet, std::vector<Outcome>> outcomes;  // By team, in order.
   std::map<RankSet, std::size_t> rounds_entered;
   std::function<void(RankSet team, const Outcome&)> on_outcome;
-  std::uint64_t direct_reads = 0, direct_writes = 0, cache_hits = 0;
+  std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
 
   struct Allocation {
     Segment segment;
     RankSet holders;
     std::uint64_t sealing = 0;  // 0 while it is not sealed.
+    Seal seal;
   };
   const std::map<SegmentId, Allocation>& allocations() const { return allocations_; }
 
@@ -86,7 +89,8 @@ class Process : public Actor {
   Task write(Order order);
   Task send(Slot& slot, bool relayed);
   Task write_directly(LocalPath path, Slot& slot, bool& done);
-  Task get(Order order, std::uint64_t sealing);
+  Task get(Order order, std::uint64_t sealing, Seal seal);
+  Task read_mirror(MirrorPath path, Order order, Read read, bool& done);
   Task read_directly(LocalPath path, Order order, Read read, bool sealed, bool& done);
   Task access(Order order);
   void stray(const Order& order);

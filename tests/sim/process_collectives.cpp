@@ -36,7 +36,8 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
 
   const auto answer = load<CollectiveCall>(payload);
   const auto [present, all_holders] = load<std::array<RankSet, 2>>(payload + values_at);
-  const Outcome outcome{present, all_holders, answer.tally.refusal, answer.tally.warning, answer.tally.failures};
+  const Outcome outcome{
+      present, all_holders, answer.tally.refusal, answer.tally.warning, answer.tally.failures, answer.tally.seal()};
   world_.trace("rank {} leaves round {} of team {:x} with {:x}", raw(rank), round, team, present);
   for (std::uint32_t other = 0; other < memory_.shape().ranks; ++other)
     if (const std::uint32_t at = memory_.entry(Rank{other}).failed_at; at != 0 && at <= outcome.failures)

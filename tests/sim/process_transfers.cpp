@@ -136,15 +136,18 @@ void Process::stray(const Order& order) {
 
 // ---- Gets ----
 
-Task Process::get(Order order, std::uint64_t sealing) {
+Task Process::get(Order order, std::uint64_t sealing, Seal seal) {
   const Read read = model_.begin_read(rank, order.segment.part(order.target), reported_);
   const LocalPath path(memory_, read.part.shard, order.segment.id, order.segment.bytes(), local_rank);
+  const MirrorPath mirror(memory_, read.part.shard, order.segment.id, order.segment.bytes(), seal);
   const GetRoute route = route_of_get({.sealed = sealing != 0,
                                        .served_here = path && !order.relayed,
+                                       .mirrored_here = mirror && !order.relayed,
                                        .cacheable = !order.relayed,
                                        .behind_unapplied_write = has_relayed_writes(read.part.shard)});
   bool done = false;
   if (route == GetRoute::shared_memory) co_await read_directly(path, order, read, sealing != 0, done);
+  if (route == GetRoute::local_mirror) co_await read_mirror(mirror, order, read, done);
   if (done) co_return;
 
   // What the node has kept is good only while no collective can have unsealed it behind our back.
@@ -164,6 +167,7 @@ Task Process::get(Order order, std::uint64_t sealing) {
   put_run(slot.op->action, payload_of(slot));
   slot.read = read;
   slot.op->sealing = sealing;
+  slot.op->seal = seal;
   if (sealing != 0 && cache_.wants(key, false)) slot.line = key;
   relay(slot);
 }
@@ -184,6 +188,17 @@ Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed,
   done = true;
   ++direct_reads;
   world_.trace("rank {} has read directly", raw(rank));
+  model_.end_read(read, words);
+}
+
+Task Process::read_mirror(MirrorPath path, Order order, Read read, bool& done) {
+  co_await reach(Point::reading);
+  const auto words = load<Words>(path.base() + order.segment.start);
+  co_await reach(Point::copied);
+  if (!path.may_trust([this] { return now(); })) co_return;
+  done = true;
+  ++mirror_reads;
+  world_.trace("rank {} has read its node's mirror", raw(rank));
   model_.end_read(read, words);
 }
 

@@ -238,6 +238,7 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
     sum.add(one);
   }
   for (NodeId child : team.tree.children) sum.add(team.arrivals.at(child).contribution);
+  sum.tally.view = std::max(sum.tally.view, view_.version());
   return sum;
 }
 

@@ -51,6 +51,7 @@ void Contribution::add(const Contribution& other) {
   }
   tally.survivors += other.tally.survivors;
   tally.flags |= other.tally.flags;
+  tally.view = std::max(tally.view, other.tally.view);
   tally.warning = std::max(tally.warning, other.tally.warning);
   tally.refusal = std::max(tally.refusal, other.tally.refusal);
 

@@ -146,6 +146,7 @@ void Conductor::publish_view() {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     RankEntry& entry = memory_.entry(Rank{rank});
     entry.primary.store(shard.primary, std::memory_order_relaxed);
+    entry.standby.store(shard.standby(), std::memory_order_relaxed);
     entry.mirror.store(shard.mirror, std::memory_order_relaxed);
     for (const bool unmirrored : {false, true})
       entry.epoch[unmirrored].store(view_.placement(shard_of(Rank{rank}, unmirrored)).epoch, std::memory_order_relaxed);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "core/replication/sealed_copy.h"
 
 namespace ferry {
 
@@ -24,6 +25,8 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   const bool first_view = !context_.view;
   FERRY_CHECK(first_view || view->version() >= context_.view->version());  // Leases count on a lane never going back.
   context_.view = std::move(view);
+  for (auto& [shard, holding] : holdings_)
+    if (holding.replica) holding.replica->close_mirror();
   const std::uint32_t lanes = context_.view->rules().lanes;
   for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)
     for (const bool unmirrored : {false, true}) {
@@ -117,10 +120,12 @@ void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
 }
 
 void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
+  if (get.epoch == kAnyEpoch) return answer_sealed_get(context_, copy_of(get.shard), from, get, payload.bytes());
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
 }
 
 void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
+  if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
   if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
 }
 
@@ -129,6 +134,7 @@ void Lane::handle(NodeId from, const wire::Durable& durable, Payload& payload) {
 }
 
 void Lane::handle(NodeId from, const wire::Retry& retry, Payload&) {
+  if (retry.epoch == kAnyEpoch) return sealed_gets_.on_retry(from, retry);
   if (Stream* stream = find_stream(retry.shard)) stream->on_retry(from, retry);
 }
 
@@ -174,6 +180,7 @@ Lane::Holding* Lane::mirror_for(NodeId from, const wire::LogPosition& at) {
 
 MutableBytes Lane::landing(NodeId from, const Message& message) {
   const auto data = message.as<wire::Data>();
+  if (data && data->epoch == kAnyEpoch) return sealed_gets_.landing(from, *data, message.payload_bytes);
   Stream* stream = data ? find_stream(data->shard) : nullptr;
   return stream ? stream->landing(from, *data, message.payload_bytes) : MutableBytes();
 }
@@ -181,6 +188,7 @@ MutableBytes Lane::landing(NodeId from, const Message& message) {
 void Lane::on_reset(NodeId node) {
   trials_.on_reset(node);
   for (auto& [shard, stream] : streams_) stream.on_reset(node);
+  sealed_gets_.on_reset(node);
   for (auto& [shard, holding] : holdings_)
     if (holding.primary) holding.primary->log().on_reset(node);
 }
@@ -197,6 +205,7 @@ bool Lane::poll(Instant now) {
     if (holding.primary) worked |= holding.primary->poll();
     if (holding.mirror) holding.mirror->acknowledge();
     if (holding.mirror && holding.replica) holding.replica->drop_finished_shadows();
+    if (holding.replica && !holding.primary) offer_sealed_segments(context_, shard, *holding.replica);
     if (holding.replica && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica->bytes());
   }
   worked |= drain_loopback();
@@ -220,7 +229,7 @@ bool Lane::drain_inbox() {
 
 void Lane::submit(Op& op) {
   const auto work = context_.accept(op);
-  if (!work) return;
+  if (!work || sealed_gets_.submit(*work)) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
   if (Holding* mine = holding(work->shard); mine && mine->primary) {
     if (work->action.verb == Verb::get)
@@ -272,6 +281,7 @@ void Lane::on_timers(Instant now) {
   if (now >= context_.alarm) {
     context_.alarm = kNever;
     for (auto& [shard, stream] : streams_) stream.on_alarm(now);
+    sealed_gets_.on_alarm(now);
     for (auto& [shard, holding] : holdings_)
       if (holding.primary) holding.primary->log().on_alarm(now);
   }

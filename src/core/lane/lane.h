@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "core/lane/sealed_gets.h"
 #include "core/lane/trials.h"
 #include "core/replication/mirror.h"
 #include "core/replication/primary.h"
@@ -78,6 +79,7 @@ class Lane {
 
   LaneContext context_;
   Trials trials_{context_};
+  SealedGets sealed_gets_{context_, [this](const Work& get) { stream(get.shard).submit(get); }};
   std::unordered_map<ShardId, Stream> streams_;
   std::map<ShardId, Holding> holdings_;
   std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.

@@ -32,6 +32,7 @@ struct Work {
   MutableBytes payload, landing;
   std::uint32_t local_rank;
   std::uint64_t checksum;  // As Op::checksum.
+  Seal seal;
 
   // Both work in the op's own buffer, which has room for the plain form. Packing may fail, and then changes nothing.
   void pack(std::byte* scratch);
@@ -90,6 +91,13 @@ class LaneContext {
 
   // If so, nobody has known for as long as a lease that this node was expelled.
   bool is_member() const { return outbox.now() < memory.header().member_until.load(); }
+
+  // Whether a sealed get may take its bytes from where an earlier one lands.
+  bool can_share(const Work& fetch, const Work& get) const {
+    // A registered buffer is its rank's to spoil, say with a second get, and that must not reach another rank.
+    return fetch.action == get.action && get.action.runs == 0 && fetch.op->sealing == get.op->sealing &&
+           fetch.landing.data() < memory.at(memory.buffers(0));
+  }
 
   void send(NodeId to, const Message& message, Payload payload = {}) {
     if (to != self) return outbox.send(to, message, payload.bytes());

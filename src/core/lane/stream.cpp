@@ -52,10 +52,8 @@ void Stream::submit(const Work& work) {
 }
 
 bool Stream::share_fetch(const Work& get) {
-  Request* fetch = get.action.runs == 0 ? find_recent(gets_, get.action) : nullptr;
-  if (fetch == nullptr || fetch->work.op->sealing != get.op->sealing) return false;
-  // A registered buffer is its rank's to spoil, say with a second get, and that must not reach another rank.
-  if (fetch->work.landing.data() >= context_.memory.at(context_.memory.buffers(0))) return false;
+  Request* fetch = find_recent(gets_, get.action);
+  if (fetch == nullptr || !context_.can_share(fetch->work, get)) return false;
   // The others may have expelled this node and unsealed the segment since that fetch was answered.
   if (!context_.is_member()) return false;
   fetch->merged.push_back(get);

@@ -52,6 +52,11 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   return true;
 }
 
+bool Mirror::apply(const wire::LogCutOff& mark, Bytes) {
+  replica_->set_cut_off(mark.failures);
+  return true;
+}
+
 bool Mirror::apply(const wire::LogBegin& begin, Bytes) { return incomplete_ && incomplete_->claim(begin.copy_bytes); }
 
 bool Mirror::apply(const wire::LogImage& image, Bytes payload) {

@@ -27,6 +27,7 @@ class Mirror {
   bool admit(const wire::LogPosition& at);
   // These fail, having changed nothing, if this node cannot do what the primary did.
   bool apply(const wire::LogWrite& write, Bytes payload);
+  bool apply(const wire::LogCutOff& mark, Bytes payload);
   bool apply(const wire::LogBegin& begin, Bytes payload);
   bool apply(const wire::LogImage& image, Bytes payload);
   bool apply(const wire::LogFilter& filter, Bytes results);

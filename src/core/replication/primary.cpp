@@ -33,6 +33,7 @@ bool Primary::poll() {
 
   bool worked = has_local_writes();
   drain_local_log();
+  mark_cut_off();
   if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
   for (; !parked_.empty(); parked_.pop_front(), worked = true) {
     const std::size_t weight = weight_of(parked_.front().payload.bytes().size());
@@ -69,6 +70,15 @@ void Primary::on_view() {
     cut_off_index_ = log_.end();
     gate_.cut_off = log_.durable() >= cut_off_index_;
   }
+}
+
+// Until the mirror has the mark, either copy could still turn out to be the one that counts.
+void Primary::mark_cut_off() {
+  if (std::exchange(failures_marked_, failures_seen_) == failures_seen_) return;
+  if (is_logged())
+    log_.append(wire::LogCutOff{.failures = failures_marked_});
+  else
+    replica_.set_cut_off(failures_marked_);
 }
 
 // Both copies are equal now, which makes everything in them durable.
@@ -317,7 +327,8 @@ void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes refused) 
   if (!listens_to(from)) return;
   log_.advance(logged.index, [&](const ReplicationLog::Entry& entry) {
     if (state_ != State::serving) return;
-    // Serving began with an empty log, and only `commit` has appended since.
+    if (const auto* mark = std::get_if<wire::LogCutOff>(&entry.message)) return replica_.set_cut_off(mark->failures);
+    // Serving began with an empty log, and otherwise only `commit` has appended since.
     const auto& write = std::get<wire::LogWrite>(entry.message);
     if (is_listed(write.at.index, refused)) replica_.undo_allocation(write);
     if (write.at.index > uncounted_index_) gate_.settle(entry.stripes);

@@ -57,6 +57,7 @@ class Primary {
   void start();
   void serve();
   void stop();
+  void mark_cut_off();
   bool must_hand_over() const;
   bool should_move() const;
   void drain();
@@ -101,6 +102,7 @@ class Primary {
   // The log holds nothing from a failed node beyond cut_off_index_.
   std::uint32_t failures_seen_;
   std::uint64_t cut_off_index_ = 0;
+  std::uint32_t failures_marked_ = 0;  // In the log of this epoch.
 
   // A holder may be left from an earlier epoch, so each begins barred. Stripes do not count the writes made meanwhile,
   // which end at uncounted_index_ of the log.

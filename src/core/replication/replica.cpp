@@ -12,6 +12,7 @@ Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
 }
 
 Replica::~Replica() {
+  close_mirror();
   end_claim();
   if (abandoned_) return;
   while (!segments_.empty()) drop(segments_.begin()->first);

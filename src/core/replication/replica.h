@@ -55,7 +55,13 @@ class Replica {
   void undo_allocation(const wire::LogWrite& entry);
   void clear_slot_of(SegmentId segment) { drop(gate_.extents[slot_of(segment)].segment); }
 
+  // Of the nodes among this many failures, the copy has exactly those writes that the shard keeps for good.
+  std::uint32_t cut_off() const { return cut_off_; }
+  void set_cut_off(std::uint32_t failures) { cut_off_ = failures; }
+
   // ---- Local ranks ----
+
+  void close_mirror() { gate_.mirror_opening = 0; }
 
   // The rank in `local_rank` has logged this write, and applies it itself.
   void on_logged(std::uint32_t local_rank, std::uint64_t ticket, const Action& action, Bytes payload);
@@ -63,6 +69,7 @@ class Replica {
   // The gate must not open again while a shadow is left.
   void shadow_unfinished_writes();
   void drop_finished_shadows();
+  bool has_shadows() const { return !stalled_.empty(); }
   bool is_shadowed(const ByteRange& range) const;
 
   // Whether a local rank may still store into this copy, or load from it through a pointer.
@@ -107,6 +114,7 @@ class Replica {
   std::map<SegmentId, Ranges> backed_;
   std::uint64_t bytes_ = 0;
   Room claimed_;
+  std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_;
   std::vector<LocalWrite> last_logged_;  // By local rank.

@@ -114,6 +114,7 @@ bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.
 // With the gate closed, ranks can touch only their open accesses and their shadowed writes. Huge pages are kept or
 // freed whole.
 void Replica::shrink() {
+  close_mirror();
   std::vector<ByteRange> in_use = accessed_ranges();
   for (const StalledWrite& write : stalled_) in_use.push_back(write.shadow.range());
   for (const auto& [segment, size] : std::exchange(segments_, {})) {

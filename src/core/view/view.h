@@ -47,6 +47,9 @@ struct Placement {
 
   // The one node that may take over.
   NodeId successor() const { return state == PlacementState::serving ? mirror : previous; }
+  // The nodes whose copies each have every durable write. Either may be kNoNode.
+  NodeId leader() const { return led_by(primary) ? primary : kNoNode; }
+  NodeId standby() const { return state == PlacementState::serving || previous != mirror ? successor() : kNoNode; }
   bool led_by(NodeId node) const {
     return primary == node && (state == PlacementState::serving || state == PlacementState::repairing);
   }

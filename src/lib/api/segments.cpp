@@ -62,6 +62,7 @@ Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::
   segment->sums = kind.sums;
   segment->quantum_exponent = kind.quantum_exponent;
   segment->sealing = 0;
+  segment->seal = Seal{};
   segment->accumulating = segment->lost = false;
   segment->team = team;
   const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes, kind.backed);
@@ -133,8 +134,10 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
     if (sealed) refuse_while_writing(client, rounds, *segment);
     if (sealed && client.attachment.memory().shape().nodes > 1) client.rma.routes.cache.grow();
     const Status status = rounds.run();
-    if (status == FERRY_OK) segment->sealing = sealed ? rounds.number() : 0;
-    return status;
+    if (status != FERRY_OK) return status;
+    segment->seal = sealed ? rounds.seal() : Seal{};
+    segment->sealing = sealed ? rounds.number() : 0;
+    return FERRY_OK;
   });
 }
 

@@ -37,6 +37,7 @@ class Rounds {
   std::uint32_t survivors() const { return last_.tally.survivors; }
   std::uint32_t failures() const { return last_.tally.failures; }
   std::uint64_t number() const { return last_.round; }
+  Seal seal() const { return last_.tally.seal(); }
   Status warning() const { return warning_; }
 
  private:

@@ -42,6 +42,7 @@ struct Segment {
   ferry_sums sums{};
   int quantum_exponent = 0;
   std::atomic<std::uint64_t> sealing{};       // 0 while it is unsealed, and never the same twice.
+  std::atomic<Seal> seal{};                   // Set before `sealing`.
   bool accumulating = false;                  // In an accumulate-only phase.
   bool in_pool = false;                       // An output of the open pool, which began that phase.
   std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.

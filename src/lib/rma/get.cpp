@@ -47,7 +47,10 @@ Status Reader::get_piece(const Target& target, const Piece& piece, RequestId& re
   LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
   GetFacts facts = local_facts(target, path);
   facts.cacheable = piece.is_contiguous() || piece.lies_in_one(Cache::kLineBytes);
+  const MirrorPath mirror = routes_.local_mirror.path_to(target, piece.reach());
+  facts.mirrored_here = bool(mirror);
   const GetRoute route = route_of_get(facts);
+  if (route == GetRoute::local_mirror && LocalMirrorRoute::get(mirror, piece)) return FERRY_OK;
   if (route == GetRoute::cache) return get_by_lines(target, piece, request);
   if (route == GetRoute::shared_memory) {
     if (const auto status = routes_.shared_memory.get(path, target, piece)) return *status;
@@ -98,6 +101,7 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   op.action = action;
   op.landing = in_place ? registered : Place{raw(op.payload) + action.data_offset()};
   op.sealing = sealing;
+  op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};
   if (request == RequestId::none) request = in_flight_.requests().open();
   send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request);
   return FERRY_OK;

@@ -11,13 +11,14 @@
 
 namespace ferry {
 
-enum class GetRoute { shared_memory, cache, own_socket, via_agent };
+enum class GetRoute { shared_memory, local_mirror, cache, own_socket, via_agent };
 
 struct GetFacts {
   bool sealed = false;
-  bool served_here = false;  // This node is the shard's primary, and its gate is open.
-  bool cacheable = false;    // It can be cut into parts that each lie within one line of the cache.
-  bool socket_pays = false;  // The job is small, and this is not one of a window of small gets.
+  bool served_here = false;    // This node is the shard's primary, and its gate is open.
+  bool mirrored_here = false;  // This node holds its other copy, which covers the seal.
+  bool cacheable = false;      // It can be cut into parts that each lie within one line of the cache.
+  bool socket_pays = false;    // The job is small, and this is not one of a window of small gets.
   // About this rank's own earlier writes to the shard, which the get must see.
   bool behind_unapplied_write = true;   // One is with the agent, or in the backlog.
   bool behind_unfinished_write = true;  // That, or one is applied and waits for the mirror.
@@ -27,6 +28,7 @@ struct GetFacts {
 // Otherwise only the agent can keep a get behind a write, since only it knows how far the write has come.
 constexpr GetRoute route_of_get(const GetFacts& get) {
   if (get.served_here && (get.sealed || !get.behind_unapplied_write)) return GetRoute::shared_memory;
+  if (get.sealed && get.mirrored_here) return GetRoute::local_mirror;
   if (get.sealed && get.cacheable) return GetRoute::cache;
   if (get.socket_pays && (get.sealed || !get.behind_unfinished_write)) return GetRoute::own_socket;
   return GetRoute::via_agent;

@@ -32,6 +32,7 @@ void LaneConnection::connect(Fd socket) {
 void LaneConnection::hang_up() {
   for (const Get& get : std::exchange(gets_, {}))
     if (get.op != nullptr) pass_to_agent(*get.op);
+  response_time_.add(std::exchange(waited_, {}), Clock::now());
   awaited_bytes_ = 0;
   decoder_ = {};
   connect({});
@@ -45,8 +46,12 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
-  const wire::Get get{
-      .shard = op.shard, .epoch = epoch, .failures = memory.header().failures, .tag = ++last_tag_, .action = op.action};
+  const wire::Get get{.shard = op.shard,
+                      .epoch = epoch,
+                      .failures = memory.header().failures,
+                      .tag = ++last_tag_,
+                      .seal = op.seal,
+                      .action = op.action};
   const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
   Message header = header_for(get, runs);
   iovec parts[] = {{&header, sizeof header}, {runs.data(), runs.size()}};
@@ -56,7 +61,8 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
     return false;
   }
   if (gets_.empty()) heard_at_ = Clock::now();
-  gets_.push_back({get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into});
+  gets_.push_back(
+      {get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into, epoch == kAnyEpoch});
   awaited_bytes_ += reply_bytes;
   return true;
 }
@@ -119,11 +125,14 @@ void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
   if (found == gets_.end()) return;
   Op* const op = found->op;
   const MutableBytes into = found->into;
+  const Instant now = Clock::now();
+  const bool is_trusted = !found->relies_on_seal || attachment_.memory().header().may_trust_seals(now);
+  response_time_.add(std::exchange(waited_, {}), now);
   gets_.erase(found);
   awaited_bytes_ -= sizeof(Message) + into.size();
   if (op == nullptr) return;
 
-  if (data.size() != into.size()) return pass_to_agent(*op);
+  if (data.size() != into.size() || !is_trusted) return pass_to_agent(*op);
   if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
   if (op->finish({})) wake_all(op->state);
@@ -136,7 +145,9 @@ bool LaneConnection::wait(Lock& lock, Op& op, Duration limit) {
   const auto is_here = [&] { return std::ranges::find(gets_, &op, &Get::op) != gets_.end(); };
   if (watched_ && cancel(op)) pass_to_agent(op);
   if (!is_here()) return false;
+  const Instant began = Clock::now();
   sleep(lock, std::min(limit, silence_limit_));
+  waited_ += Clock::now() - began;
   progress();
   return true;
 }

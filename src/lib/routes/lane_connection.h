@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/backoff.h"
+#include "base/response_time.h"
 #include "lib/completion/pending_op.h"
 #include "lib/node/attachment.h"
 #include "wire/decoder.h"
@@ -22,6 +23,9 @@ class LaneConnection final : public Transport, Decoder::Sink {
   void dial();
   void connect(Fd socket);
   bool is_dialling() const { return dial_at_ == kNever; }
+  bool is_connected() const { return bool(socket_); }
+  // For one more get. Only good for comparing connections.
+  Duration expected_wait(Instant now) const { return (response_time_.at(now) + 1us) * (gets_.size() + 1); }
 
   // Returns false, having done nothing to the op, if the get cannot go this way now.
   // The data goes to `into`, and then the op's landing is cleared; if that is empty, to the landing.
@@ -36,6 +40,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
     std::uint64_t tag;
     Op* op;  // Null once cancelled. Its reply still counts against the window.
     MutableBytes into;
+    bool relies_on_seal;
   };
 
   MutableBytes landing(const Message& reply) override;
@@ -56,6 +61,9 @@ class LaneConnection final : public Transport, Decoder::Sink {
   std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.
   std::uint64_t last_tag_ = 0;
   Instant heard_at_;
+  // A reply may lie unread while the rank computes, so only the time that it has spent waiting is held against it.
+  Duration waited_{};  // Since the last reply.
+  ResponseTime response_time_{250ms};
   // A thread sleeps on the socket. Others leave that alone, or it would sleep on after its reply has been taken.
   bool watched_ = false;
   Instant dial_at_;

@@ -14,6 +14,13 @@ bool fits_budget(const Attachment& attachment) {
   return connections > 0 && connections <= attachment.settings().direct_gets;
 }
 
+// Either may be null. Of equals, the first.
+LaneConnection* quicker(LaneConnection* first, LaneConnection* second) {
+  if (first == nullptr || second == nullptr) return first != nullptr ? first : second;
+  const Instant now = Clock::now();
+  return second->expected_wait(now) < first->expected_wait(now) ? second : first;
+}
+
 }  // namespace
 
 OwnSocketRoute::OwnSocketRoute(const Attachment& attachment, InFlight& in_flight)
@@ -30,25 +37,38 @@ bool OwnSocketRoute::pays(const Action& get) {
 
 bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) {
   Op& op = *pending.op;
-  // These two may be stale, or of different views. The lane then refuses the get, and it goes to the agent.
-  const RankEntry& entry = attachment_.memory().entry(owner_of(op.shard));
-  const NodeId node = is_unmirrored(op.shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
-  const std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
-  if (node == kNoNode || node == attachment_.memory().shape().node) return false;
+  // These may be stale, or of different views. The lane then refuses the get, and it goes to the agent.
+  const NodeMemory& memory = attachment_.memory();
+  const RankEntry& entry = memory.entry(owner_of(op.shard));
+  const NodeId primary = is_unmirrored(op.shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
+  std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
+  if (primary == memory.shape().node || epoch == kAnyEpoch) return false;
 
-  LaneConnection& connection = connection_to(node, attachment_.channel_of(op.shard));
-  if (connection.is_dialling())
-    collect_connections();
-  else
-    connection.dial();
+  LaneConnection* connection = ready_connection(primary, op.shard);
+  if (op.seal && !is_unmirrored(op.shard) && memory.header().may_trust_seals(Clock::now())) {
+    epoch = kAnyEpoch;
+    connection = quicker(connection, ready_connection(entry.standby.load(std::memory_order_relaxed), op.shard));
+  }
+  if (connection == nullptr) return false;
 
   // A reply that is exactly the caller's one row can be received there.
   MutableBytes into;
   if (pending.handler == nullptr && op.action.runs == 0) into = {pending.rows[0].local, op.action.bytes};
-  if (!connection.start(op, epoch, into)) return false;
-  pending.transport = &connection;
+  if (!connection->start(op, epoch, into)) return false;
+  pending.transport = connection;
   in_flight_.track(pending, kind, request);
   return true;
+}
+
+// Null while there is none, and then one is dialled.
+LaneConnection* OwnSocketRoute::ready_connection(NodeId node, ShardId shard) {
+  if (node == kNoNode || node == attachment_.memory().shape().node) return nullptr;
+  LaneConnection& connection = connection_to(node, attachment_.channel_of(shard));
+  if (connection.is_dialling())
+    collect_connections();
+  else
+    connection.dial();
+  return connection.is_connected() ? &connection : nullptr;
 }
 
 LaneConnection& OwnSocketRoute::connection_to(NodeId node, std::uint32_t lane) {

@@ -1,5 +1,6 @@
-// The route for gets on a small job: the rank asks the lane that serves the shard, over a connection of its own.
-// That saves two hand-overs and a copy. InFlight's lock must be held throughout.
+// The route for gets on a small job: the rank asks the lane that serves the shard, or for sealed bytes the quicker
+// of its two holders, over a connection of its own. That saves two hand-overs and a copy. InFlight's lock must be held
+// throughout.
 #pragma once
 
 #include <map>
@@ -19,6 +20,7 @@ class OwnSocketRoute {
   bool send(PendingOp& pending, PendingOp::Kind kind, RequestId request);
 
  private:
+  LaneConnection* ready_connection(NodeId node, ShardId shard);
   LaneConnection& connection_to(NodeId node, std::uint32_t lane);
   void collect_connections();
 

@@ -64,6 +64,7 @@ struct RankEntry {
   NodeId home;
   std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
   std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
+  std::atomic<NodeId> standby;           // Likewise, as Placement::standby.
   std::atomic<std::uint8_t> state;       // A Phase, for observers.
   std::atomic<bool> unprotected;         // That shard was last served with no mirror, in a job of several nodes.
   std::atomic<bool> lost[2];             // These three are indexed by is_unmirrored.
@@ -120,6 +121,11 @@ struct NodeHeader {
   alignas(64) std::atomic<std::uint64_t> cache_clock;
   alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
   Inbox inboxes[kMaxLanes + 1];
+
+  // Whether every segment that a rank here holds for sealed still is.
+  bool may_trust_seals(Instant now) const {
+    return now < member_until.load() || planted(Bug::sealed_get_without_membership);
+  }
 };
 
 // A cheap handle. It owns nothing.

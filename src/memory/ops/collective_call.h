@@ -37,6 +37,9 @@ struct Tally {
   std::uint64_t flags = 0;           // Or-ed together.
   std::uint32_t survivors = 0;
   std::uint32_t failures = 0;  // View::failures when it was decided.
+  std::uint64_t view = 0;      // The newest View::version that any node had seen when it arrived.
+
+  Seal seal() const { return {std::uint32_t(view), failures}; }
 };
 
 struct CollectiveCall {

@@ -5,6 +5,7 @@
 
 #include "base/sanitizer.h"
 #include "memory/ops/action.h"
+#include "memory/ops/seal.h"
 
 namespace ferry {
 
@@ -23,6 +24,7 @@ struct alignas(64) Op {
   Place landing;  // Where the data of a get goes. Nowhere, once the rank itself has received it in its final place.
   Result result;
   std::uint64_t sealing;   // Gets of the same range share one fetch only within one sealing.
+  Seal seal;               // Of a get's segment, if it is sealed. Either copy may then answer.
   std::uint64_t ticket;    // Of a write in a local log: see LoggedWrite.
   std::byte small[120];    // Payloads that fit here take no bounce buffer.
   std::uint64_t checksum;  // Of a write's payload, if the rank took it while the bytes were in its cache. Otherwise 0.

@@ -57,6 +57,9 @@ struct Gate {
   std::atomic<NodeId> mirror;     // Grants the lease.
   std::atomic<bool> unprotected;  // There should be a mirror. Writes are logged if there is one, or should be.
   std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
+  // As `opening`, but for a copy that is not served, from which ranks may only read (memory/shard/mirror_path.h).
+  std::atomic<std::uint64_t> mirror_opening;
+  std::atomic<Seal> mirror_covers;
 
   // Local writes, pushed while their stripes are locked, so that conflicting ones are in the order applied.
   // Closed while this node has relayed writes to the shard that are not applied yet.

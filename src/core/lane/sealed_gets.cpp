@@ -1,0 +1,188 @@
+#include "core/lane/sealed_gets.h"
+
+#include <utility>
+
+namespace ferry {
+namespace {
+
+constexpr int kLookBack = 32;  // For a fetch to share.
+constexpr int kLateAfter = 3;  // Times the wait that is expected of the other holder.
+
+}  // namespace
+
+bool SealedGets::submit(const Work& work) {
+  const bool is_sealed_get = work.action.verb == Verb::get && work.action.has(Action::sealed) && work.seal;
+  if (!is_sealed_get || is_unmirrored(work.shard)) return false;
+  const Instant now = context_.outbox.now();
+  if (!context_.memory.header().may_trust_seals(now)) return false;
+  if (share_fetch(work)) return true;
+  const NodeId holder = choose_holder(work.shard, kNoNode, now);
+  // On a link that slow, a request could be taken for lost and would then travel twice.
+  if (holder == kNoNode || expected_wait(holder, now) > lease() / 2) return false;
+  ask(fetches_[work.shard].emplace_back(Fetch{.work = work, .tag = ++last_tag_, .began = now}), holder, now);
+  if (look_at_ == kNever) look_at_ = context_.set_alarm(now + least_patience());
+  return true;
+}
+
+bool SealedGets::share_fetch(const Work& get) {
+  const auto found = fetches_.find(get.shard);
+  if (found == fetches_.end()) return false;
+  int budget = kLookBack;
+  for (auto fetch = found->second.rbegin(); fetch != found->second.rend() && budget-- > 0; ++fetch) {
+    if (!context_.can_share(fetch->work, get)) continue;
+    fetch->riders.push_back(get);
+    return true;
+  }
+  return false;
+}
+
+// ---- Choosing ----
+
+NodeId SealedGets::choose_holder(ShardId shard, NodeId except, Instant now) {
+  const Placement placement = context_.view->placement(shard);
+  const NodeId leader = placement.leader(), standby = placement.standby();
+  const auto may_ask = [&](NodeId node) { return node != except && context_.view->is_live(node); };
+  if (!may_ask(standby)) return may_ask(leader) ? leader : kNoNode;
+  if (!may_ask(leader)) return standby;
+  if (leader == context_.self || standby == context_.self) return context_.self;
+  const auto cost = [&](NodeId node) { return (expected_wait(node, now) + 1us) * (peer(node).requests.size() + 1); };
+  return cost(standby) < cost(leader) ? standby : leader;
+}
+
+// A node that has fallen silent gives no samples, but its oldest request grows older.
+Duration SealedGets::expected_wait(NodeId node, Instant now) {
+  const Peer& known = peer(node);
+  const Duration oldest = known.requests.empty() ? Duration{} : now - known.requests.front().sent_at;
+  return std::max(known.response_time.at(now), oldest);
+}
+
+void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
+  (fetch.first == kNoNode ? fetch.first : fetch.second) = node;
+  ++fetch.awaited;
+  const Work& work = fetch.work;
+  peer(node).requests.push_back({work.shard, fetch.tag, now});
+  const wire::Get get{
+      .shard = work.shard, .epoch = kAnyEpoch, .tag = fetch.tag, .seal = work.seal, .action = work.action};
+  context_.send(node, get, Payload(work.payload));
+}
+
+void SealedGets::hedge(Fetch& fetch, Instant now) {
+  const Duration waited = now - fetch.began;
+  if (fetch.second != kNoNode || waited < least_patience()) return;
+  const NodeId other = choose_holder(fetch.work.shard, fetch.first, now);
+  if (other == kNoNode || waited < kLateAfter * expected_wait(other, now)) return;
+  context_.inbox.retries += 1;
+  ask(fetch, other, now);
+}
+
+void SealedGets::on_alarm(Instant now) {
+  if (now < look_at_) {
+    context_.set_alarm(look_at_);
+    return;
+  }
+  std::vector<NodeId> silent;
+  for (const auto& [node, known] : peers_) {
+    if (known.requests.empty()) continue;
+    const Duration silence = now - std::max(known.heard_at, known.requests.front().sent_at);
+    // A reply can be lost unnoticed, while those on a new connection come.
+    const bool is_overtaken = known.requests.front().sent_at + lease() < known.answered;
+    if (silence >= lease() || is_overtaken || !context_.view->is_live(node)) silent.push_back(node);
+  }
+  for (NodeId node : silent) on_reset(node);
+  for (auto& [shard, fetches] : fetches_)
+    for (Fetch& fetch : fetches) hedge(fetch, now);
+  const bool awaits_replies =
+      std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.requests.empty(); });
+  look_at_ = awaits_replies ? context_.set_alarm(now + least_patience() / 2) : kNever;
+}
+
+// ---- Replies ----
+
+// Two replies may land at once. Each is checked against its checksum when it is complete, and ends the other's landing.
+MutableBytes SealedGets::landing(NodeId from, const wire::Data& data, std::size_t bytes) {
+  const auto fetch = find(data.shard, data.tag);
+  if (!fetch) take_reply(from, data.tag);  // The decoder skips it, so it will not be delivered.
+  return fetch && (*fetch)->work.landing.size() == bytes ? (*fetch)->work.landing : MutableBytes();
+}
+
+void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {
+  if (!take_reply(from, data.tag)) return;
+  const auto found = find(data.shard, data.tag);
+  if (!found) return;
+  const bool is_whole = data.status == FERRY_OK && payload.size() == (*found)->work.landing.size();
+  if (!is_whole || !context_.memory.header().may_trust_seals(context_.outbox.now())) return give_up(*found);
+
+  const Fetch fetch = remove(*found);
+  for (const Work& rider : fetch.riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
+  if (payload.data() != fetch.work.landing.data())
+    std::memcpy(fetch.work.landing.data(), payload.data(), payload.size());
+  for (const Work& rider : fetch.riders) context_.finish(rider, {});
+  context_.finish(fetch.work, {});
+}
+
+void SealedGets::on_retry(NodeId from, const wire::Retry& retry) {
+  if (take_reply(from, retry.tag)) on_failed_request(retry.shard, retry.tag);
+}
+
+void SealedGets::on_reset(NodeId node) {
+  const auto found = peers_.find(node);
+  if (found == peers_.end() || found->second.requests.empty()) return;
+  const Instant now = context_.outbox.now();
+  const std::deque<Request> lost = std::exchange(found->second.requests, {});
+  found->second.response_time.add(std::max(now - lost.front().sent_at, least_patience()), now);
+  for (const Request& request : lost) on_failed_request(request.shard, request.tag);
+}
+
+// Returns whether that node owed this reply.
+bool SealedGets::take_reply(NodeId from, std::uint64_t tag) {
+  Peer& known = peer(from);
+  const auto request = std::ranges::find(known.requests, tag, &Request::tag);
+  if (request == known.requests.end()) return false;
+  known.heard_at = context_.outbox.now();
+  known.answered = std::max(known.answered, request->sent_at);
+  known.response_time.add(known.heard_at - request->sent_at, known.heard_at);
+  known.requests.erase(request);
+  return true;
+}
+
+void SealedGets::on_failed_request(ShardId shard, std::uint64_t tag) {
+  const auto found = find(shard, tag);
+  if (!found) return;
+  Fetch& fetch = **found;
+  if (--fetch.awaited > 0) return;
+  const Instant now = context_.outbox.now();
+  const NodeId other = fetch.second == kNoNode ? choose_holder(shard, fetch.first, now) : kNoNode;
+  if (other == kNoNode) return give_up(*found);
+  ask(fetch, other, now);
+}
+
+void SealedGets::give_up(Fetches::iterator at) {
+  const Fetch fetch = remove(at);
+  pass_to_stream_(fetch.work);
+  for (const Work& rider : fetch.riders) pass_to_stream_(rider);
+}
+
+// ---- Tables ----
+
+std::optional<SealedGets::Fetches::iterator> SealedGets::find(ShardId shard, std::uint64_t tag) {
+  const auto of_shard = fetches_.find(shard);
+  if (of_shard == fetches_.end()) return std::nullopt;
+  const auto fetch = std::ranges::find(of_shard->second, tag, &Fetch::tag);
+  if (fetch == of_shard->second.end()) return std::nullopt;
+  return fetch;
+}
+
+SealedGets::Fetch SealedGets::remove(Fetches::iterator at) {
+  Fetch fetch = std::move(*at);
+  const auto of_shard = fetches_.find(fetch.work.shard);
+  of_shard->second.erase(at);
+  if (of_shard->second.empty()) fetches_.erase(of_shard);
+  return fetch;
+}
+
+SealedGets::Peer& SealedGets::peer(NodeId node) {
+  const auto found = peers_.find(node);
+  return found != peers_.end() ? found->second : peers_.emplace(node, Peer{ResponseTime(lease() / 4)}).first->second;
+}
+
+}  // namespace ferry

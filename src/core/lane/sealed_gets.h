@@ -1,0 +1,80 @@
+// The origin's end of gets that either copy of a shard may answer, because their segment is sealed.
+//
+// A get asks the holder that is expected to answer sooner. If it has waited several times as long as the other should
+// take, it asks that one too, and the first answer counts. Full links slow both down, so they cause few second
+// requests. No holder is asked twice. A get that both have failed goes to the shard's stream, which knows how to wait.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <unordered_map>
+
+#include "base/response_time.h"
+#include "core/lane/lane_context.h"
+
+namespace ferry {
+
+class SealedGets {
+ public:
+  using PassToStream = std::function<void(const Work&)>;
+
+  SealedGets(LaneContext& context, PassToStream pass_to_stream)
+      : context_(context), pass_to_stream_(std::move(pass_to_stream)) {}
+
+  // For any op. Returns false, having done nothing, unless it is a get that can go this way.
+  bool submit(const Work& work);
+
+  // As in Stream. These are for replies of kAnyEpoch.
+  MutableBytes landing(NodeId from, const wire::Data& data, std::size_t bytes);
+  void on_data(NodeId from, const wire::Data& data, Bytes payload);
+  void on_retry(NodeId from, const wire::Retry& retry);
+  void on_reset(NodeId node);
+  void on_alarm(Instant now);
+
+ private:
+  struct Fetch {
+    Work work;
+    std::vector<Work> riders;  // Gets of the same range.
+    std::uint64_t tag = 0;     // Once the fetch is over, a late reply matches nothing.
+    Instant began;
+    NodeId first = kNoNode, second = kNoNode;  // Who has been asked.
+    int awaited = 0;                           // How many of them may still answer.
+  };
+  using Fetches = std::list<Fetch>;
+
+  // A request that has had no reply. It may outlive its fetch.
+  struct Request {
+    ShardId shard;
+    std::uint64_t tag;
+    Instant sent_at;
+  };
+  struct Peer {
+    ResponseTime response_time;
+    std::deque<Request> requests;  // Oldest first.
+    Instant heard_at;
+    Instant answered;  // When the newest request that it has answered was sent.
+  };
+
+  bool share_fetch(const Work& get);
+  NodeId choose_holder(ShardId shard, NodeId except, Instant now);
+  Duration expected_wait(NodeId node, Instant now);
+  void ask(Fetch& fetch, NodeId node, Instant now);
+  void hedge(Fetch& fetch, Instant now);
+  bool take_reply(NodeId from, std::uint64_t tag);
+  void on_failed_request(ShardId shard, std::uint64_t tag);
+  void give_up(Fetches::iterator fetch);
+  std::optional<Fetches::iterator> find(ShardId shard, std::uint64_t tag);
+  Fetch remove(Fetches::iterator fetch);
+  Peer& peer(NodeId node);
+  Duration lease() const { return context_.view->rules().lease; }
+  Duration least_patience() const { return std::min<Duration>(50ms, lease() / 8); }
+
+  LaneContext& context_;
+  const PassToStream pass_to_stream_;
+  std::unordered_map<ShardId, Fetches> fetches_;  // No list is empty.
+  std::unordered_map<NodeId, Peer> peers_;
+  std::uint64_t last_tag_ = 0;
+  Instant look_at_ = kNever;  // For fetches that are late.
+};
+
+}  // namespace ferry

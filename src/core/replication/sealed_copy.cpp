@@ -1,0 +1,37 @@
+#include "core/replication/sealed_copy.h"
+
+namespace ferry {
+namespace {
+
+Seal latest_seal(const LaneContext& context, ShardId shard, const Replica& copy) {
+  const Placement placement = context.view->placement(shard);
+  const bool is_current = context.self == placement.leader() || context.self == placement.standby();
+  if (!is_current || copy.is_damaged()) return {};
+  return {std::uint32_t(context.view->version()), copy.cut_off()};
+}
+
+}  // namespace
+
+// Even a segment that is missing is left to the primary, which can tell whether it was freed.
+void answer_sealed_get(LaneContext& context, const Replica* copy, NodeId from, const wire::Get& get, Bytes runs) {
+  const bool has_bytes = copy != nullptr && latest_seal(context, get.shard, *copy).covers(get.seal) &&
+                         copy->find(get.action.segment, reach_of(get.action, runs)) != nullptr;
+  if (!has_bytes || context.outbox.congested(from)) return context.send(from, retry_of(get));
+  context.inbox.requests_served += 1;
+  const wire::Data reply{
+      .shard = get.shard, .epoch = kAnyEpoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
+  context.send(from, reply, copy->read(get.action, runs));
+}
+
+// Ranks cannot see shadows. Only a primary makes them, so none can appear during an opening.
+void offer_sealed_segments(LaneContext& context, ShardId shard, Replica& copy) {
+  Gate& gate = copy.gate();
+  const Seal seal = copy.has_shadows() ? Seal{} : latest_seal(context, shard, copy);
+  if (!seal) return copy.close_mirror();
+  if (gate.mirror_covers.load(std::memory_order_relaxed) != seal) gate.mirror_covers = seal;
+  if (gate.mirror_opening.load(std::memory_order_relaxed) != 0) return;
+  gate.mirror_opening = context.heap.next_opening();
+  context.memory.gate_of(shard) = context.memory.place_of(&gate);
+}
+
+}  // namespace ferry

@@ -1,0 +1,83 @@
+// Gets of sealed segments, which either copy answers. Node n is mirrored on node n + 1, and no lease ever runs out.
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kBytes = 1 * MiB;
+
+Shape ring(const std::string& direct_gets) {
+  return {4,
+          1,
+          {"FERRY_DIRECT_GETS=" + direct_gets, "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_LANES=1", "FERRY_CACHE=0B",
+           "FERRY_MIRROR_WIDTH=1"}};
+}
+
+ferry_address sealed_pattern(Job& job, int rank) {
+  const ferry_address memory = {job.allocate(kBytes), rank, 0};
+  job.on(0, [=] { put_pattern(memory, kBytes, 7); });
+  job.on_all([=] { EXPECT_OK(ferry_seal(memory.segment)); });
+  return memory;
+}
+
+TEST(SealedGets, WaitUnderHalfASecondWhicheverHolderFallsSilent) {
+  for (const char* direct_gets : {"0", "64"}) {
+    for (int silent : {1, 2}) {
+      Job job(ring(direct_gets));
+      const ferry_address memory = sealed_pattern(job, 1);
+      const auto read_often = [=] {
+        std::vector<uint64_t> words(kBytes / 8);
+        for (int i = 0; i < 20; ++i) {
+          const auto began = std::chrono::steady_clock::now();
+          ASSERT_OK(ferry_get(words.data(), memory, kBytes, nullptr));
+          EXPECT_LT(std::chrono::steady_clock::now() - began, 500ms);
+          EXPECT_TRUE(words == pattern(kBytes, 7));
+        }
+      };
+      job.on(0, read_often);
+      job.pause_node(silent);
+      job.on(0, read_often);
+      job.resume(silent);
+    }
+  }
+}
+
+TEST(SealedGets, AMirrorOnTheReadersNodeNeedsNoAgent) {
+  Job job(ring("0"));
+  const ferry_address memory = sealed_pattern(job, 1);
+  for (int node : {1, 2}) job.pause_agent(node);
+  job.on(2, [=] {
+    std::vector<uint64_t> words(kBytes / 8);
+    EXPECT_OK(ferry_get(words.data(), memory, kBytes, nullptr));
+    EXPECT_TRUE(words == pattern(kBytes, 7));
+  });
+  for (int node : {1, 2}) job.resume(node);
+}
+
+// The agent receives straight into a registered buffer, which its rank has long been using for something else.
+TEST(SealedGets, TheSlowerReplyLandsNowhere) {
+  static uint64_t* buffer;
+  Job job(ring("0"));
+  const ferry_address memory = sealed_pattern(job, 1);
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 7)); });
+  job.pause_node(1);
+  job.on(0, [=] {
+    ASSERT_OK(ferry_buffer_alloc(kBytes, reinterpret_cast<void**>(&buffer)));
+    EXPECT_OK(ferry_get(buffer, memory, kBytes, nullptr));
+    std::fill_n(buffer, kBytes / 8, 1);
+  });
+  job.resume(1);
+  job.on_all([=] { EXPECT_OK(ferry_unseal(memory.segment)); });
+  job.on(0, [=] {
+    EXPECT_TRUE(holds_pattern(memory, kBytes, 7));
+    EXPECT_EQ(size_t(std::count(buffer, buffer + kBytes / 8, 1)), kBytes / 8);
+  });
+}
+
+}  // namespace
+}  // namespace ferry::test

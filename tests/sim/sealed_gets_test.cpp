@@ -1,0 +1,110 @@
+// Gets of sealed segments, which either copy may answer if it can prove that it is current.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+class SealedGet : public Scenario {
+ protected:
+  static constexpr NodeId n3{3};
+
+  // The shard of r0 is on n0 and n1, and r2 and r3 must ask over the network.
+  void start_four(Duration expel = 24 * kLease) {
+    start({.node_of = {0, 1, 2, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = expel}});
+  }
+  void fetch(Rank rank) { job->process(rank).give({.what = get, .segment = segment, .relayed = true}); }
+  Duration time_to_fetch(Rank rank) {
+    const Time began = job->world.now();
+    fetch(rank);
+    while (!is_idle(rank) && job->world.now() < began + kLong / 2) pass(kLease / 128);
+    return job->world.now() - began;
+  }
+  std::uint64_t served_by(NodeId node) { return job->agent(node).memory.header().inboxes[0].requests_served.get(); }
+};
+INSTANTIATE_TEST_SUITE_P(, SealedGet, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(SealedGet, WaitsForNoLeaseWhicheverHolderFallsSilent) {
+  start_four();
+  complete(r2, accumulate);
+  all(seal);
+  for (NodeId silent : {n0, n1}) {
+    job->pause(silent, 3 * kLease);
+    for (const Time end = job->world.now() + 3 * kLease; job->world.now() < end;)
+      EXPECT_LT(time_to_fetch(r3), kLease / 3);
+    await_return();
+    pass(4 * kLease);
+  }
+}
+
+TEST_P(SealedGet, ReadsAMirrorOnItsOwnNodeThroughSharedMemory) {
+  start_four();
+  complete(r2, accumulate);
+  all(seal);
+  complete(r1, get);
+  EXPECT_EQ(job->process(r1).mirror_reads, 1u);
+  all(unseal);
+  complete(r1, get);
+  EXPECT_EQ(job->process(r1).mirror_reads, 1u);
+}
+
+TEST_P(SealedGet, MostlyAsksTheQuickerCopy) {
+  start_four();
+  all(seal);
+  job->network.slow_down(n0, n3, kLease / 16);
+  const std::uint64_t before = served_by(n0);
+  for (int i = 0; i < 200; ++i) time_to_fetch(r3);
+  EXPECT_LT(served_by(n0) - before, 20u);
+}
+
+TEST_P(SealedGet, SeldomAsksTwiceWhenBothCopiesAreSlow) {
+  start_four();
+  all(seal);
+  for (NodeId holder : {n0, n1}) job->network.slow_down(holder, n3, kLease / 5);
+  const std::uint64_t before = served_by(n0) + served_by(n1);
+  for (int i = 0; i < 100; ++i) time_to_fetch(r3);
+  EXPECT_LT(served_by(n0) + served_by(n1) - before, 120u);
+}
+
+// Its node hears nothing from the log for a moment, which is no reason to doubt that it is a member.
+TEST_P(SealedGet, IsNotAnsweredByAMirrorThatMissedItsReplacement) {
+  start({.node_of = {0, 1, 2, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}, .store_latency = 100us});
+  job->agent(n1).conductor.log.pause_until(job->world.now() + kLease / 2);
+  job->agent(n0).conductor.propose(
+      {.kind = EventKind::remirror, .subject = n2, .rank = r0, .epoch = placement(r0).epoch});
+  pass(kLease / 16);
+  issue(r3, accumulate);
+  job->give_all({seal, segment});
+  complete(r1, get);
+}
+
+TEST_P(SealedGet, IsNotAnsweredByAMirrorThatAFailedNodesWriteHasYetToReach) {
+  start({.node_of = {1, 0, 2, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
+  // The shard of r0 is on n1 and n2. Collectives go through n0, and do not need the path between those two.
+  job->network.back_off(n1, n2, kLease * 3 / 4);
+  issue(r3, accumulate);
+  pass(kLease / 16);
+  job->crash(n3, true);
+  all(seal);
+  issue(r2, get);
+  pass(kLease);
+  complete(r1, get);
+}
+
+TEST_P(SealedGet, OfAnExpelledNodeDoesNotTrustItsOldMirror) {
+  start_four(3 * kLease);
+  all(seal);
+  job->isolate(n1, kLong);
+  job->store.cut_off(n1, kLong);
+  job->agent(n1).conductor.pause_until(kForever);
+  for (Rank rank : {r0, r2, r3}) issue(rank, unseal);
+  await([&] { return is_idle(r0) && is_idle(r2) && is_idle(r3); });
+  complete(r2, accumulate);
+  issue(r1, get);
+  pass(kLease);
+  EXPECT_FALSE(is_idle(r1));
+}
+
+}  // namespace
+}  // namespace ferry::sim
