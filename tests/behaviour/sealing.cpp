@@ -127,15 +127,25 @@ TEST_F(InJob, ThreadsReadASealedSegmentWhileItsCacheChurns) {
 
 TEST_F(InJob, OnlySealedMemoryIsCached) {
   if (ranks == ranks_per_node()) GTEST_SKIP() << "this job has one node";
-  const ferry_address far = {allocate(8 * MiB), (me + ranks_per_node()) % ranks, 0};
-  const auto hits_from_rereading = [&] {
-    const uint64_t before = counters().cache_hits;
-    for (int i = 0; i < 50; ++i) get(far, 64 * KiB);
-    return counters().cache_hits - before;
-  };
-  EXPECT_EQ(hits_from_rereading(), 0u);
-  EXPECT_OK(ferry_seal(far.segment));
-  EXPECT_GT(hits_from_rereading(), 0u);
+  for (const bool unmirrored : {true, false}) {
+    const ferry_address far = {allocate(8 * MiB, {.unmirrored = unmirrored}), (me + ranks_per_node()) % ranks, 0};
+    const auto reread = [&] {
+      const ferry_counters before = counters();
+      for (int i = 0; i < 50; ++i) get(far, 64 * KiB);
+      return std::pair(counters().cache_hits - before.cache_hits, counters().cache_misses - before.cache_misses);
+    };
+    EXPECT_EQ(reread().first, 0u);
+    EXPECT_OK(ferry_seal(far.segment));
+    // One rank at a time, since the counters are the node's.
+    for (int turn = 0; turn < ranks_per_node(); ++turn) {
+      if (turn == me % ranks_per_node()) {
+        const auto [hits, misses] = reread();
+        const bool read_own_mirror = !unmirrored && misses == 0;
+        EXPECT_TRUE(hits > 0 || read_own_mirror);
+      }
+      EXPECT_OK(ferry_barrier());
+    }
+  }
   EXPECT_OK(ferry_barrier());
   EXPECT_GT(counters().requests_served, 0u);
   EXPECT_GT(counters().bytes_sent, 64 * KiB);

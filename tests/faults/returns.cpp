@@ -204,16 +204,12 @@ TEST(Pause, BeyondExpelTheRanksAreToldAndWriteNothingMore) {
   });
 }
 
-// The job goes on without node 1, unseals and writes. Its rank still runs, with the old bytes in its node's cache.
-TEST(Pause, BeyondExpelTheCacheAnswersNothing) {
-  Job job(ring(3, 1, "4s"));
-  const ferry_address far = {job.allocate(8 * MiB), 0, 0};
-  job.on_all([=] { EXPECT_OK(ferry_seal(far.segment)); });
-  await("a hit", [&] { return job.on(1, [=] { return get(far), node_counters().cache_hits; }) > 0; });
+// The job goes on without node 1, unseals and writes. Its rank still runs, with the old bytes on its node.
+void expect_no_old_bytes_beyond_expel(Job& job, ferry_address far) {
   job.pause_agent(1);
   job.note_crash(1);
   job.on_all([=] { EXPECT_STATUS(ferry_unseal(far.segment), FERRY_ERR_RANKS_FAILED); });
-  job.on(0, [=] { put(far, 1), flush(0); });
+  job.on(0, [=] { put(far, 1), flush(far.rank); });
   job.start(1, [=] {
     uint64_t word;
     EXPECT_NE(ferry_get(&word, far, 8, nullptr), FERRY_OK);
@@ -221,6 +217,27 @@ TEST(Pause, BeyondExpelTheCacheAnswersNothing) {
   std::this_thread::sleep_for(200ms);
   job.resume(1);
   job.finish(1);
+}
+
+TEST(Pause, BeyondExpelTheCacheAnswersNothing) {
+  Job job(ring(3, 1, "4s"));
+  const ferry_address far = {job.allocate(8 * MiB), 2, 0};
+  job.on_all([=] { EXPECT_OK(ferry_seal(far.segment)); });
+  await("a hit", [&] { return job.on(1, [=] { return get(far), node_counters().cache_hits; }) > 0; });
+  expect_no_old_bytes_beyond_expel(job, far);
+}
+
+TEST(Pause, BeyondExpelTheLocalMirrorAnswersNothing) {
+  Job job(ring(3, 1, "4s"));
+  const ferry_address far = {job.allocate(8 * MiB), 0, 0};
+  job.on_all([=] { EXPECT_OK(ferry_seal(far.segment)); });
+  const auto needs_no_cache = [=] {
+    const ferry_counters before = node_counters();
+    get(far);
+    return node_counters().cache_hits + node_counters().cache_misses == before.cache_hits + before.cache_misses;
+  };
+  await("a read of the mirror", [&] { return job.on(1, needs_no_cache) != 0; });
+  expect_no_old_bytes_beyond_expel(job, far);
 }
 
 // Rank 0 stops inside a get from its own memory, which has no mirror then, and has one again when the get goes on.
