@@ -47,6 +47,15 @@ void Arrays::fill_input(const Problem& problem) {
   } while (!patient::barrier());
 }
 
+void Arrays::save_input(const std::string& path) const {
+  patient::collective([&] { return ferry_save(input_, path.c_str()); });
+}
+
+void Arrays::restore_input(const std::string& path) {
+  patient::collective([&] { return ferry_free(input_); });
+  patient::collective([&] { return ferry_restore(path.c_str(), &input_); });
+}
+
 void Arrays::seal_input() {
   patient::collective([&] { return ferry_seal(input_); });
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string>
 
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
@@ -19,6 +20,8 @@ class Arrays {
   // All but the addresses are collective.
   explicit Arrays(const Options& options);
   void fill_input(const Problem& problem);
+  void save_input(const std::string& path) const;
+  void restore_input(const std::string& path);  // Instead of filling it.
   void seal_input();
   ferry_tasks begin_pool(std::int64_t claims);  // Of tasks that add to the output.
   void clear_output();

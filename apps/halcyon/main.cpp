@@ -12,6 +12,7 @@
 
 #include "common/patient.h"
 #include "halcyon/arrays.h"
+#include "halcyon/checkpoint.h"
 #include "halcyon/meter.h"
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
@@ -60,13 +61,20 @@ bool run(Options options) {
   const Problem::Shape shape{options.seed,          arrays.blocks(), options.tasks,
                              options.gets_per_task, options.zipf,    options.full_precision};
 
-  say("{} ranks fill {} blocks of 64 KiB, {}", Survivors().count(), arrays.blocks(),
+  say("{} ranks {} {} blocks of 64 KiB, {}", Survivors().count(), options.resume ? "restore" : "fill", arrays.blocks(),
       options.no_mirror ? "unmirrored" : "mirrored");
   trace(options, "fill");
-  arrays.fill_input(Problem(shape, 0));
+  Checkpoint checkpoint(options.save, options.seed, arrays);
+  const int first_iteration = options.resume ? checkpoint.resume() : 0;
+  if (first_iteration >= options.iterations) {
+    say("the saved job has done {} iterations already", first_iteration);
+    return true;
+  }
+  if (!options.resume) arrays.fill_input(Problem(shape, 0));
+  if (!options.resume && !options.save.empty()) checkpoint.save_input();
   if (!options.no_cache) arrays.seal_input();
 
-  int iteration = 0;
+  int iteration = first_iteration;
   apps::Duration folding{}, clearing{}, iterating{};
   std::int64_t wrong = 0, tasks_done = 0, redone = 0;
   for (; iteration < options.iterations && wrong == 0; ++iteration) {
@@ -102,14 +110,16 @@ bool run(Options options) {
     problem.stop_after(done);
     tasks_done += done;
     wrong = arrays.count_wrong(problem);
+    if (wrong == 0 && !options.save.empty()) checkpoint.save_progress(iteration + 1);
   }
 
   // Tasks that had to be redone take time, and are counted once.
   trace(options, "end");
+  const int iterations = iteration - first_iteration;
   const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);
   print_once(arrays, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
-                                 meter.summarise(operations), apps::in_seconds(iterating) / iteration,
-                                 1e3 * apps::in_seconds(clearing) / iteration, 1e3 * apps::in_seconds(folding), redone,
+                                 meter.summarise(operations), apps::in_seconds(iterating) / iterations,
+                                 1e3 * apps::in_seconds(clearing) / iterations, 1e3 * apps::in_seconds(folding), redone,
                                  wrong == 0 ? "yes" : "no"));
   return wrong == 0;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace halcyon {
 
@@ -22,6 +23,8 @@ struct Options {
   bool no_mirror = false;
   bool no_cache = false;
   bool full_precision = false;  // Contributions fill all 53 bits, so sums round and nothing can be packed.
+  std::string save;  // A folder, or empty.
+  bool resume = false;
   bool trace = false;
 };
 

@@ -100,6 +100,18 @@ class LikeNumPy(unittest.TestCase):
             shutil.rmtree(folder)
         self.assertRaisesRegex(ferry.DiskError, "no finished save", ferry.load, folder)
 
+    def test_tasks(self):
+        with ferry.zeros((50, 3), np.int64) as a:
+            for task in ferry.tasks(50, outputs=[a]):
+                a.accumulate(task, task)
+                if ferry.rank() == 1:
+                    break  # The others run that task again.
+            ferry.barrier()
+            assert_array_equal(a[:, 2], np.arange(50))
+            for task in ferry.tasks(50, outputs=[a]):
+                break
+            self.assertRaises(ferry.TaskError, ferry.barrier)
+
     def test_what_it_cannot_do_raises(self):
         with ferry.zeros((4, 4), np.int64) as a:
             for index in [0, 1], np.array([0]), np.ones((4, 4), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
@@ -131,6 +143,14 @@ class Survival(unittest.TestCase):
             self.assertEqual(ferry.failed_ranks(), [1])
             assert_array_equal(before, model + 1)
             assert_array_equal(after, 2 * model)
+
+            for task in ferry.tasks(20, outputs=[after]):
+                after.accumulate(task, 1)
+                if ferry.rank() == 2:
+                    ferry.fence()
+                    os.kill(os.getpid(), signal.SIGKILL)
+                after.accumulate(task, 10)
+            assert_array_equal(after, 2 * model + 11)
 
 
 if __name__ == "__main__":

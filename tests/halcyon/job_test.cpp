@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <filesystem>
 #include <string>
 
 namespace {
@@ -49,6 +50,18 @@ std::string name_of(const testing::TestParamInfo<const char*>& info) {
   std::ranges::replace_if(
       name, [](char c) { return !std::isalnum(c); }, '_');
   return name.substr(name.find_first_not_of('_'));
+}
+
+TEST(HalcyonCheckpoint, ResumesInANewJob) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string save = fmt::format("--save {} ", mkdtemp(folder));
+  EXPECT_THAT(run(save + "--resume 2>&1").output, HasSubstr("no finished save"));
+  expect_verified(run(save + "--iterations 2"));
+  EXPECT_THAT(run(save + "--resume --iterations 3 --seed 2 2>&1").output, HasSubstr("another --seed"));
+  const std::string resumed = run(save + "--resume --iterations 3 2>&1").output;
+  EXPECT_THAT(resumed, testing::AllOf(HasSubstr("iteration 3 of 3"), HasSubstr("verified=yes")));
+  EXPECT_THAT(resumed, testing::Not(HasSubstr("iteration 2 of 3")));
+  std::filesystem::remove_all(folder);
 }
 
 using HalcyonOptions = testing::TestWithParam<const char*>;

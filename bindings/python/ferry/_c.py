@@ -90,6 +90,9 @@ _PARAMETERS = {
     "free": [Handle],
     "save": [Handle, c_char_p],
     "restore": [c_char_p, _handle],
+    "tasks_begin": [c_int64, _handle, c_int, _handle],
+    "tasks_next": [Handle, POINTER(c_int64)],
+    "tasks_end": [Handle],
     "seal": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],
@@ -125,3 +128,20 @@ _PARAMETERS = {
 for _name, _parameters in _PARAMETERS.items():
     getattr(lib, "ferry_" + _name).argtypes = _parameters
 lib.ferry_last_error.restype = c_char_p
+
+
+# Python does not tell an iterator that its loop was left. So a rank's next collective first ends the pool that it left.
+open_pools: list = []
+
+
+def _after_ending_pools(collective):
+    def call(*arguments):
+        while open_pools:
+            open_pools[-1].close()
+        return collective(*arguments)
+    return call
+
+
+for _name in ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
+              "restore", "tasks_begin", "barrier", "allreduce"):
+    setattr(lib, "ferry_" + _name, _after_ending_pools(getattr(lib, "ferry_" + _name)))

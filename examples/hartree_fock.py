@@ -1,0 +1,94 @@
+"""The Hartree-Fock energy of water, with the two-electron integrals and the Fock matrix in global arrays.
+
+    ferry run --nodes 3 --ranks-per-node 2 --survive -- python3 hartree_fock.py [BASIS]
+
+Kill a node while it runs, and the energy stays the same, although nothing here deals with failure. Psi4 supplies the
+integrals and an energy to compare with; `psi4 --psiapi-path` shows how to let Python find it.
+"""
+import itertools
+import math
+import sys
+
+import ferry
+import numpy as np
+import psi4
+
+WATER = "O\nH 1 0.96\nH 1 0.96 2 104.5\nsymmetry c1"
+QUANTUM = 2.0**-44  # Sums are exact at this resolution, so their bits do not depend on who adds what, or when.
+
+
+def two_electron_integrals(integrals, basis):
+    """All (pq|rs), sealed. A task computes those of one pair of shells."""
+    shells = [slice(shell.function_index, shell.function_index + shell.nfunction)
+              for shell in map(basis.shell, range(basis.nshell()))]
+    pairs = list(itertools.product(range(len(shells)), repeat=2))
+    n = basis.nbf()
+    eri = ferry.zeros((n, n, n, n), tile=(4, 4, n, n))
+    for task in ferry.tasks(len(pairs), outputs=[eri]):
+        p, q = pairs[task]
+        block = np.empty((basis.shell(p).nfunction, basis.shell(q).nfunction, n, n))
+        for r, s in pairs:
+            part = block[:, :, shells[r], shells[s]]
+            part[...] = np.asarray(integrals.ao_eri_shell(p, q, r, s)).reshape(part.shape)
+        eri.accumulate((shells[p], shells[q]), block)
+    eri.seal()
+    return eri
+
+
+def fock_matrix(core, eri, density):
+    """core + 2 J - K. A task reads one tile of integrals, which adds to a block of J and to some rows of K."""
+    edge = eri.tile[0]
+    rows = [slice(start, start + edge) for start in range(0, len(core), edge)]
+    pairs = list(itertools.product(rows, repeat=2))
+    with ferry.zeros(core.shape, sums="exact", quantum=QUANTUM) as repulsion:
+        for task in ferry.tasks(len(pairs), outputs=[repulsion]):
+            p, q = pairs[task]
+            block = eri[p, q]
+            repulsion.accumulate((p, q), 2 * np.einsum("pqrs,rs->pq", block, density))
+            repulsion.accumulate(p, -np.einsum("pqrs,qs->pr", block, density[q]))
+        return core + np.asarray(repulsion)
+
+
+def density_of(fock, overlap, occupied):
+    values, vectors = np.linalg.eigh(overlap)
+    orthogonaliser = vectors / np.sqrt(values)
+    orbitals = orthogonaliser @ np.linalg.eigh(orthogonaliser.T @ fock @ orthogonaliser)[1][:, :occupied]
+    return orbitals @ orbitals.T
+
+
+def hartree_fock(molecule, basis):
+    integrals = psi4.core.MintsHelper(basis)
+    overlap = np.array(integrals.ao_overlap())
+    core = np.array(integrals.ao_kinetic()) + np.array(integrals.ao_potential())
+    occupied = round(sum(map(molecule.Z, range(molecule.natom())))) // 2
+
+    with two_electron_integrals(integrals, basis) as eri:
+        fock, previous = core, math.inf
+        for iteration in range(1, 200):
+            density = density_of(fock, overlap, occupied)
+            fock = fock_matrix(core, eri, density)
+            energy = molecule.nuclear_repulsion_energy() + np.sum(density * (core + fock))
+            if ferry.rank() == 0:
+                print(f"iteration {iteration:2}: {energy:.10f}", flush=True)
+            if ferry.agree(abs(energy - previous) < 1e-11):
+                return energy
+            previous = energy
+    raise RuntimeError("the iterations do not converge")
+
+
+def main():
+    basis_name = sys.argv[1] if len(sys.argv) > 1 else "cc-pVDZ"
+    psi4.core.be_quiet()
+    molecule = psi4.geometry(WATER)
+    molecule.update_geometry()
+    psi4.set_options({"basis": basis_name, "scf_type": "direct", "e_convergence": 1e-11, "d_convergence": 1e-9})
+
+    with ferry.session():
+        energy = hartree_fock(molecule, psi4.core.BasisSet.build(molecule, "ORBITAL", basis_name))
+        reporter = min(set(range(ferry.size())) - set(ferry.failed_ranks())) == ferry.rank()
+    if reporter:
+        print(f"ferry: {energy:.10f} hartree\nPsi4:  {psi4.energy('scf'):.10f} hartree")
+
+
+if __name__ == "__main__":
+    main()
