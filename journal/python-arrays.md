@@ -21,3 +21,8 @@ save could not be replaced in the same step as the save.
 **pip.** The usual build backends are downloaded at each installation, which the machines of a cluster often cannot do.
 So a backend of 70 lines runs CMake and packs the result. Its first run found that the Fortran module had only ever been
 built with Ninja: Make cannot see through the macro that named its parts.
+
+**A real method.** `examples/hartree_fock.py` gives Psi4's energy of water to all ten printed decimals, in cc-pVDZ and
+cc-pVTZ, and a test kills a node under the former. Its sums pack worse than Halcyon's. We replayed the cc-pVTZ run's
+accumulates into the Fock matrix, which average 1 KB, between two nodes: with `FERRY_PACK=on` they took 1.44 times fewer
+bytes than with `off`, headers included. Its quantum of 2^-44 is fine, and a water molecule has few small integrals.
