@@ -12,6 +12,10 @@ enum class Bug {
   sealed_get_before_cut_off,
   sealed_get_without_membership,
   repair_without_filter,
+  repair_without_receipts,
+  receipts_before_their_sum,
+  merge_without_receipts,
+  forget_running_tasks,
   reuse_lent_buffer
 };
 

@@ -1,7 +1,7 @@
 # Objects, so that the linker takes pages.cpp before it looks in ferry_memory.
 add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
-  process_transfers.cpp store.cpp world.cpp)
+  process_pools.cpp process_transfers.cpp store.cpp world.cpp)
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
@@ -14,6 +14,7 @@ else()
 endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
+add_test(NAME sim.pools COMMAND ferry-sim --seeds ${seeds} -j 4 --pools)
 
 add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
                stalled_ranks_test.cpp traps_test.cpp)

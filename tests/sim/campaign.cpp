@@ -58,6 +58,18 @@ class Programs {
     }
   }
 
+  void write_pools(Duration length) {
+    const std::uint32_t pools = random_.between(1, 3);
+    for (std::uint32_t pool = 1; pool <= pools; ++pool) {
+      const Segment segment{SegmentId{pool * kSegmentSlots + 1}, false, kPoolBytes};
+      const std::uint32_t tasks = random_.between(1, kMostPoolTasks);
+      const Duration think = length * std::int64_t(cluster_.processes.size()) / (pools * tasks);
+      cluster_.give_all({Order::alloc, segment});
+      cluster_.give_all({.what = Order::pool, .segment = segment, .target = hot_, .which = tasks, .duration = random_.one_of({think, think / 8})});
+      cluster_.give_all({Order::free, segment});
+    }
+  }
+
  private:
   Rank any_rank() { return Rank{random_.below(cluster_.processes.size())}; }
   Segment& any_segment() { return segments_[random_.one_in(2) ? 0 : random_.below(segments_.size())]; }
@@ -153,6 +165,9 @@ void add_up(Cluster& cluster, Coverage& total) {
     total.direct_writes += process.direct_writes;
     total.direct_reads += process.direct_reads;
     total.cache_hits += process.cache_hits;
+    total.pools_checked += process.pools_checked;
+    total.tasks_repeated += process.tasks_repeated;
+    total.parts_dropped += process.parts_dropped;
     for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
     total.lost_shards += cluster.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
   }
@@ -174,7 +189,7 @@ void run_with_half_failure(Cluster& cluster, Duration length) {
 
 }  // namespace
 
-std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
+std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracing, Coverage& coverage) {
   Random random(~seed);
   Config drawn = draw_config(random, datagrams);
   // Drawn apart, so that a seed tells the same story of faults with and without it.
@@ -185,7 +200,8 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage&
                       fmt::join(config.node_of, " "), config.rules.lanes, kLease / 1ms, config.rules.expel / 1ms,
                       config.limits.stream_window, config.limits.shard_quota);
   const Duration length = random.between(3, 14) * kLease;
-  Programs(cluster, random).write(length);
+  Programs programs(cluster, random);
+  pools ? programs.write_pools(length) : programs.write(length);
   std::optional<Nemesis> nemesis;
   const NodeId victim =
       config.may_expel_the_living && random.one_in(5) ? schedule_single_fault(cluster, length) : kNoNode;

@@ -10,9 +10,11 @@ namespace ferry::sim {
 struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
   std::uint64_t failovers, failures, lost_shards;
+  std::uint64_t pools_checked, tasks_repeated, parts_dropped;
 };
 
+// With `pools` the ranks run pools of tasks, and otherwise transfers of every kind.
 // Returns the first broken promise, or nothing. Adds to `coverage`.
-std::string run_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
+std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracing, Coverage& coverage);
 
 }  // namespace ferry::sim

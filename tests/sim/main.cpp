@@ -31,7 +31,7 @@ struct Board {
 
 struct Campaign {
   std::uint64_t last, most_failures;
-  bool datagrams;
+  bool datagrams, pools;
   Board& board;
 
   void report(std::uint64_t seed, const std::string& violation) const {
@@ -44,7 +44,7 @@ struct Campaign {
     if (const pid_t pid = fork(); pid != 0) return void(worker.pid = pid);
     while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
       alarm(kSecondsPerSeed);
-      const std::string violation = run_seed(worker.seed, datagrams, false, worker.coverage);
+      const std::string violation = run_seed(worker.seed, datagrams, pools, false, worker.coverage);
       if (!violation.empty()) report(worker.seed, violation);
     }
     std::exit(0);
@@ -78,6 +78,8 @@ void print_totals(const Board& board, Duration elapsed) {
   fmt::print("{} retries, {} failovers, {} failures of ranks or nodes, {} shards lost with every copy\n",
              total(&Coverage::retries), total(&Coverage::failovers), total(&Coverage::failures),
              total(&Coverage::lost_shards));
+  if (total(&Coverage::pools_checked) == 0) return;
+  fmt::print("{} checks of a pool's sums, {} tasks run again, {} of their parts dropped\n", total(&Coverage::pools_checked), total(&Coverage::tasks_repeated), total(&Coverage::parts_dropped));
 }
 
 }  // namespace
@@ -87,17 +89,18 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
   std::string seeds = "1..1000";
   unsigned jobs = 1;
-  bool datagrams = true;
+  bool datagrams = true, pools = false;
   const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
   app.add_option("--failures", most_failures, "Stop after this many failing seeds")->capture_default_str();
   app.add_flag("!--no-datagrams", datagrams, "Let no datagram pass, as within one machine");
+  app.add_flag("--pools", pools, "Have the ranks run pools of tasks");
   CLI11_PARSE(app, argc, argv);
 
   if (*replay) {
     Coverage coverage{};
-    return run_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
+    return run_seed(seed, datagrams, pools, true, coverage).empty() ? 0 : 1;
   }
   if (std::sscanf(seeds.c_str(), "%lu..%lu", &first, &last) != 2 || first > last)
     return app.exit(CLI::ValidationError("--seeds", "expected FIRST..LAST"));
@@ -105,7 +108,7 @@ int main(int argc, char** argv) {
   void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Board& board = *new (shared) Board{first};
   const Instant start = Clock::now();
-  Campaign{last, most_failures, datagrams, board}.run(jobs);
+  Campaign{last, most_failures, datagrams, pools, board}.run(jobs);
   print_totals(board, Clock::now() - start);
   return board.failures == 0 ? 0 : 1;
 }

@@ -14,6 +14,9 @@ struct Segment {
   std::uint64_t bytes() const { return start + sizeof(Words); }
 };
 
+inline constexpr std::uint32_t kMostPoolTasks = 32;
+inline constexpr std::uint64_t kPoolBytes = 512;  // The `start` of a segment for a pool.
+
 struct Order {
   enum What {
     // On the target's part. A rank skips those that the library would refuse, such as a write to a sealed segment.
@@ -34,6 +37,7 @@ struct Order {
     free,
     seal,
     unseal,
+    pool,  // Of `which` tasks, which think for up to `duration` and favour the target.
   };
 
   What what;

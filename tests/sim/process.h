@@ -44,6 +44,7 @@ class Process : public Actor {
   std::map<RankSet, std::size_t> rounds_entered;
   std::function<void(RankSet team, const Outcome&)> on_outcome;
   std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
+  std::uint64_t pools_checked = 0, tasks_repeated = 0, parts_dropped = 0;
 
   struct Allocation {
     Segment segment;
@@ -102,6 +103,16 @@ class Process : public Actor {
   Task allocate(Segment segment);
   Task release(Segment segment);
   Task manage(Segment segment, Verb verb, ferry_status& status);
+
+  // process_pools.cpp
+  struct Pool;
+  Task run_pool(Order order, RankSet holders);
+  Task call(Pool& pool, ShardId shard, Action action, Bytes payload = {});
+  Task run_task(Pool& pool, std::uint64_t task, std::set<std::uint32_t> counted);
+  Task read_cells(Pool& pool);
+  Task sweep(Pool& pool, std::uint64_t claimed);
+  Task adopt(Pool& pool, std::uint32_t cell);
+  Task check_pool(Pool& pool);
 
   Agent& agent_;
   World& world_;

@@ -93,7 +93,7 @@ Task Process::write_directly(LocalPath path, Slot& slot, bool& done) {
   if (!(path.is_logged() ? path.begin_logged_write(op) : path.begin_unlogged_write(range_of(action, payload))))
     co_return;
   done = true;
-  slot.write->interrupted = !path.is_logged();
+  if (slot.write != nullptr) slot.write->interrupted = !path.is_logged();
   if (!path.is_logged()) claim = {op.shard, range_of(action, payload)};
   ++direct_writes;
   co_await reach(Point::logged);
@@ -112,7 +112,7 @@ Task Process::write_directly(LocalPath path, Slot& slot, bool& done) {
   }
   co_await reach(Point::applied);
   path.end_write();
-  slot.write->interrupted = false;
+  if (slot.write != nullptr) slot.write->interrupted = false;
   claim.reset();
   if (path.is_logged())
     agent_.thread(lane_of(op.shard, memory_.header().lanes)).ring();

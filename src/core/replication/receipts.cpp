@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/plant.h"
+
 namespace ferry {
 namespace {
 
@@ -18,7 +20,7 @@ std::vector<T> list_of(Bytes bytes) {
 // not merged and says so, or its own deposit has replaced that one.
 void Receipts::record(const Action& sum) {
   counted_.push_back(sum.receipt);
-  if (!sum.has(Action::merged)) return;
+  if (!sum.has(Action::merged) || planted(Bug::merge_without_receipts)) return;
   if (const auto others = merged_.extract(sum.receipt))
     counted_.insert(counted_.end(), others.mapped().begin(), others.mapped().end());
 }
@@ -31,7 +33,7 @@ void Receipts::execute(const Action& action, Bytes payload) {
 
 void Receipts::deposit(const Action& action, Bytes receipts) {
   std::vector<Receipt> list = list_of<Receipt>(receipts);
-  if (action.receipt.is_empty())
+  if (action.receipt.is_empty() || planted(Bug::receipts_before_their_sum))
     counted_.insert(counted_.end(), list.begin(), list.end());
   else
     merged_[action.receipt] = std::move(list);
@@ -40,6 +42,7 @@ void Receipts::deposit(const Action& action, Bytes receipts) {
 void Receipts::forget(const Action& action, Bytes running_tasks) {
   std::vector<std::uint64_t> running = list_of<std::uint64_t>(running_tasks);
   std::ranges::sort(running);
+  if (planted(Bug::forget_running_tasks)) running.clear();
   erase_if([&](const Receipt& receipt) {
     return receipt.pool == action.receipt.pool && receipt.task < action.receipt.task &&
            !std::ranges::binary_search(running, receipt.task);
@@ -63,6 +66,7 @@ Payload Receipts::list(const Action& get) const {
 }
 
 void Receipts::for_each_image(const std::function<void(const Action&, Bytes)>& visit) const {
+  if (planted(Bug::repair_without_receipts)) return;
   const auto deposit = [&](const Receipt& sum, std::span<const Receipt> some) {
     visit({.bytes = std::uint32_t(some.size_bytes()), .verb = Verb::deposit, .receipt = sum}, std::as_bytes(some));
   };
