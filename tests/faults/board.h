@@ -20,6 +20,7 @@ struct Board {
   std::atomic<uint32_t> damage_one_send_in, damage_from_bytes;  // Shorter sends are spared.
   std::atomic<uint64_t> damaged;
   std::atomic<bool> failed_over;
+  std::atomic<int> stopped_rank;             // Plus one.
   std::atomic<bool> stop;                    // Ends the ranks' loops.
   std::atomic<uint64_t> rounds[kMostRanks];  // How many rounds of its loop each rank has completed.
   std::atomic<uint8_t> claims[1 << 24];      // How often each number of the shared counter was handed out.

@@ -187,7 +187,7 @@ void Cluster::audit_copies(RankSet survivors) {
     const Replica* primary = copy_on(placement.primary);
     const Replica* mirror = placement.mirror == kNoNode ? primary : copy_on(placement.mirror);
     bool equal = primary && mirror && primary->segments() == mirror->segments() &&
- primary->receipts().size() == mirror->receipts().size();
+                 primary->receipts().size() == mirror->receipts().size();
     if (equal)
       for (const auto& [id, bytes] : primary->segments())
         equal &= std::memcmp(primary->find(id, bytes), mirror->find(id, bytes), bytes) == 0;

@@ -65,7 +65,11 @@ class Programs {
       const std::uint32_t tasks = random_.between(1, kMostPoolTasks);
       const Duration think = length * std::int64_t(cluster_.processes.size()) / (pools * tasks);
       cluster_.give_all({Order::alloc, segment});
-      cluster_.give_all({.what = Order::pool, .segment = segment, .target = hot_, .which = tasks, .duration = random_.one_of({think, think / 8})});
+      cluster_.give_all({.what = Order::pool,
+                         .segment = segment,
+                         .target = hot_,
+                         .which = tasks,
+                         .duration = random_.one_of({think, think / 8})});
       cluster_.give_all({Order::free, segment});
     }
   }

@@ -6,9 +6,9 @@
 namespace ferry::sim {
 namespace {
 
-constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",  "compare_swap", "put",
-                                   "get",        "access",    "stray", "think",        "fence",
-                                   "allreduce",  "alloc",     "free",  "seal",         "unseal", "pool"};
+constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",   "compare_swap", "put",       "get",
+                                   "access",     "stray",     "think",  "fence",        "allreduce", "alloc",
+                                   "free",       "seal",      "unseal", "pool"};
 constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "half applied", "applied",
                                    "begun reading",  "half copied", "copied", "a hold",       "stored"};
 
@@ -116,7 +116,8 @@ Task Process::execute(Order order) {
     co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK, order.padding);
   if (order.what == Order::alloc) co_await allocate(order.segment);
   if (order.what == Order::free) co_await release(order.segment);
-  if (order.what == Order::pool && allocation != nullptr && allocation->holders != 0) co_await run_pool(order, allocation->holders);
+  if (order.what == Order::pool && allocation != nullptr && allocation->holders != 0)
+    co_await run_pool(order, allocation->holders);
   if (order.what == Order::seal || order.what == Order::unseal) {
     co_await agree(everybody_, 0, FERRY_OK);
     if (allocation == nullptr) co_return;

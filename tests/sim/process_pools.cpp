@@ -127,7 +127,8 @@ Task Process::adopt(Pool& pool, std::uint32_t cell) {
     co_await call(pool, shard_of(Rank{owner}, false), list);
     if (pool.lost) co_return;
     for (const Receipt& receipt : load<Page>(&pool.data))
-      world_.require(receipt.is_empty() || counted.insert(receipt.first).second, "a part of task {} has two receipts", task);
+      world_.require(receipt.is_empty() || counted.insert(receipt.first).second, "a part of task {} has two receipts",
+                     task);
   }
   ++tasks_repeated;
   parts_dropped += counted.size();
@@ -140,7 +141,8 @@ Task Process::check_pool(Pool& pool) {
   for (int holder = 0; holder < std::popcount(pool.holders); ++holder) {
     const ShardId shard = shard_of(some_of(pool.holders, holder), false);
     co_await call(pool, shard, pool.on_word(Verb::get, kLedgerOffset, sizeof(PoolLedger)));
-    for (std::size_t nibble = 0; nibble < times.size(); ++nibble) times[nibble] += pool.data[nibble / 16] >> nibble % 16 * 4 & 15;
+    for (std::size_t nibble = 0; nibble < times.size(); ++nibble)
+      times[nibble] += pool.data[nibble / 16] >> nibble % 16 * 4 & 15;
   }
   if (pool.lost) co_return;
   ++pools_checked;

@@ -1,0 +1,285 @@
+// Pools of tasks in which ranks and nodes fail. Node n starts out mirrored on node n + 1, and rank 0 has the counter.
+#include <gmock/gmock.h>
+#include <signal.h>
+
+#include <random>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// A region is one accumulate of two pieces and five blocks, of which each may go to a partial sum.
+constexpr size_t kRegion = 300 * KiB, kPart = 2 * MiB;
+constexpr int kTerms = 6;
+
+Shape ring(int nodes, int ranks_per_node, std::string expel = "10min") {
+  return {nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_EXPEL=" + expel, "FERRY_MIRROR_WIDTH=1"}};
+}
+
+// The rank's own. The board counts how often each task has been handed out.
+ferry_tasks pool;
+int64_t task;
+
+int target_of(int64_t some_task, int term) { return (term % 2 == 0 ? 0 : some_task + term / 2) % ferry_size(); }
+
+// Random, so that a lost term and a doubled one cannot cancel.
+uint64_t identity(int64_t some_task, int term) { return std::mt19937_64(some_task * kTerms + term)(); }
+
+void add_terms(ferry_segment output, int terms = kTerms) {
+  for (int term = 0; term < terms; ++term)
+    add_pattern({output, target_of(task, term), 0}, kRegion, identity(task, term));
+}
+
+void audit(ferry_segment output, int64_t tasks) {
+  std::vector<uint64_t> sums(ferry_size());
+  for (int64_t each = 0; each < tasks; ++each)
+    for (int term = 0; term < kTerms; ++term) sums[target_of(each, term)] += identity(each, term);
+  for (int rank = 0; rank < ferry_size(); ++rank)
+    EXPECT_TRUE(holds_pattern({output, rank, 0}, kRegion, sums[rank])) << rank;
+}
+
+void begin(ferry_segment output, int64_t tasks) {
+  EXPECT_PRED1(is_done, patiently([&] { return ferry_tasks_begin(tasks, &output, 1, &pool); }));
+}
+ferry_status try_next() {
+  const ferry_status status = patiently([] { return ferry_tasks_next(pool, &task); });
+  if (task >= 0) ++board->claims[task];
+  return status;
+}
+bool next() {
+  EXPECT_OK(try_next());
+  return task >= 0;
+}
+ferry_status end() {
+  return patiently([] { return ferry_tasks_end(pool); });
+}
+void work(ferry_segment output) {
+  while (next()) {
+    add_terms(output);
+    ++board->rounds[ferry_rank()];
+  }
+}
+
+int repeats(int64_t tasks) {
+  int total = 0;
+  for (int64_t each = 0; each < tasks; ++each) total += std::max(board->claims[each] - 1, 0);
+  return total;
+}
+
+void expect_complete(Job& job, ferry_segment output, int64_t tasks) {
+  job.finish_all();
+  job.on_all([=] {
+    EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
+    audit(output, tasks);
+  });
+}
+
+// A rank stops itself where the test is to kill it, and says on the board which rank it is.
+void stop_here() {
+  board->stopped_rank = ferry_rank() + 1;
+  raise(SIGSTOP);
+}
+void crash_the_rank_that_stops(Job& job) {
+  await("a rank to stop", [] { return board->stopped_rank != 0; });
+  const int rank = board->stopped_rank.exchange(0) - 1;
+  job.await_paused(rank);
+  job.crash_rank(rank);
+}
+
+TEST(Pool, ACrashOfTheCountersNodeCostsOnlyItsRunningTasks) {
+  Job job(ring(4, 2));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 60); });
+  for (const int rank : {0, 1})
+    job.on(rank, [=] {
+      for (int i = 0; i < 5 && next(); ++i) add_terms(output, i < 4 ? kTerms : 3 + ferry_rank());
+      if (ferry_rank() == 0) flush(0);
+    });
+  job.crash_node(0);
+  job.start_all([=] { work(output); });
+  expect_complete(job, output, 60);
+  EXPECT_EQ(repeats(60), 2);
+}
+
+TEST(Pool, ReceiptsSurviveTheCrashOfBothTheirHoldersInTurn) {
+  Job job(ring(4, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 8); });
+  job.on(1, [=] {
+    next();
+    add_terms(output, 2);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  for (const int node : {0, 1}) {
+    const uint64_t before = job.counter(2, &ferry_counters::failovers);
+    job.crash_node(node);
+    await("the failover", [&] { return job.counter(2, &ferry_counters::failovers) >= before + 2; });
+    job.await_mirrors();
+  }
+  job.start_all([=] { work(output); });
+  expect_complete(job, output, 8);
+}
+
+// One node has no log, so there the write is taken back. On several, it is completed.
+class PoolOnNodes : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, PoolOnNodes, testing::Values(1, 3), testing::PrintToStringParamName());
+
+TEST_P(PoolOnNodes, ARankDiesHalfwayThroughALocalAccumulate) {
+  Job job(ring(GetParam(), 3));
+  const ferry_segment output = job.allocate(kPart);
+  void* const page = reinterpret_cast<void*>(job.on(1, [=] {
+    void* address;
+    EXPECT_OK(patiently([&] { return ferry_access_begin({output, 1, 100 * KiB}, 4096, FERRY_READ, &address); }));
+    EXPECT_OK(ferry_access_end(address));
+    return reinterpret_cast<int64_t>(address);
+  }));
+  job.on_all([=] { begin(output, 20); });
+  job.start(1, [=] {
+    stop_at_first_store(page);
+    work(output);
+  });
+  job.await_paused(1);
+  job.crash_rank(1);
+  job.start_all([=] { work(output); });
+  expect_complete(job, output, 20);
+  EXPECT_EQ(repeats(20), 1);
+}
+
+TEST_P(PoolOnNodes, ASecondRankDiesWhileItRunsTheTaskAgain) {
+  Job job(ring(GetParam(), 3));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 20); });
+  job.start_all([=] {
+    while (next()) {
+      const bool dies = task == 7 && board->claims[7] < 3;
+      add_terms(output, dies ? 2 * board->claims[7] : kTerms);
+      if (dies) stop_here();
+    }
+  });
+  for (int death = 0; death < 2; ++death) crash_the_rank_that_stops(job);
+  expect_complete(job, output, 20);
+  EXPECT_EQ(repeats(20), 2);
+}
+
+TEST(Pool, ATaskThatKeepsKillingItsRankIsNamed) {
+  Job job(ring(3, 2));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 20); });
+  job.start_all([=] {
+    ferry_status status;
+    while ((status = try_next()) == FERRY_OK && task >= 0)
+      if (task == 7) stop_here();
+    EXPECT_STATUS(status, FERRY_ERR_TASK);
+    EXPECT_STATUS(end(), FERRY_ERR_TASK);
+    EXPECT_THAT(ferry_last_error(), HasSubstr("task 7 was begun 3 times"));
+  });
+  for (int death = 0; death < 3; ++death) crash_the_rank_that_stops(job);
+  job.finish_all();
+}
+
+TEST(Pool, ARankThatIsExpelledAndWakesAddsNothingMore) {
+  Job job(ring(3, 1, "3s"));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 20); });
+  job.on(1, [=] {
+    next();
+    add_terms(output, 2);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.pause_agent(1);
+  job.on(1, [=] { add_pattern({output, target_of(task, 2), 0}, kRegion, identity(task, 2)); });
+  job.note_crash(1);
+  job.on_all([=] { work(output); });
+  job.resume(1);
+  job.on(1, [] { EXPECT_STATUS(try_next(), FERRY_ERR_EXPELLED); });
+  job.start_all([] {});
+  expect_complete(job, output, 20);
+}
+
+TEST(Pool, ANodeCrashesDuringTheFold) {
+  Job job(ring(4, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 40); });
+  job.on_all([=] { work(output); });
+  job.start_all([] { EXPECT_PRED1(is_done, end()); });
+  std::this_thread::sleep_for(2ms);
+  job.crash_node(2);
+  job.finish_all();
+  job.on_all([=] {
+    EXPECT_PRED1(is_done, patiently(ferry_barrier));
+    audit(output, 40);
+  });
+}
+
+TEST(Pool, ThreadsOfAFailedRankEachLeaveATask) {
+  Job job(ring(3, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 20); });
+  job.on(2, [=] {
+    for (int thread = 0; thread < 3; ++thread) {
+      std::jthread([=] {
+        next();
+        add_terms(output, 2 * thread + 1);
+      });
+    }
+  });
+  job.crash_rank(2);
+  job.start_all([=] { work(output); });
+  expect_complete(job, output, 20);
+  EXPECT_EQ(repeats(20), 3);
+}
+
+TEST(Pool, SaysWhenItsOutputIsLost) {
+  Job job(ring(4, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 4); });
+  job.pause_node(1);
+  job.crash_node(2);
+  job.crash_node(1);
+  job.on_all([=] {
+    while (next()) continue;
+    EXPECT_STATUS(end(), FERRY_ERR_LOST);
+  });
+}
+
+// Wherever the ranks happen to be: in claims, in accumulates that are being merged, or in meetings.
+TEST_P(PoolOnNodes, RanksAndANodeDieUnderLoad) {
+  Job job(ring(GetParam(), 4));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 1 << 20); });
+  job.start_all([=] {
+    while (next()) {
+      add_terms(output);
+      ++board->rounds[ferry_rank()];
+      if (board->stop) {
+        EXPECT_OK(ferry_tasks_stop(pool));
+      }
+    }
+  });
+  for (const int rank : {1, 0}) {
+    job.await_rounds(3);
+    job.crash_rank(rank);
+  }
+  job.await_rounds(3);
+  if (GetParam() > 1) job.crash_node(1);
+  job.await_rounds(3);
+  board->stop = true;
+  job.finish_all();
+  const int64_t tasks = job.on(2, [] {
+    ferry_tasks_report report{.size = sizeof report};
+    EXPECT_OK(ferry_tasks_progress(pool, &report));
+    return report.claimed;
+  });
+  job.start_all([] {});
+  expect_complete(job, output, tasks);
+  EXPECT_LE(repeats(tasks), 6);
+}
+
+}  // namespace
+}  // namespace ferry::test
