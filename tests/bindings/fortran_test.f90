@@ -21,6 +21,7 @@ program fortran_test
   call vectors()
   call atomics()
   call direct_access()
+  call pools()
   call errors()
   call ferry_finalize()
 
@@ -55,6 +56,31 @@ contains
     call ferry_fill(there, 2_int64, 0d0)
     call ferry_get(values, there)
     call expect(all(abs(values - [(0d0, 0d0), (1d0, 2d0), (1d0, 2d0)]) < 1d-300), 'a fill')
+  end subroutine
+
+  ! Task 0 is the first of the rank that claims it, which leaves it unfinished.
+  subroutine pools()
+    type(ferry_segment) :: sums
+    type(ferry_tasks) :: pool
+    type(ferry_tasks_report) :: progress
+    integer(int64) :: task, total
+    logical :: first
+    call ferry_alloc(8_int64, sums)
+    call ferry_tasks_begin(100_int64, [sums], pool)
+    call ferry_tasks_next(pool, task)
+    first = .true.
+    do while (task >= 0)
+      call ferry_accumulate(ferry_at(sums, 0), task)
+      if (first .and. task == 0) call ferry_tasks_give_back(pool)
+      first = .false.
+      call ferry_tasks_next(pool, task)
+    end do
+    call ferry_tasks_stop(pool)
+    call ferry_tasks_progress(pool, progress)
+    call ferry_tasks_end(pool)
+    call ferry_get(total, ferry_at(sums, 0))
+    call expect(total == 4950 .and. progress%claimed == 100, 'a pool')
+    call ferry_free(sums)
   end subroutine
 
   subroutine every_type()

@@ -19,7 +19,8 @@ constexpr size_t kRegion = 300 * KiB, kPart = 2 * MiB;
 constexpr int kTerms = 6;
 
 Shape ring(int nodes, int ranks_per_node, std::string expel = "10min") {
-  return {nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_EXPEL=" + expel, "FERRY_MIRROR_WIDTH=1"}};
+  return {
+      nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_EXPEL=" + expel, "FERRY_MIRROR_WIDTH=1", "FERRY_TIMEOUT=1s"}};
 }
 
 // The rank's own. The board counts how often each task has been handed out.
