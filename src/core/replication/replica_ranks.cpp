@@ -137,14 +137,27 @@ void Replica::shrink() {
 // The shards of one node share their fate, so any of them can keep the receipts. The one that undoes the write does.
 void Replica::take_over_tasks(DirectTasks& tasks) {
   if (tasks.shard != gate_.shard) return;
-  if (std::exchange(tasks.unfinished, false) && tasks.undo.payload_bytes() <= kMaxPayload) {
-    const Bytes payload(tasks.undo_payload, tasks.undo.payload_bytes());
-    if (tasks.undo.verb == Verb::put && is_well_formed(tasks.undo, payload)) execute(tasks.undo, payload);
-    tasks.receipts[tasks.changed % DirectTasks::kReceipts] = tasks.before;
+  if (std::exchange(tasks.unfinished, false)) {
+    undo_write(tasks);
+    tasks.receipts[tasks.changed % DirectTasks::kReceipts] = tasks.old_receipt;
   }
   for (std::uint32_t i = 0; i < std::min(tasks.used, DirectTasks::kReceipts); ++i)
     if (!tasks.receipts[i].is_empty()) receipts_.add(tasks.receipts[i]);
   tasks.used = 0;
+}
+
+// Rows may overlap, so the last is restored first.
+void Replica::undo_write(const DirectTasks& tasks) {
+  const Bytes runs(tasks.runs, std::min(tasks.rows.payload_bytes(), kMaxPayload));
+  if (tasks.rows.verb != Verb::get || !is_well_formed(tasks.rows, runs)) return;
+  std::byte* const base = find(tasks.rows.segment, reach_of(tasks.rows, runs));
+  if (base == nullptr) return;
+  std::vector<std::pair<std::uint64_t, Bytes>> saved;
+  for_each_row(tasks.rows, runs, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+    if (packed < tasks.before.size)
+      saved.emplace_back(offset, Bytes(tasks.before.bytes + packed, std::min(size, tasks.before.size - packed)));
+  });
+  for (; !saved.empty(); saved.pop_back()) std::ranges::copy(saved.back().second, base + saved.back().first);
 }
 
 void Replica::evict(std::uint32_t local_rank) {

@@ -7,14 +7,14 @@ namespace ferry {
 namespace {
 
 // Returns false if an exact sum left its range.
-bool add_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes) {
-  if (!write.scale) return add_elements(write.model, to, from, bytes);
+bool add_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before) {
+  if (!write.scale) return add_elements(write.model, to, from, bytes, before);
   alignas(64) std::byte scaled[4 * KiB];
   bool in_range = true;
   for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
     const std::size_t part = std::min(bytes - at, sizeof scaled);
     scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, from + at, part);
-    in_range &= add_elements(write.model, to + at, scaled, part);
+    in_range &= add_elements(write.model, to + at, scaled, part, before);
   }
   return in_range;
 }
@@ -38,17 +38,16 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
 }
 
 // Applies an unlogged write so that a lane can take it back. Fails, having done nothing, if there is no room for its
-// receipt. `piece` is null for a claim.
+// receipt. `piece` is null for a claim. Calls apply(BeforeImage*).
 template <class Apply>
-bool SharedMemoryRoute::apply_for_task(LocalPath& path, ShardId shard, const Action& action, const Piece* piece,
-                                       Apply apply) const {
+bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
   const std::lock_guard lock(direct_tasks_mutex_);
   DirectTasks& tasks = direct_tasks();
   const std::uint32_t place = action.receipt.is_empty() ? 0 : tasks.place_for(action.receipt);
   if (place == DirectTasks::kReceipts) return false;
-  if (piece != nullptr) piece->store_runs(tasks.undo_payload);
-  tasks.begin_write(shard, action, path.base(), place);
-  apply();
+  if (piece != nullptr) piece->store_runs(tasks.runs);
+  tasks.begin_write(shard, action, place);
+  apply(&tasks.before);
   tasks.end_write();
   return true;
 }
@@ -76,11 +75,11 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
   if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
 
   bool in_range = true;
-  const auto apply_rows = [&] {
+  const auto apply_rows = [&](BeforeImage* before) {
     piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
       std::byte* to = path.base() + offset;
       if (write.model.verb == Verb::accumulate)
-        in_range &= add_row(write, to, from, bytes);
+        in_range &= add_row(write, to, from, bytes, before);
       else if (write.is_fill())
         fill_bytes(write.pattern, to, bytes);
       else if (to != from)  // They are equal at the end of an access in place.
@@ -89,9 +88,9 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
   };
   bool applied = true;
   if (write.model.receipt.is_empty())
-    apply_rows();
+    apply_rows(nullptr);
   else
-    applied = apply_for_task(path, write.shard, piece.describe(write.model), &piece, apply_rows);
+    applied = apply_for_task(write.shard, piece.describe(write.model), &piece, apply_rows);
   path.end_write();
   if (!applied) return std::nullopt;
 
@@ -110,11 +109,14 @@ std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, 
     return status;
   if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
   Result result;
-  const auto apply_atomic = [&] { result = apply(action, bytes_of(operands), path.base()); };
+  const auto apply_atomic = [&](BeforeImage* before) {
+    if (before != nullptr) before->save(path.base() + action.offset, action.bytes);
+    result = apply(action, bytes_of(operands), path.base());
+  };
   if (action.verb == Verb::claim && !is_unmirrored(shard))
-    apply_for_task(path, shard, action, nullptr, apply_atomic);
+    apply_for_task(shard, action, nullptr, apply_atomic);
   else
-    apply_atomic();
+    apply_atomic(nullptr);
   path.end_write();
   if (old != nullptr) *old = result.value;
   return FERRY_OK;

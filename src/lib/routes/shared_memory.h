@@ -47,7 +47,7 @@ class SharedMemoryRoute {
  private:
   DirectTasks& direct_tasks() const { return attachment_.memory().local_rank(attachment_.local_rank()).direct_tasks; }
   template <class Apply>
-  bool apply_for_task(LocalPath& path, ShardId shard, const Action& action, const Piece* piece, Apply apply) const;
+  bool apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const;
 
   const Attachment& attachment_;
   InFlight& in_flight_;

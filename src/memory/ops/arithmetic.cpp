@@ -33,7 +33,7 @@ auto with_component(ferry_type type, Visit visit) {
 // Calls step(offset) for each element. The target is usually in no cache, and the processor's own prefetcher stops at
 // every page and does not run far enough ahead of a loop that computes.
 template <class T, class Step>
-[[gnu::always_inline]] inline void sweep(std::byte* to, std::size_t bytes, Step step) {
+[[gnu::always_inline]] inline void sweep(std::byte* to, std::size_t bytes, BeforeImage* before, Step step) {
   constexpr std::size_t kStride = 512, kAhead = 2 * KiB;
   std::size_t at = 0;
   for (; at + kAhead + kStride <= bytes; at += kStride) {
@@ -41,27 +41,30 @@ template <class T, class Step>
 #ifdef __clang__
 #pragma clang loop vectorize(assume_safety)
 #else
+    if (before != nullptr) before->save(to + at, kStride);
 #pragma GCC ivdep
 #endif
     for (std::size_t i = 0; i < kStride / sizeof(T); ++i) step(at + i * sizeof(T));
   }
+  if (before != nullptr) before->save(to + at, bytes - at);
   for (std::size_t i = 0; i < (bytes - at) / sizeof(T); ++i) step(at + i * sizeof(T));
 }
 
 template <class T>
-FERRY_VECTORISED void add(std::byte* to, const std::byte* from, std::size_t bytes) {
-  sweep<T>(to, bytes, [=](std::size_t at) { store<T>(to + at, load<T>(to + at) + load<T>(from + at)); });
+FERRY_VECTORISED void add(std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before = nullptr) {
+  sweep<T>(to, bytes, before, [=](std::size_t at) { store<T>(to + at, load<T>(to + at) + load<T>(from + at)); });
 }
 
 // Adding and subtracting `coarse` rounds to the quantum. At `coarse` and above, every value is a multiple already.
 template <class T>
-FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::size_t bytes, T coarse) {
+FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::size_t bytes, T coarse,
+                                  BeforeImage* before) {
   const auto round = [coarse](T x) {
     const T shift = std::abs(x) < coarse ? std::copysign(coarse, x) : T{0};
     return (x + shift) - shift;
   };
   std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t> beyond = 0;
-  sweep<T>(to, bytes, [&](std::size_t at) {
+  sweep<T>(to, bytes, before, [&](std::size_t at) {
     const T sum = round(load<T>(to + at)) + round(load<T>(from + at));
     beyond |= std::abs(sum) < 2 * coarse ? 0 : 1;
     store(to + at, sum);
@@ -129,13 +132,14 @@ Result apply_packed(const Action& action, Bytes payload, std::byte* base) {
 
 }  // namespace
 
-bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes) {
+bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before) {
   const DefaultRounding rounding;
   return with_component(static_cast<ferry_type>(action.type), [&]<class T>(T) {
     if constexpr (std::is_floating_point_v<T>) {
-      if (action.has(Action::exact)) return add_exactly<T>(to, from, bytes, coarse_for<T>(action.quantum_exponent));
+      if (action.has(Action::exact))
+        return add_exactly<T>(to, from, bytes, coarse_for<T>(action.quantum_exponent), before);
     }
-    add<T>(to, from, bytes);
+    add<T>(to, from, bytes, before);
     return true;
   });
 }

@@ -3,11 +3,14 @@
 #pragma once
 
 #include "memory/ops/action.h"
+#include "memory/ops/before_image.h"
 
 namespace ferry {
 
 // to += from, as the accumulate `action` asks. Returns false if an exact sum left its range.
-bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes);
+// The old bytes are appended to `before`, if there is one.
+bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
+                  BeforeImage* before = nullptr);
 
 // to = scale * from. This happens once, at the origin.
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes);

@@ -5,9 +5,10 @@
 // anyone else, so all that matters is the order of the rank's own stores.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
-#include "memory/ops/arithmetic.h"
+#include "memory/ops/before_image.h"
 
 namespace ferry {
 
@@ -17,13 +18,14 @@ struct DirectTasks {
   Receipt receipts[kReceipts];  // Consecutive parts of a task share one, so a running task seldom needs two.
   std::uint32_t used;           // No later one is set.
 
-  // While `unfinished` is set, the put `undo` and the receipt `before` make it as if the write had never begun.
+  // While `unfinished` is set, the rest of these say how to make it as if the last write had never begun.
   bool unfinished;
   ShardId shard;
-  Action undo;
+  Action rows;  // With `runs`, where it writes, as a get.
+  std::byte runs[kMaxPayload];
+  BeforeImage before;
   std::uint32_t changed;  // An index into `receipts`.
-  Receipt before;
-  alignas(64) std::byte undo_payload[kMaxPayload];
+  Receipt old_receipt;
 
   // The receipt that `next` can be added to, or kReceipts if all are taken.
   std::uint32_t place_for(const Receipt& next) const {
@@ -37,18 +39,18 @@ struct DirectTasks {
     return unused;
   }
 
-  // These two bracket a write, with its stripes held. Its runs must be in undo_payload already.
-  void begin_write(ShardId target, const Action& write, const std::byte* base, std::uint32_t place) {
+  // These two bracket a write, with its stripes held. Its runs must be in `runs` already, and it must fill `before`.
+  void begin_write(ShardId target, const Action& write, std::uint32_t place) {
     shard = target;
-    undo = {
-        .segment = write.segment, .offset = write.offset, .bytes = write.bytes, .runs = write.runs, .verb = Verb::put};
-    gather(undo, undo_payload, base, undo_payload + undo.data_offset());
+    rows = {
+        .segment = write.segment, .offset = write.offset, .bytes = write.bytes, .runs = write.runs, .verb = Verb::get};
+    before.size = 0;
     changed = place;
-    before = receipts[place];
+    old_receipt = receipts[place];
     set_unfinished(true);
     if (write.receipt.is_empty()) return;
     receipts[place] = write.receipt;
-    if (!before.is_empty()) receipts[place].first = before.first;
+    if (!old_receipt.is_empty()) receipts[place].first = old_receipt.first;
     used = std::max(used, place + 1);
   }
   void end_write() { set_unfinished(false); }
