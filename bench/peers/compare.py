@@ -2,65 +2,52 @@
 
 import argparse
 import collections
-import dataclasses
+import contextlib
 import json
 import os
 import pathlib
 import re
-import statistics
 import subprocess
 import sys
 import time
 
+import tables
+from rows import AGENT, ARMCI, DEFAULT_ROWS, HALCYON_OPTIONS, PEERS, PROGRESS_RANKS, QUICK_ROWS, ROWS
+
 HERE = pathlib.Path(__file__).resolve().parent
-HALCYON = HERE.parents[1] / "build/bin/halcyon"
+PROGRAMS = HERE.parents[1] / "build/bin"
 CORES = len(os.sched_getaffinity(0))
-PEERS = ("openmpi", "mpich", "mpi-pr", "classic")
-ARMCI = ("ferry", *PEERS)  # The runtimes of armci_bench. Any other name is a way to run halcyon.
-HALCYON_OPTIONS = {"halcyon": [], "uniform": ["--zipf", "0"], "uniform-no-mirror": ["--zipf", "0", "--no-mirror"]}
 TASKS_PER_SECOND = 100_000  # Halcyon runs a fixed number of tasks, so this turns --seconds into tasks.
 LIMIT_SECONDS = 120
+CONTENDER = 0.75  # A peer is run again only if it came this close to the best peer, on some figure.
 
 
-@dataclasses.dataclass
-class Row:
-    nodes: int
-    per_node: int
-    arguments: list
-    runtimes: tuple
-    figures: tuple = ("ops_per_s",)
-    references: tuple = PEERS  # The others are compared with the best of these.
-
-
-LATENCIES = tuple(f"{where}_idle_get{size}_p50_us" for where in ("same", "cross") for size in ("8", "64k"))
-ROWS = {
-    "4x4": Row(4, 4, ["halcyon"], ("halcyon", *ARMCI)),
-    "4x4-200us": Row(4, 4, ["halcyon", "--compute-us", "200"], ARMCI),
-    "16x16": Row(16, 16, ["halcyon"], ("halcyon", *ARMCI)),
-    "uniform": Row(4, 4, [], ("uniform", "uniform-no-mirror"), references=("uniform-no-mirror",)),
-    "small": Row(4, 4, ["small"], ARMCI),
-    "latency": Row(2, 2, ["latency"], ARMCI, LATENCIES),
-    "hot": Row(4, 4, ["hot"], ARMCI, ("ops_per_s", "slowest_rank_ops_per_s")),
-}
-DEFAULT_ROWS = [name for name in ROWS if name != "hot"]
+def processes_per_node(row, runtime):
+    """None if the runtime cannot run this row. Every runtime has the same cores, so MPI-PR's progress ranks take
+    idle ones or else replace computing ranks. Only where ranks outnumber cores anyway does one come on top."""
+    progress, cores = PROGRESS_RANKS.get(runtime, 0), CORES // row.nodes
+    if row.per_node > cores:
+        return row.per_node + progress if progress <= 1 else None
+    processes = min(row.per_node + progress, cores)
+    return processes if processes >= 2 * progress else None
 
 
 def command(work, row, runtime, seed, seconds):
     """What to run, and what to add to the environment."""
-    environment, per_node = {}, row.per_node
+    environment, per_node = {}, processes_per_node(row, runtime)
     if runtime in ARMCI:
-        program = [work / f"bench-{runtime}", *row.arguments, "--seconds", seconds]
+        name, *arguments = row.arguments
+        library = "mpi-pr" if runtime in PROGRESS_RANKS else runtime
+        program = [work / f"{name}-{library}", *arguments, "--seconds", seconds]
     else:
         tasks = int(seconds * TASKS_PER_SECOND)
-        program = ["env", f"LD_PRELOAD={work}/under_mpi.so", HALCYON, *HALCYON_OPTIONS[runtime]]
+        program = ["env", f"LD_PRELOAD={work}/under_mpi.so", PROGRAMS / "halcyon", *HALCYON_OPTIONS[runtime]]
         program += ["--tasks", tasks, "--iterations", 1]
     if runtime == "openmpi":
         environment["ARMCI_RMA_ATOMICITY"] = "0"
-    if runtime == "mpi-pr":  # Its progress ranks come on top. Two are faster than one, but they spin.
-        progress = 2 if row.nodes * (per_node + 2) <= CORES else 1
-        environment["GA_NUM_PROGRESS_RANKS_PER_NODE"] = str(progress)
-        per_node += progress
-    if row.nodes * per_node >= CORES:
+    if runtime in PROGRESS_RANKS:
+        environment["GA_NUM_PROGRESS_RANKS_PER_NODE"] = str(PROGRESS_RANKS[runtime])
+    if row.nodes * per_node >= CORES * (1 - row.taken_share):
         environment["OMPI_MCA_mpi_yield_when_idle"] = "1"
     mpi = "mpich" if runtime == "mpich" else "openmpi"
     words = [HERE / "emulate-nodes", mpi, row.nodes, per_node, *program, "--seed", seed]
@@ -89,78 +76,97 @@ def run(words, environment, log):
     return parse(text) if "verified=yes" in text else None
 
 
-def is_outclassed(peer, row, results):
-    """Whether a peer has been so far behind another that running it again could not change who is best."""
-    if peer not in PEERS or row.figures != ("ops_per_s",) or not results[peer]:
+def run_agent(seconds, log):
+    with open(log, "w") as output:
+        status = subprocess.call([PROGRAMS / "ferry", "bench", "agent", "--json", f"--seconds={seconds}"], stdout=output)
+    if status != 0:
+        return None
+    jobs = json.loads(log.read_text()).values()
+    return {name: figure["value"] for job in jobs for name, figure in job["figures"].items()}
+
+
+@contextlib.contextmanager
+def taking(cores):
+    """Another program, which keeps that many cores busy."""
+    loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(cores)]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
+
+def is_outclassed(peer, row, runs):
+    if peer not in PEERS or not runs[peer]:
         return False
-    fastest = {name: max((figures["ops_per_s"] for figures in results[name]), default=0) for name in PEERS}
-    return 4 * fastest[peer] < max(fastest.values())
+    for figure in row.figures:
+        values = tables.medians(runs, figure)
+        if tables.ratio(values[peer], values[tables.best_of(PEERS, values, figure)], figure) >= CONTENDER:
+            return False
+    return True
 
 
-def print_table(rows, results, rounds):
-    print(f"\n{'row':10} {'figure':28} {'runtime':18} {'median':>10} {'worst':>10}  ratio (above 1 is better)")
-    for name in rows:
-        row = ROWS[name]
-        for figure in row.figures:
-            is_time = figure.endswith("_us")
-            best, worst = (min, max) if is_time else (max, min)
-            values = {runtime: [figures[figure] for figures in results[name][runtime]] for runtime in row.runtimes}
-            medians = {runtime: statistics.median(runs) for runtime, runs in values.items() if runs}
-            reference = best((r for r in row.references if r in medians), key=medians.get, default=None)
-            for runtime, median in medians.items():
-                notes = []
-                if reference and runtime not in row.references:
-                    ratio = medians[reference] / median if is_time else median / medians[reference]
-                    notes.append(f"{ratio:.2f} x {reference}")
-                if runtime not in ARMCI:
-                    cpu = statistics.median(figures["cpu_us_per_op"] for figures in results[name][runtime])
-                    notes.append(f"{cpu:.1f} us of CPU per operation")
-                if len(values[runtime]) < rounds:
-                    notes.append(f"{len(values[runtime])} of {rounds} rounds")
-                digits = 2 if is_time else 0
-                print(f"{name:10} {figure:28} {runtime:18} {median:10.{digits}f} {worst(values[runtime]):10.{digits}f}"
-                      f"  {'; '.join(notes)}".rstrip())
+def is_wanted(runtime, row, options):
+    if options.only:
+        return runtime in options.only.split(",")
+    return not options.quick or runtime not in PEERS or runtime in row.rivals
 
 
-def main():
+def read_options():
     parser = argparse.ArgumentParser(prog="scripts/compare", description=__doc__)
     parser.add_argument("work", type=pathlib.Path)
     parser.add_argument("rows", nargs="*", help=f"of {', '.join(ROWS)}; by default all but hot")
-    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--quick", action="store_true",
+                        help=f"one round against the peers that have been the best, by default of {', '.join(QUICK_ROWS)}")
+    parser.add_argument("--rounds", type=int, help="3 by default")
     parser.add_argument("--first-seed", type=int, default=1, help="each further round takes the next")
     parser.add_argument("--seconds", type=float, default=2, help="measured in each run, after 1 s of warm-up")
     parser.add_argument("--only", help=f"some of {','.join((*ARMCI, *HALCYON_OPTIONS))}")
     options = parser.parse_intermixed_args()
-    rows = options.rows or DEFAULT_ROWS
-    if unknown := set(rows) - set(ROWS):
+    options.rows = options.rows or (QUICK_ROWS if options.quick else DEFAULT_ROWS)
+    options.rounds = options.rounds or (1 if options.quick else 3)
+    if unknown := set(options.rows) - set(ROWS):
         parser.error(f"no such row: {', '.join(unknown)}")
+    return options
 
+
+def main():
+    options = read_options()
+    rows = {name: ROWS[name] for name in options.rows}
     logs = options.work / "compare-runs"
     logs.mkdir(exist_ok=True)
     results = {name: collections.defaultdict(list) for name in rows}
     failed = []
     for seed in range(options.first_seed, options.first_seed + options.rounds):
-        for name in rows:
-            row, start = ROWS[name], time.monotonic()
+        for name, row in rows.items():
+            start = time.monotonic()
             for runtime in row.runtimes:
-                if options.only and runtime not in options.only.split(","):
+                if not is_wanted(runtime, row, options) or not processes_per_node(row, runtime):
                     continue
                 if is_outclassed(runtime, row, results[name]):
                     continue
                 log = logs / f"{name}-{runtime}-{seed}.log"
-                if figures := run(*command(options.work, row, runtime, seed, options.seconds), log):
+                with taking(int(CORES * row.taken_share)):
+                    if runtime == AGENT:
+                        figures = run_agent(options.seconds, log)
+                    else:
+                        figures = run(*command(options.work, row, runtime, seed, options.seconds), log)
+                if figures:
                     results[name][runtime].append(figures)
                 else:
                     failed.append((runtime, log))
             print(f"seed {seed}, {name}: {time.monotonic() - start:.0f} s", file=sys.stderr, flush=True)
     (logs / "results.json").write_text(json.dumps(results, indent=1))
 
-    floor = parse(subprocess.check_output(options.work / "floor", text=True))
-    print(f"The floor is {floor['halcyon_floor_cpu_us_per_op']} us of CPU per mirrored operation.")
-    print("'ferry' is armci_bench on our libarmci; 'halcyon' and 'uniform' are halcyon, mirrored.")
+    print(f"Every runtime had {CORES} cores. 'ferry' is our libarmci; 'halcyon' and 'uniform' are halcyon, mirrored.")
+    floor = None
+    if any(runs.get(runtime) for runs in results.values() for runtime in HALCYON_OPTIONS):
+        floor = parse(subprocess.check_output(options.work / "floor", text=True))["halcyon_floor_cpu_us_per_op"]
+        print(f"The floor is {floor} us of CPU per mirrored operation.")
     for runtime, log in failed:
         print(f"{runtime} did not verify: {log}")
-    print_table(rows, results, options.rounds)
+    tables.print_tables(rows, results, options.rounds, floor)
     return any(runtime not in PEERS for runtime, _ in failed)
 
 
