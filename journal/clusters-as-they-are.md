@@ -32,7 +32,8 @@ machine. So files that a killed job left are never believed, and no clock is com
   for how long, since nobody expels the last machine; so the keeper calls the others' agents, and leaves when none accepts.
   And at the end, a keeper waits until the others have removed their answers from the folder, which says that they know.
 
-Not tried: a real NFS or Lustre, and more than four machines.
+By hand, Halcyon on six launchers outlived two of its five keepers. When a third was killed, the rest said so and left.
+Not tried: a real NFS or Lustre, and more than six machines.
 
 ## Global Arrays 5.9
 
