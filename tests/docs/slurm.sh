@@ -6,6 +6,7 @@ if [[ ${1-} != inside ]]; then
   command -v slurmd && "${isolated[@]}" true || exit 77
   exec "${isolated[@]}" bash -euxo pipefail "$0" inside
 fi
+set -E
 trap 'tail -n 20 ./*.log ./*.out' ERR
 await() { timeout 120 bash -c "until $1; do sleep 0.1; done"; }
 
@@ -67,5 +68,7 @@ FERRY_LEASE=1s FERRY_EXPEL=3s salloc $(sed -n 's/^#SBATCH//p' batch.sh) --nodes=
 await 'grep -q "iteration 2 " batch.out'
 ip link set port1 down
 kill -KILL "${machines[1]}"
-await 'grep -q "redone=1 verified=yes" batch.out'
+await 'grep -q "rank 0 did not survive" batch.out'
+grep 'node 0 has been expelled' batch.out
+await 'grep "failovers=[1-9].* verified=yes" batch.out'
 await '[[ -z $(ls .ferry-0) ]]'
