@@ -21,8 +21,11 @@ inline void publish_agent_info(const NodeMemory& memory, const std::string& job,
 inline void post_view(const NodeMemory& memory, const View& view) {
   Counter& posted = memory.header().agent.view_version;
   if (posted.get() == view.version()) return;
-  for (std::uint32_t node = 0; node < view.layout().nodes(); ++node)
-    memory.entry(NodeId{node}).state.store(raw(view.node(NodeId{node}).state), std::memory_order_relaxed);
+  for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) {
+    const NodeInfo& info = view.node(NodeId{node});
+    memory.entry(NodeId{node}).state.store(raw(info.state), std::memory_order_relaxed);
+    memory.entry(NodeId{node}).vacancies.store(info.vacancies, std::memory_order_relaxed);
+  }
   for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)
     memory.entry(Rank{rank})
         .state.store(raw(view.placement(shard_of(Rank{rank}, false)).state), std::memory_order_relaxed);

@@ -16,6 +16,14 @@ enum class Bug {
   receipts_before_their_sum,
   merge_without_receipts,
   forget_running_tasks,
+  write_before_copy,
+  join_without_tail,
+  takeover_without_merge,
+  merge_without_tail,
+  merge_overwrites_newer_bytes,
+  serve_past_a_failure,
+  stale_bytes_kept,
+  move_without_draining,
   reuse_lent_buffer
 };
 

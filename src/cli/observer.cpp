@@ -29,6 +29,11 @@ std::optional<inspect::Snapshot> Observer::look() {
   return seen;
 }
 
+void Observer::order(const inspect::DrainOrder& order, const inspect::Snapshot& seen) {
+  if (inquirer_) return inquirer_->pass_on(order);
+  deliver(order, seen);
+}
+
 inspect::Snapshot Observer::choose_here() const {
   auto [jobs, unreadable] = inspect::survey({job_});
   if (jobs.size() == 1) return std::move(jobs.front());

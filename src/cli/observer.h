@@ -1,4 +1,4 @@
-// Which job `ferry status` and `ferry top` look at, and by which way.
+// Which job `ferry status`, `top` and `drain` look at, and by which way.
 #pragma once
 
 #include "cli/etcd_options.h"
@@ -13,6 +13,7 @@ class Observer {
 
   // The first call chooses the job, or throws. Later ones give nothing once it has ended.
   std::optional<inspect::Snapshot> look();
+  void order(const inspect::DrainOrder& order, const inspect::Snapshot& seen);
 
  private:
   inspect::Snapshot choose_here() const;

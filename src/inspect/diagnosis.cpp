@@ -97,7 +97,7 @@ class Detective {
       blame(waiter.mirror, "the mirror on ");
     } else if (waiter.state == PlacementState::repairing) {
       holdup.reason = fmt::format("for node {} to finish a repair", waiter.primary);
-    } else if (waiter.state != PlacementState::serving) {
+    } else if (waiter.state != PlacementState::serving && waiter.state != PlacementState::filling) {
       holdup.reason = "for the mirror to take over";
     } else {
       holdup.reason = fmt::format("for an answer from node {}", waiter.primary);
@@ -158,14 +158,14 @@ std::string ailment_of(const NodeReport& node) {
 ShardState state_of(const ShardReport& shard) {
   if (shard.state == PlacementState::serving)
     return shard.mirror == kNobody ? ShardState::unprotected : ShardState::moved;
-  if (shard.state == PlacementState::repairing) return ShardState::repairing;
+  if (shard.state == PlacementState::repairing || shard.state == PlacementState::filling) return ShardState::repairing;
   return shard.state == PlacementState::orphaned ? ShardState::orphaned : ShardState::lost;
 }
 
 std::optional<RepairReport> repair_of(const Snapshot& job, std::uint32_t rank) {
   const ShardReport& shard = job.view.shards.at(rank);
   const auto sender = job.nodes.find(shard.primary);
-  if (shard.state != PlacementState::repairing || sender == job.nodes.end() || !sender->second.repairs.contains(rank))
+  if (state_of(shard) != ShardState::repairing || sender == job.nodes.end() || !sender->second.repairs.contains(rank))
     return {};
   return sender->second.repairs.at(rank);
 }

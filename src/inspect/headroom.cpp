@@ -47,19 +47,17 @@ class Holdings {
     nodes_.erase(id);
   }
 
+  // A copy on a node that does not count.
+  void add_elsewhere(std::uint32_t rank, std::uint64_t bytes) {
+    shards_[rank].bytes = std::max(shards_[rank].bytes, bytes);
+  }
+
   // Returns the bytes for which no mirror was found.
   std::uint64_t find_mirrors() {
     std::uint64_t lacking = 0;
     for (auto& [rank, shard] : shards_) {
-      if (shard.second != kNobody) continue;
-      shard.second = roomiest_except(shard.first);
-      Node& mirror = nodes_.at(shard.second);
-      if (room_of(mirror) < shard.bytes) {
-        lacking += shard.bytes;
-        continue;
-      }
-      mirror.allowance -= shard.bytes;
-      spare_[mirror.host] -= shard.bytes;
+      if (shard.first == kNobody) lacking += place(shard.first, shard);
+      if (shard.second == kNobody) lacking += place(shard.second, shard);
     }
     return lacking;
   }
@@ -75,6 +73,16 @@ class Holdings {
   };
 
   std::uint64_t room_of(const Node& node) const { return std::min(node.allowance, spare_[node.host]); }
+
+  // Fills one of the shard's two places. Returns the bytes that did not fit.
+  std::uint64_t place(std::uint32_t& holder, const Shard& shard) {
+    holder = roomiest_except(shard.first);
+    Node& node = nodes_.at(holder);
+    if (room_of(node) < shard.bytes) return shard.bytes;
+    node.allowance -= shard.bytes;
+    spare_[node.host] -= shard.bytes;
+    return 0;
+  }
 
   std::uint32_t roomiest_except(std::uint32_t holder) const {
     std::uint32_t best = kNobody;
@@ -129,6 +137,15 @@ std::optional<Headroom> headroom_of(const Snapshot& job) {
     headroom.crashes += headroom.lacking_bytes == 0;
   }
   return headroom;
+}
+
+std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying) {
+  Holdings holdings;
+  for (const auto& [id, report] : job.nodes) {
+    if (staying.contains(id)) holdings.add(id, report);
+    for (const auto& [rank, bytes] : report.copies) holdings.add_elsewhere(rank, bytes);
+  }
+  return holdings.find_mirrors();
 }
 
 std::string describe(const Headroom& headroom) {

@@ -22,4 +22,7 @@ struct Headroom {
 std::optional<Headroom> headroom_of(const Snapshot& job);
 std::string describe(const Headroom& headroom);
 
+// What would lack a mirror if only these nodes, two or more that have all reported, held the job's copies.
+std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying);
+
 }  // namespace ferry::inspect

@@ -127,6 +127,12 @@ struct ShardReport {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReport, home, primary, mirror, state)
 
+struct VacatingReport {
+  std::uint32_t reasons = 0;  // As NodeInfo::vacancies.
+  std::uint32_t roles = 0;    // The shards that it still serves or mirrors.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VacatingReport, reasons, roles)
+
 // Only what is out of the ordinary, so that it is small for a large job.
 struct ViewReport {
   std::uint64_t version = 0, failovers = 0;
@@ -134,9 +140,10 @@ struct ViewReport {
   Ranks absent_nodes, failed_nodes, failed_ranks;
   Ranks ranks_of_lost_nodes;                    // Their unmirrored memory is gone.
   std::map<std::uint32_t, ShardReport> shards;  // By rank: those that are not serving at home with a mirror.
+  std::map<std::uint32_t, VacatingReport> vacating;  // By node.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks, absent_nodes, failed_nodes,
-                                   failed_ranks, ranks_of_lost_nodes, shards)
+                                   failed_ranks, ranks_of_lost_nodes, shards, vacating)
 
 struct Snapshot {
   std::string job;

@@ -1,6 +1,6 @@
 #include "inspect/status.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "inspect/copies.h"
 #include "inspect/diagnosis.h"
@@ -30,6 +30,13 @@ Lines blocked_path_lines(const Snapshot& job) {
   return lines;
 }
 
+std::vector<std::string> reasons_of(const VacatingReport& node) {
+  std::vector<std::string> reasons;
+  if ((node.reasons & raw(Vacancy::drained)) != 0) reasons.push_back("drained");
+  if ((node.reasons & raw(Vacancy::slow)) != 0) reasons.push_back("slow");
+  return reasons;
+}
+
 Lines node_lines(const Snapshot& job) {
   std::map<Health, Ranks> groups;
   for (std::uint32_t node = 0; node < job.view.nodes; ++node) groups[health_of(job, node)].insert(node);
@@ -51,6 +58,10 @@ Lines node_lines(const Snapshot& job) {
                                   node.host, kHealthNames[raw(health)], time_of(node.silent)));
     }
   }
+  for (const auto& [id, node] : job.view.vacating)
+    lines.push_back(
+        fmt::format("node {} is {}, and {}", id, fmt::join(reasons_of(node), " and "),
+                    node.roles == 0 ? "holds no shard" : "has yet to give up " + counted(node.roles, "shard")));
   std::ranges::copy(blocked_path_lines(job), std::back_inserter(lines));
   return lines;
 }
@@ -201,6 +212,8 @@ Json status_json(const Snapshot& job, double least_wait) {
   Json held_stripes = Json::array();
   for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
     nodes.push_back({{"node", id}, {"state", kHealthNames[raw(health_of(job, id))]}});
+    if (const auto found = job.view.vacating.find(id); found != job.view.vacating.end())
+      nodes.back().update({{"vacating", reasons_of(found->second)}, {"roles", found->second.roles}});
     if (!job.nodes.contains(id)) continue;
     const NodeReport& node = job.nodes.at(id);
     nodes.back().update({{"host", node.host}, {"pid", node.pid}, {"silent_seconds", node.silent}});

@@ -31,8 +31,12 @@ Respondent::Respondent(const EtcdAccess& access, const EtcdRun& run, std::uint32
 void Respondent::run(std::stop_token stop) {
   const std::stop_callback cancel(stop, [this] { etcd_.cancel(); });
   std::int64_t asked = 0, answered = 0;  // Revisions of the question.
+  std::vector<std::string> orders;
   const auto note = [&](const std::vector<EtcdClient::Entry>& questions) {
-    for (const auto& question : questions) asked = std::max(asked, question.revision);
+    for (const auto& question : questions) {
+      if (question.revision > asked && !question.value.empty()) orders.push_back(question.value);
+      asked = std::max(asked, question.revision);
+    }
   };
   while (!stop.stop_requested()) {
     try {
@@ -41,7 +45,7 @@ void Respondent::run(std::stop_token stop) {
       etcd_.watch(question_key(run_), listing.revision + 1, {note, [] {}, [] {}});
       for (const Instant until = Clock::now() + kRewatchEvery;
            !stop.stop_requested() && etcd_.is_watching() && Clock::now() < until;)
-        std::exchange(answered, asked) != asked ? answer() : etcd_.wait(until - Clock::now());
+        std::exchange(answered, asked) != asked ? answer(std::exchange(orders, {})) : etcd_.wait(until - Clock::now());
     } catch (const std::exception& error) {
       spdlog::debug("cannot answer observers: {}", error.what());
     }
@@ -50,8 +54,9 @@ void Respondent::run(std::stop_token stop) {
   }
 }
 
-void Respondent::answer() {
+void Respondent::answer(const std::vector<std::string>& orders) {
   for (const Snapshot& job : survey({.launcher = getpid()}).jobs) {
+    for (const std::string& order : orders) deliver(nlohmann::json::parse(order).get<DrainOrder>(), job);
     std::string packed;
     nlohmann::json::to_msgpack(job, packed);
     etcd_.put(answers_prefix(run_) + std::to_string(machine_), packed, run_.lease);
@@ -90,6 +95,10 @@ std::optional<Snapshot> Inquirer::ask() try {
 } catch (const EtcdError& error) {
   if (error.kind == EtcdError::Kind::no_lease) return {};
   throw;
+}
+
+void Inquirer::pass_on(const DrainOrder& order) {
+  from_any_member([&] { return etcd_.put(question_key(run_), nlohmann::json(order).dump(), run_.lease); });
 }
 
 // An answer to somebody else's question is as good, if it came after ours.

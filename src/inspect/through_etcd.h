@@ -1,10 +1,11 @@
 // How an observer sees a job on several machines. It writes a question under the run's keys, and each launcher answers
 // with a snapshot of its own nodes. So nothing is written while nobody looks, and no further port is open.
+// An order to drain a node goes the same way, as the text of a question.
 #pragma once
 
 #include <thread>
 
-#include "inspect/snapshot.h"
+#include "inspect/drain.h"
 #include "store/etcd_log.h"
 
 namespace ferry::inspect {
@@ -16,7 +17,7 @@ class Respondent {
 
  private:
   void run(std::stop_token stop);
-  void answer();
+  void answer(const std::vector<std::string>& orders);
 
   const EtcdRun run_;
   const std::uint32_t machine_;
@@ -31,6 +32,7 @@ class Inquirer {
   Inquirer(const EtcdAccess& access, const std::string& job);
   // Machines that do not answer within a few seconds are left out. Nothing if the job has ended.
   std::optional<Snapshot> ask();
+  void pass_on(const DrainOrder& order);
 
  private:
   template <class Request>

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/checksum.h"
 #include "wire/stream_messages.h"
 
 namespace ferry::wire {
@@ -11,8 +12,8 @@ namespace ferry::wire {
 // Where an entry stands. ReplicationLog fills it in.
 struct LogPosition {
   ShardId shard{};
-  std::uint32_t epoch = 0;
-  std::uint64_t index = 0;    // From 1 in each epoch.
+  std::uint32_t epoch = 0;    // Or a transfer.
+  std::uint64_t index = 0;    // From 1 in each.
   std::uint64_t attempt = 0;  // Rises each time the log is sent again.
 };
 
@@ -30,23 +31,46 @@ struct LogWrite {
   bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
 };
 
-// A repair begins.
+// Every write that the primary has from a rank in the first so many failures is earlier in the log.
+struct LogCutOff {
+  static constexpr const char* kName = "log_cut_off";
+  LogPosition at;
+  std::uint32_t failures = 0, unused = 0;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+// A segment, and one range of it that has memory. The range is empty if there is none.
+struct TableRow {
+  SegmentId segment;
+  std::uint64_t size, begin, end;
+};
+
+// A repair begins. The payload lists TableRows. The receiver lists this entry if it has old bytes to compare.
 struct LogBegin {
   static constexpr const char* kName = "log_begin";
   LogPosition at;
   std::uint64_t copy_bytes = 0;  // The room that the whole copy takes.
 
-  Handling handling() const { return {.begins_bulk = true}; }
-  bool is_valid(Bytes payload) const { return payload.empty(); }
+  Handling handling() const { return {.begins_bulk = true, .max_payload = kMaxListPayload}; }
+  bool is_valid(Bytes payload) const {
+    if (!is_list_of<TableRow>(payload)) return false;
+    for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(TableRow)) {
+      const auto row = load<TableRow>(&payload[offset]);
+      if (row.size > kMaxSegmentBytes || row.end > row.size || row.begin > row.end) return false;
+    }
+    return true;
+  }
 };
 
-// In a repair: a define, a reserve or a put that builds a part of the copy. The payload is the action's.
+// In a repair: a write of no origin, which gives the copy some of its receipts. The payload is the action's.
 struct LogImage {
   static constexpr const char* kName = "log_image";
   LogPosition at;
   Action action;
 
-  Handling handling() const { return {.payload_may_change = true}; }
+  Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
 };
 
@@ -62,6 +86,42 @@ struct LogFilter {
   bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
 };
 
+// In a repair: the receiver has all that it needs to follow the log.
+struct LogJoin {
+  static constexpr const char* kName = "log_join";
+  LogPosition at;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+inline bool is_chunk(const ByteRange& range) {
+  return range.begin < range.end && range.end <= kMaxSegmentBytes && range.end - range.begin <= kMaxPayload;
+}
+
+// In a repair: the payload holds these bytes of the copy, or is empty if they are all zero.
+struct LogChunk {
+  static constexpr const char* kName = "log_chunk";
+  LogPosition at;
+  ByteRange range;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const {
+    return is_chunk(range) && (payload.empty() || payload.size() == range.end - range.begin);
+  }
+};
+
+// In a repair: the receiver lists this entry if its old bytes are equal to these.
+struct LogDigest {
+  static constexpr const char* kName = "log_digest";
+  LogPosition at;
+  ByteRange range;
+  Digest digest;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return is_chunk(range) && payload.empty(); }
+};
+
 // The repair is complete.
 struct LogEnd {
   static constexpr const char* kName = "log_end";
@@ -71,23 +131,17 @@ struct LogEnd {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-// The primary has cut off the nodes among that many failures, so no write of theirs follows.
-struct LogCutOff {
-  static constexpr const char* kName = "log_cut_off";
-  LogPosition at;
-  std::uint32_t failures = 0;
-  std::uint32_t unused = 0;
+using LogEntry = std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogJoin, LogChunk, LogDigest, LogEnd>;
 
-  Handling handling() const { return {}; }
-  bool is_valid(Bytes payload) const { return payload.empty(); }
-};
-
-using LogEntry = std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogEnd>;
+inline LogPosition position_of(const LogEntry& entry) {
+  return std::visit([](const auto& body) { return body.at; }, entry);
+}
 
 template <class Body>
 concept IsLogEntry = std::is_same_v<decltype(Body::at), LogPosition>;
 
-// The mirror has applied the log up to `index`. The payload lists the indices of allocations that it had no room for.
+// The mirror has applied the log up to `index`. The payload lists the indices of allocations that it had no room for,
+// and of the entries of a repair that say so.
 struct Logged {
   static constexpr const char* kName = "logged";
   ShardId shard{};

@@ -42,7 +42,7 @@ struct BodyList {
 // clang-format off
 using Bodies = BodyList<
     Write, Get, Data, Durable, Retry,
-    LogWrite, LogBegin, LogImage, LogFilter, LogEnd, Logged, LogRetry,
+    LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogJoin, LogChunk, LogDigest, LogEnd, Logged, LogRetry,
     Ping, Pong, Probe, Echo,
     Arrive, Query, Outcome,
     LogCutOff>;

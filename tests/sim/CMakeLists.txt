@@ -5,7 +5,7 @@ add_library(sim_rig OBJECT
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
-add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp)
+add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp repair_faults.cpp)
 target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)
 if(FERRY_SANITIZE)
   set(seeds 1..300)
@@ -19,7 +19,7 @@ add_test(NAME sim.pools COMMAND ferry-sim --seeds ${seeds} -j 4 --pools)
 add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
                stalled_ranks_test.cpp traps_test.cpp)
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
-target_sources(sim_scenarios PRIVATE blame_test.cpp half_failures_test.cpp lending_test.cpp)
+target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE sealed_gets_test.cpp)
 add_test(NAME sim.scenarios COMMAND sim_scenarios --gtest_brief=1)
 

@@ -53,7 +53,7 @@ void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Net
   if (needs.is_datagram) return listener ? around_.network.send_datagram(port, *listener, message) : void();
   around_.network.request(port, to, listener, message, payload, handling);
   if (message.is<wire::Write>()) around_.world.on_moment(Moment::data_sent);
-  if (message.is<wire::LogWrite>() || message.is<wire::LogImage>()) around_.world.on_moment(Moment::log_sent);
+  if (message.is<wire::LogWrite>() || message.is<wire::LogChunk>()) around_.world.on_moment(Moment::log_sent);
   if (message.is<wire::Arrive>() || message.is<wire::Outcome>()) around_.world.on_moment(Moment::collective_sent);
 }
 

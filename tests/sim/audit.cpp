@@ -29,22 +29,32 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     const Placement placement = view().placement(shard);
     if (placement == before.placement(shard)) continue;
     if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
-    // A move homeward costs a shard its second copy only if that copy's agent fails, or takes over.
+    // A move never costs a shard its service or its mirror, whether it ends well or not.
     const Placement was = before.placement(shard);
-    const bool lost_its_heir = was.successor() != kNoNode && placement.successor() == kNoNode &&
-                               view().is_live(was.successor(), before.node(was.successor()).incarnation);
-    const bool was_optional = was.optional || event.kind == EventKind::invite || event.kind == EventKind::drained;
-    world.require(!lost_its_heir || !was_optional || event.kind == EventKind::promote,
-                  "s{} gave up a whole copy on its way home", rank);
-    if (placement.state == PlacementState::serving) {
-      holders_[rank].clear();
-      for (NodeId node : {placement.primary, placement.mirror})
-        if (node != kNoNode) holders_[rank].emplace_back(node, view().node(node).incarnation);
-    }
-    if (placement.state == PlacementState::lost)
-      for (const auto& [node, incarnation] : holders_[rank])
-        world.require(!view().is_live(node, incarnation), "s{} is lost, though n{} had a copy", rank, raw(node));
+    const bool is_about_a_move =
+        event.kind == EventKind::invite || event.kind == EventKind::drained ||
+        (was.invited != kNoNode && (event.author == was.invited || event.subject == was.invited) &&
+         event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
+    world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
+                  "a move cost s{} its service or its mirror", rank);
+    check_holders(Rank{rank}, placement);
+    on_placement(placement);
   }
+}
+
+// A mirror that is being filled is a holder only together with the previous one.
+void Cluster::check_holders(Rank rank, const Placement& placement) {
+  std::vector<Agents>& holders = holders_[raw(rank)];
+  const auto agent_of = [this](NodeId node) { return std::pair(node, view().node(node).incarnation); };
+  if (placement.serves()) holders = {{agent_of(placement.primary)}};
+  if (placement.state == PlacementState::serving && placement.mirror != kNoNode)
+    holders.push_back({agent_of(placement.mirror)});
+  if (placement.state == PlacementState::filling && placement.previous != kNoNode)
+    holders.push_back({agent_of(placement.mirror), agent_of(placement.previous)});
+  if (placement.state != PlacementState::lost) return;
+  for (const Agents& agents : holders)
+    world.require(std::ranges::any_of(agents, [this](auto one) { return !view().is_live(one.first, one.second); }),
+                  "s{} is lost, though n{} had a copy", raw(rank), raw(agents.front().first));
 }
 
 void Cluster::check_outcome(const Process& process, RankSet team, const Outcome& outcome) {
@@ -59,8 +69,7 @@ void Cluster::check_outcome(const Process& process, RankSet team, const Outcome&
 }
 
 // A shard does not move while a write access to it is open.
-bool Cluster::is_kept_from_home(Rank rank) {
-  if (!view().is_live(view().layout().home(rank))) return true;
+bool Cluster::is_kept_in_place(Rank rank) {
   const ShardId shard = shard_of(rank, false);
   const auto& lane = agent(view().placement(shard).primary).lanes[lane_of(shard, config.rules.lanes)].lane;
   return stalled_ != 0 && lane->copy_of(shard) != nullptr && lane->copy_of(shard)->has_writer();
@@ -85,7 +94,8 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   return config.memory.empty() || taken <= config.memory[raw(node)];
 }
 
-// A shard has a mirror if any node has room for one. It is at home if there is room, unless some shard has no mirror.
+// A shard has a mirror if any node has room for one. As far as there is room, and unless some shard has no mirror, its
+// copies are where they began, and on no node that is vacating.
 bool Cluster::is_at_rest(Rank rank) {
   const Placement shard = view().placement(shard_of(rank, false));
   const NodeId home = view().layout().home(rank);
@@ -95,8 +105,20 @@ bool Cluster::is_at_rest(Rank rank) {
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
     all_are_mirrored &= !view().serves_alone(NodeId{node});
   }
-  if (shard.primary == home || is_kept_from_home(rank)) return true;
-  return shard.mirror != home && (!all_are_mirrored || !has_room(home, rank));
+  if (is_kept_in_place(rank)) return true;
+  if (view().should_swap(rank) || shard.invited != kNoNode) return false;
+  if (!all_are_mirrored || shard.mirror == kNoNode) return true;
+  const auto could_come = [&](NodeId node) {
+    return node != shard.mirror && has_room(node, rank) && !view().is_vacating(node);
+  };
+  const auto could_mirror = [&](NodeId node) {
+    return could_come(node) &&
+           (view().are_apart(node, shard.primary) || !view().are_apart(shard.mirror, shard.primary));
+  };
+  if (could_come(home) || (shard.primary == home && could_mirror(view().buddy(rank)))) return false;
+  for (NodeId node{0}; raw(node) < nodes() && view().is_vacating(shard.mirror); node = NodeId{raw(node) + 1})
+    if (could_mirror(node)) return false;
+  return true;
 }
 
 // Empty when there is nothing left for the job to do.

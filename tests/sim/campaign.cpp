@@ -1,6 +1,7 @@
 #include "sim/campaign.h"
 
 #include "sim/nemesis.h"
+#include "sim/repair_faults.h"
 
 namespace ferry::sim {
 namespace {
@@ -191,6 +192,13 @@ void run_with_half_failure(Cluster& cluster, Duration length) {
   require_contained(cluster, fault.node, fault.peer);
 }
 
+void run_with_faults_in_repairs(Cluster& cluster, Duration length) {
+  RepairFaults faults(cluster, length);
+  cluster.world.run_for(length + 6 * kLease);
+  cluster.finish();
+  faults.require_nothing_lost();
+}
+
 }  // namespace
 
 std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracing, Coverage& coverage) {
@@ -198,14 +206,24 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
   Config drawn = draw_config(random, datagrams);
   // Drawn apart, so that a seed tells the same story of faults with and without it.
   if (Random memory(scramble(seed)); memory.one_in(3)) draw_tight_memory(drawn, memory);
+  Random repairs(scramble(~seed));
+  drawn.limits.third_copy_backlog = repairs.one_of<std::size_t>({1000, MiB, MiB});
+  drawn.limits.keeps_leftovers = !repairs.one_in(4);
+  const bool aims_at_repairs = repairs.one_in(4);
+  if (aims_at_repairs) RepairFaults::slow_down_repairs(drawn, repairs);
   Cluster cluster(drawn, seed, tracing);
   const Config& config = cluster.config;
   cluster.world.trace("ranks on nodes {}; {} lanes; lease {} ms, expel {} ms; window {}, quota {}",
                       fmt::join(config.node_of, " "), config.rules.lanes, kLease / 1ms, config.rules.expel / 1ms,
                       config.limits.stream_window, config.limits.shard_quota);
-  const Duration length = random.between(3, 14) * kLease;
+  const Duration length = random.between(3, aims_at_repairs ? 4 : 14) * kLease;
   Programs programs(cluster, random);
   pools ? programs.write_pools(length) : programs.write(length);
+  if (aims_at_repairs) {
+    run_with_faults_in_repairs(cluster, length);
+    add_up(cluster, coverage);
+    return cluster.world.violation();
+  }
   std::optional<Nemesis> nemesis;
   const NodeId victim =
       config.may_expel_the_living && random.one_in(5) ? schedule_single_fault(cluster, length) : kNoNode;

@@ -151,6 +151,15 @@ void Cluster::announce(const Agent& agent, EventKind kind) {
   launchers_[raw(agent.node)].append({.kind = kind, .subject = agent.node, .subject_incarnation = agent.incarnation});
 }
 
+void Cluster::drain(NodeId node, bool drained) {
+  world.trace("n{} is {}", raw(node), drained ? "drained" : "no longer drained");
+  for (Machine& machine : machines) {
+    if (!machine.agents.back()->is_running()) continue;
+    machine.agents.back()->memory.entry(node).order = drained ? OperatorOrder::drain : OperatorOrder::undo_drain;
+    return;
+  }
+}
+
 void Cluster::restart(NodeId node) {
   Machine& machine = machines[raw(node)];
   // A launcher's own events keep their order, so the first agent's end is in the log before a second can join.
@@ -162,6 +171,7 @@ void Cluster::restart(NodeId node) {
 void Cluster::heal() {
   world.trace("HEALED");
   world.on_moment = [](Moment) {};
+  on_placement = [](const Placement&) {};
   network.heal();
   store.heal();
   for (Process& process : processes) {

@@ -41,6 +41,7 @@ class Cluster : public Surroundings {
   void kill_group(NodeId node, RankSet wrapped, Duration lingering);
   // Agent and ranks at once. Unless `reported`, the launcher died with them.
   void crash(NodeId node, bool reported);
+  void drain(NodeId node, bool drained);  // As `ferry drain`, through any agent that runs.
   void restart(NodeId node);  // Does nothing while an agent runs there.
 
   // Ends every fault, demands that the job finishes and every shard is home and mirrored, and audits what is left.
@@ -51,16 +52,18 @@ class Cluster : public Surroundings {
 
   Model model{world, config.exact_sums};
   std::deque<Process> processes;
+  std::function<void(const Placement&)> on_placement = [](const Placement&) {};  // It has just changed.
 
  private:
   void end_agent(Agent& agent, Agent::End how, Duration lingering);
   void announce(const Agent& agent, EventKind kind);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);
+  void check_holders(Rank rank, const Placement& placement);
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();
   void end_stalls();
-  bool is_kept_from_home(Rank rank);
+  bool is_kept_in_place(Rank rank);
   bool has_room(NodeId node, Rank rank);
   bool is_at_rest(Rank rank);
   std::string what_is_unsettled();
@@ -71,8 +74,9 @@ class Cluster : public Surroundings {
 
   RankSet stalled_ = 0;
   std::deque<Store::Client> launchers_;
-  // By rank: the agents that held its shard when it last served.
-  std::vector<std::vector<std::pair<NodeId, Incarnation>>> holders_;
+  // By rank: the sets of agents of which each had all of its shard when that last served.
+  using Agents = std::vector<std::pair<NodeId, Incarnation>>;
+  std::vector<std::vector<Agents>> holders_;
 };
 
 }  // namespace ferry::sim

@@ -11,12 +11,13 @@ std::string describe(ShardId shard) {
 }
 
 std::string describe(const Placement& placement) {
-  constexpr const char* kPhases[] = {"serving", "repairing", "orphaned", "lost"};
-  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}", placement.epoch,
-                     kPhases[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
+  constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost", "filling"};
+  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}", placement.epoch,
+                     kStates[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
                      describe(placement.previous),
+                     placement.partial == kNoNode ? "" : ", partial " + describe(placement.partial),
                      placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
-                     placement.optional ? ", optional" : "");
+                     placement.frozen ? ", frozen" : "");
 }
 
 // A message's name, and those of its fields that tell a story.
@@ -35,6 +36,7 @@ static std::string describe_body(const Body& body) {
   if constexpr (requires { body.sequence; }) add("sequence", body.sequence);
   if constexpr (requires { body.after; }) add("after", body.after);
   if constexpr (requires { body.applied; }) add("applied", body.applied);
+  if constexpr (requires { body.range; }) add("bytes", fmt::format("{}..{}", body.range.begin, body.range.end));
   if constexpr (requires { body.tag; }) add("tag", body.tag);
   if constexpr (requires { body.origin; }) add("of", describe(body.origin));
   if constexpr (std::is_same_v<Body, wire::Pong>)
@@ -51,9 +53,10 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
-                                    "hand_over",    "invite",    "drained",     "repaired",  "decline", "offer",
-                                    "agent_exited", "node_gone", "abort",       "deserted"};
+  constexpr const char* kKinds[] = {"join",     "expel",     "rank_failed",  "node_done", "promote",
+                                    "remirror", "hand_over", "invite",       "drained",   "repaired",
+                                    "decline",  "offer",     "agent_exited", "node_gone", "abort",
+                                    "deserted", "joined",    "merged",       "vacate",    "reoccupy"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

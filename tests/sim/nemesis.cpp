@@ -177,6 +177,10 @@ void Nemesis::inject(Fault fault, NodeId node) {
       const Cluster::Half how = any_half_failure(random_);
       return cluster_.half_fail(node, how, random_.one_in(2) ? rest : duration, any_reach(cluster_));
     }
+    case Fault::drain:
+      cluster_.drain(node, true);
+      if (!random_.one_in(3)) world_.after(duration, [=, this] { cluster_.drain(node, false); });
+      return;
     case Fault::kill_rank:
       return cluster_.kill(rank);
     case Fault::kill_agent:

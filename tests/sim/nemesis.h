@@ -35,6 +35,7 @@ class Nemesis {
     store_down,
     no_room,
     half_fail,
+    drain,  // For a while, or for good.
     kill_rank,
     kill_agent,
     kill_group,  // Wrapped ranks outlive it.

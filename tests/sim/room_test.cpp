@@ -69,6 +69,17 @@ TEST_P(Room, ANodeThatIsGoingDeafDoesNotGoOnAlone) {
   EXPECT_FALSE(job->view().serves_alone(n1));
 }
 
+TEST_P(Room, APauseCostsNoRoomAfterwards) {
+  start_with_pages({4, 4, 4});
+  job->pause(n0, 3 * kLease);
+  await_move();
+  await_return();
+  pass(4 * kLease);
+  segment.id = SegmentId{kSegmentSlots + 2};
+  all(Order::alloc);
+  EXPECT_EQ(job->process(r0).allocations().size(), 2);
+}
+
 TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
   start_with_pages({4, 4, 4});
   segment.id = SegmentId{kSegmentSlots + 2};

@@ -84,6 +84,7 @@ void Conductor::poll(Instant now) {
   const std::uint64_t lanes_at = lanes_version();
   if (tick) {
     watch_progress(now);
+    take_orders();
     std::set<NodeId> partners;
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
@@ -115,6 +116,16 @@ void Conductor::watch_progress(Instant now) {
   AgentInfo& agent = memory_.header().agent;
   agent.stuck_lane = checkup_.slowest_lane();
   agent.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
+}
+
+void Conductor::take_orders() {
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
+    std::atomic<OperatorOrder>& order = memory_.entry(node).order;
+    if (order == OperatorOrder::none) continue;
+    const bool drains = order.exchange(OperatorOrder::none) == OperatorOrder::drain;
+    outbox_.propose(
+        {.kind = drains ? EventKind::vacate : EventKind::reoccupy, .subject = node, .status = raw(Vacancy::drained)});
+  }
 }
 
 std::uint64_t Conductor::lanes_version() const {
@@ -155,10 +166,10 @@ void Conductor::publish_view() {
     // What was written without a mirror has none until a repair has ended.
     const bool unprotected = shard.state == PlacementState::serving
                                  ? shard.mirror == kNoNode && view_.layout().nodes() > 1
-                                 : shard.state == PlacementState::repairing && entry.unprotected;
+                                 : shard.is_being_repaired() && entry.unprotected;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     any_unprotected |= unprotected;
-    at_risk += shard.state == PlacementState::repairing || shard.state == PlacementState::orphaned;
+    at_risk += shard.is_being_repaired() || shard.state == PlacementState::orphaned;
   }
   for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
     memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;

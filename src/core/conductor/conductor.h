@@ -50,6 +50,7 @@ class Conductor {
   bool store_is_up(Instant now) const { return now - confirmed_at_ < view_.rules().lease; }
   bool follows_log() const;
   void watch_progress(Instant now);
+  void take_orders();
   void publish_view();
   bool settle_failures(Instant now);
   bool report_exits();

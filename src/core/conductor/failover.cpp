@@ -31,7 +31,7 @@ void Failover::on_view() {
     const auto& [rank, proposal] = entry;
     const Placement shard = view_.placement(shard_of(rank, false));
     const bool takeover = proposal.deposes != kNoNode;
-    if (shard.epoch == proposal.epoch && (!takeover || shard.successor() == self_)) return false;
+    if (shard.epoch == proposal.epoch && (!takeover || shard.may_take_over(self_))) return false;
     if (takeover) liveness_.took_shard_from(proposal.deposes);
     return true;
   });
@@ -48,6 +48,8 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
   for (Rank rank : shards_) {
     const Placement shard = view_.placement(shard_of(rank, false));
     partners.insert({shard.primary, shard.mirror, view_.layout().home(rank)});
+    if (shard.primary == self_) partners.insert(shard.invited);
+    if (shard.primary == self_ && view_.layout().home(rank) == self_) partners.insert(view_.buddy(rank));
   }
   const std::uint32_t nodes = view_.layout().nodes();
   for (const std::uint32_t step : {1u, nodes - 1}) {
@@ -165,12 +167,12 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
 
   if (!shard.led_by(self_)) {
     if (shard.successor() != self_) {
-      // Only the new mirror can tell the previous holder that a repair has stopped.
+      // Only the new mirror can tell the previous holder that a repair has stopped. It also has the latest writes.
       if (shard.previous == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
       proposed_[rank] = {shard.epoch, kNoNode};
       return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
     }
-    if (was_out_of_touch(rank, shard.primary, now)) return;
+    if (!shard.may_take_over(self_) || was_out_of_touch(rank, shard.primary, now)) return;
     const NodeInfo& primary = view_.node(shard.primary);
     const bool orphaned = shard.state == PlacementState::orphaned;
     const bool lease_is_unused = orphaned && primary.gone && primary.incarnation == primary.first_incarnation;
@@ -180,25 +182,15 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     return;
   }
 
-  const NodeId home = view_.layout().home(rank);
   if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing
                               : trusted && liveness_.is_silent(shard.mirror, now))
     return propose(EventKind::remirror, choose_mirror(rank, now));
-  if (!trusted || shard.state != PlacementState::serving || shard.mirror == home) return;
+  if (shard.invited != kNoNode) return moves_.review(rank, shard, now);
+  if (!trusted || shard.state != PlacementState::serving) return;
+  if (shard.mirror != kNoNode) return moves_.consider(rank, shard, now);
   // The way home is to become the mirror first. The two change places when that copy is whole.
-  const bool may_go_home = home != self_ && liveness_.is_steady(home, now) && has_room(home, rank);
-  if (shard.mirror == kNoNode) {
-    const NodeId mirror = may_go_home ? home : choose_mirror(rank, now);
-    if (mirror != kNoNode) propose(EventKind::remirror, mirror);
-  } else if (may_go_home && !is_room_needed(home)) {
-    invite(rank, shard.epoch, home);
-  }
-}
-
-void Failover::invite(Rank rank, std::uint32_t epoch, NodeId node) {
-  const Invitation invitation{epoch, view_.node(node).incarnation};
-  if (std::exchange(invited_[rank], invitation) != invitation)
-    outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = epoch});
+  const NodeId mirror = moves_.may_go_home(rank, now) ? view_.layout().home(rank) : choose_mirror(rank, now);
+  if (mirror != kNoNode) propose(EventKind::remirror, mirror);
 }
 
 // A primary that began a repair when we could no longer hear it was alive then, so its silence tells us nothing. If we
@@ -208,17 +200,13 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
   return found != standing_by_.end() && liveness_.silence(primary, now) > now - found->second.since;
 }
 
+// Protection comes first, so a node that is vacating is taken if no other gives as much.
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
-  return view_.choose_mirror(rank, self_,
-                             [&](NodeId node) { return !liveness_.is_silent(node, now) && has_room(node, rank); });
+  const NodeId any = view_.choose_mirror(rank, self_, [&](NodeId node) { return moves_.can_take(node, rank, now); });
+  if (any == kNoNode || !view_.is_vacating(any)) return any;
+  const NodeId instead = moves_.choose_replacement(rank, any, now);
+  return instead != kNoNode ? instead : any;
 }
-
-bool Failover::has_room(NodeId node, Rank rank) const {
-  return memory_.entry(rank).copy_bytes < view_.node(node).too_large;
-}
-
-// Going home is optional, and protection is not. So a node's room goes first to any shard that it could protect.
-bool Failover::is_room_needed(NodeId node) const { return sole_holders_.size() > sole_holders_.count(node); }
 
 void Failover::expel(NodeId node, bool spare_only_copies) {
   const Incarnation incarnation = view_.node(node).incarnation;

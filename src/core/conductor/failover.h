@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "core/conductor/checkup.h"
+#include "core/conductor/moves.h"
 
 namespace ferry {
 
@@ -42,17 +43,12 @@ class Failover {
     Instant since;
   };
 
-  using Invitation = std::pair<std::uint32_t, Incarnation>;  // The epoch, and the agent that was invited in it.
-
   bool trusts_own_hearing(Instant now, bool store_is_up);
   bool may_be_at_fault(Instant now) const;
   bool may_be_going_deaf(Instant now) const;
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
-  void invite(Rank rank, std::uint32_t epoch, NodeId node);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
   NodeId choose_mirror(Rank rank, Instant now) const;
-  bool has_room(NodeId node, Rank rank) const;
-  bool is_room_needed(NodeId node) const;
   bool is_overdue(NodeId node, Instant now) const;
   bool spares_only_copies(NodeId node, Instant now) const;
   void expel(NodeId node, bool spare_only_copies);
@@ -67,9 +63,9 @@ class Failover {
   std::vector<Rank> shards_;             // Those that this node leads or is successor to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
-  std::map<Rank, Invitation> invited_;   // The latest for each shard.
   std::set<std::tuple<NodeId, Incarnation, bool>> accused_;  // And whether that spared only copies.
   std::set<NodeId> sole_holders_;                            // The primaries of all shards that have no second copy.
+  Moves moves_{memory_, view_, liveness_, sole_holders_, outbox_};
   Instant doubt_from_ = kNever, doubt_until_;
   Instant suspect_until_;  // Until then, a blocked path may be this node's own fault.
   Instant deaf_until_;     // It has heard nobody lately, and until then any silence may be what is left of that.

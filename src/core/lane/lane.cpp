@@ -10,15 +10,6 @@ namespace ferry {
 Lane::Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t index, const LaneLimits& limits)
     : context_(memory, heap, outbox, index, limits), exits_(memory.shape().local_ranks) {}
 
-// Ranks may outlive the lane, so the gates close and the memory stays.
-Lane::~Lane() {
-  for (auto& [shard, holding] : holdings_) {
-    holding.primary.reset();
-    if (holding.replica) holding.replica->abandon();
-  }
-  for (auto& replica : retired_) replica->abandon();
-}
-
 // ---- Views ----
 
 void Lane::on_view(std::shared_ptr<const View> view) {
@@ -26,12 +17,17 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   FERRY_CHECK(first_view || view->version() >= context_.view->version());  // Leases count on a lane never going back.
   context_.view = std::move(view);
   for (auto& [shard, holding] : holdings_)
-    if (holding.replica) holding.replica->close_mirror();
+    if (holding.replica()) holding.replica()->close_mirror();
   const std::uint32_t lanes = context_.view->rules().lanes;
   for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)
     for (const bool unmirrored : {false, true}) {
       const ShardId shard = shard_of(Rank{rank}, unmirrored);
-      take_part(shard, context_.view->placement(shard), first_view);
+      const Placement placement = context_.view->placement(shard);
+      const bool is_involved = Holding::involves(placement, context_.self);
+      if (!is_involved && !holdings_.contains(shard)) continue;
+      Holding& mine = holdings_.try_emplace(shard, context_, old_copies_, shard).first->second;
+      mine.on_view(placement, first_view, [&]() -> Stream& { return stream(shard); });
+      if (!is_involved) holdings_.erase(shard);
     }
   // Deposed primaries have handed their local writes to the streams by now.
   for (auto& [shard, stream] : streams_) stream.on_view();
@@ -39,57 +35,16 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   context_.inbox.view_version = context_.view->version();
 }
 
-void Lane::take_part(ShardId shard, const Placement& placement, bool first_view) {
-  const NodeId self = context_.self;
-  const bool leads = placement.led_by(self), mirrors = placement.mirror == self;
-  const bool counts = leads || placement.successor() == self;  // The view relies on this node having a whole copy.
-  if (!counts && !mirrors && !holdings_.contains(shard)) return;
-
-  Holding& holding = holdings_[shard];
-  const bool new_epoch = std::exchange(holding.placement, placement).epoch != placement.epoch;
-  if (!new_epoch) {
-    if (holding.primary) holding.primary->on_view();
-    if (counts || mirrors) return;
-  }
-  holding.primary.reset();
-  holding.mirror.reset();
-  if (!counts) retire(std::move(holding.replica));
-  if (counts && !holding.replica) {
-    // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
-    FERRY_CHECK(first_view && context_.view->node(self).original);
-    holding.replica = take_in(std::make_unique<Replica>(context_.memory, context_.heap, shard));
-  }
-  if (leads) holding.primary = std::make_unique<Primary>(context_, shard, placement, *holding.replica, stream(shard));
-  if (mirrors)
-    holding.mirror = std::make_unique<Mirror>(
-        context_, shard, placement, placement.state == PlacementState::serving ? holding.replica.get() : nullptr);
-  if (!counts && !mirrors) holdings_.erase(shard);
-}
-
-// A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.
-std::unique_ptr<Replica> Lane::take_in(std::unique_ptr<Replica> replica) {
-  for (std::uint32_t local_rank = 0; local_rank < exits_.size(); ++local_rank)
-    if (exits_[local_rank] != Exit::none) replica->evict(local_rank);
-  replica->accept_damage();  // It found the gate closed, and stored nothing.
-  return replica;
-}
-
-void Lane::retire(std::unique_ptr<Replica> replica) {
-  if (!replica || !replica->is_occupied()) return;
-  replica->shrink();
-  retired_.push_back(std::move(replica));
-}
-
 Stream& Lane::stream(ShardId shard) { return streams_.try_emplace(shard, context_, shard).first->second; }
 
-Lane::Holding* Lane::holding(ShardId shard) {
+Holding* Lane::holding(ShardId shard) {
   const auto found = holdings_.find(shard);
   return found == holdings_.end() ? nullptr : &found->second;
 }
 
-Lane::Holding* Lane::holding(ShardId shard, std::uint32_t epoch) {
-  Holding* mine = holding(shard);
-  return mine && mine->placement.epoch == epoch ? mine : nullptr;
+template <class Visit>
+void Lane::for_each_log(Visit visit) const {
+  for (const auto& [shard, holding] : holdings_) holding.for_each_log(visit);
 }
 
 Stream* Lane::find_stream(ShardId shard) {
@@ -99,7 +54,7 @@ Stream* Lane::find_stream(ShardId shard) {
 
 const Replica* Lane::copy_of(ShardId shard) const {
   const auto found = holdings_.find(shard);
-  return found == holdings_.end() ? nullptr : found->second.replica.get();
+  return found == holdings_.end() ? nullptr : found->second.replica();
 }
 
 // ---- Messages ----
@@ -110,8 +65,10 @@ void Lane::on_message(NodeId from, const Message& message, Payload payload) {
   message.visit([&]<class Body>(const Body& body) {
     if (body.is_valid(payload.bytes())) return handle(from, body, payload);
     // Anything else that is invalid is dropped, but a log cannot go on past an entry.
-    if constexpr (wire::IsLogEntry<Body>)
-      if (Holding* mine = mirror_for(from, body.at)) mine->mirror->on_invalid_entry(body.at);
+    if constexpr (wire::IsLogEntry<Body>) {
+      Holding* mine = holding(body.at.shard);
+      if (mine == nullptr || !mine->on_invalid_entry(from, body.at)) context_.send(from, retry_of(body.at));
+    }
   });
 }
 
@@ -140,20 +97,21 @@ void Lane::handle(NodeId from, const wire::Retry& retry, Payload&) {
 
 template <wire::IsLogEntry Entry>
 void Lane::handle(NodeId from, const Entry& entry, Payload& payload) {
-  Holding* mine = mirror_for(from, entry.at);
-  if (mine == nullptr) return;
-  if (auto whole = mine->mirror->on_entry(entry, payload.bytes()))
-    retire(std::exchange(mine->replica, take_in(std::move(whole))));
+  if (!context_.owns(entry.at.shard)) return;
+  Holding* mine = holding(entry.at.shard);
+  if (mine == nullptr || !mine->on_entry(from, entry, payload.bytes())) context_.send(from, retry_of(entry.at));
 }
 
 void Lane::handle(NodeId from, const wire::Logged& logged, Payload& payload) {
-  Holding* mine = holding(logged.shard, logged.epoch);
-  if (mine && mine->primary) mine->primary->on_logged(from, logged, payload.bytes());
+  if (Holding* mine = holding(logged.shard)) mine->on_logged(from, logged, payload.bytes());
 }
 
 void Lane::handle(NodeId from, const wire::LogRetry& retry, Payload&) {
-  Holding* mine = holding(retry.shard, retry.epoch);
-  if (mine && mine->primary) mine->primary->on_log_retry(from, retry);
+  Holding* mine = holding(retry.shard);
+  if (mine == nullptr) return;
+  mine->for_each_log([&](ReplicationLog& log) {
+    if (log.listens_to(from, retry.epoch)) log.on_retry(retry.attempt);
+  });
 }
 
 void Lane::handle(NodeId from, const wire::Probe&, Payload& payload) { trials_.on_probe(from, payload.bytes()); }
@@ -163,18 +121,11 @@ void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) { trials_.on
 template <class Request>
 Primary* Lane::primary_for(NodeId from, const Request& request) {
   if (!context_.owns(request.shard)) return nullptr;
-  Holding* mine = holding(request.shard, request.epoch);
+  Holding* mine = holding(request.shard);
+  const bool leads = mine && mine->primary() && mine->placement().epoch == request.epoch;
   // An origin that knows of a failure is served only once this lane, too, has cut the failed node off.
-  if (mine && mine->primary && request.failures <= context_.view->failures()) return mine->primary.get();
+  if (leads && request.failures <= context_.view->failures()) return mine->primary();
   context_.send(from, retry_of(request));
-  return nullptr;
-}
-
-Lane::Holding* Lane::mirror_for(NodeId from, const wire::LogPosition& at) {
-  if (!context_.owns(at.shard)) return nullptr;
-  Holding* mine = holding(at.shard, at.epoch);
-  if (mine && mine->mirror && from == mine->placement.primary) return mine;
-  context_.send(from, retry_of(at));
   return nullptr;
 }
 
@@ -189,8 +140,7 @@ void Lane::on_reset(NodeId node) {
   trials_.on_reset(node);
   for (auto& [shard, stream] : streams_) stream.on_reset(node);
   sealed_gets_.on_reset(node);
-  for (auto& [shard, holding] : holdings_)
-    if (holding.primary) holding.primary->log().on_reset(node);
+  for_each_log([node](ReplicationLog& log) { log.on_reset(node); });
 }
 
 // ---- Polling ----
@@ -202,15 +152,12 @@ bool Lane::poll(Instant now) {
   clear_exited_ranks();
   worked |= drain_loopback();
   for (auto& [shard, holding] : holdings_) {
-    if (holding.primary) worked |= holding.primary->poll();
-    if (holding.mirror) holding.mirror->acknowledge();
-    if (holding.mirror && holding.replica) holding.replica->drop_finished_shadows();
-    if (holding.replica && !holding.primary) offer_sealed_segments(context_, shard, *holding.replica);
-    if (holding.replica && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica->bytes());
+    worked |= holding.poll();
+    if (holding.replica() && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica()->bytes());
   }
   worked |= drain_loopback();
   worked |= context_.heap.sweep();
-  if (next_round_ == kNever && (awaits_peers() || trials_.any_open() || !retired_.empty()))
+  if (next_round_ == kNever && (awaits_peers() || trials_.any_open() || !old_copies_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;
   return worked || has_work();
 }
@@ -231,11 +178,11 @@ void Lane::submit(Op& op) {
   const auto work = context_.accept(op);
   if (!work || sealed_gets_.submit(*work)) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
-  if (Holding* mine = holding(work->shard); mine && mine->primary) {
+  if (Holding* mine = holding(work->shard); mine && mine->primary()) {
     if (work->action.verb == Verb::get)
-      mine->primary->drain_local_log();
+      mine->primary()->drain_local_log();
     else
-      mine->primary->close_local_log();
+      mine->primary()->close_local_log();
   }
   stream(work->shard).submit(*work);
 }
@@ -260,12 +207,8 @@ void Lane::clear_exited_ranks() {
     if (exits_[local_rank] == Exit::none && context_.memory.local_rank(local_rank).exited) {
       exits_[local_rank] = Exit::delivering;
       drain_inbox();
-      for (auto& replica : retired_) replica->evict(local_rank);
-      for (auto& [shard, holding] : holdings_) {
-        if (holding.primary && holding.replica->gate().held_by(holder_in(local_rank)) != 0) holding.primary->bar_gate();
-        if (holding.replica) holding.replica->evict(local_rank);
-        if (holding.primary) holding.primary->poll();
-      }
+      old_copies_.evict(local_rank);
+      for (auto& [shard, holding] : holdings_) holding.evict(local_rank);
     }
     if (exits_[local_rank] == Exit::delivering)
       for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(local_rank);
@@ -282,16 +225,14 @@ void Lane::on_timers(Instant now) {
     context_.alarm = kNever;
     for (auto& [shard, stream] : streams_) stream.on_alarm(now);
     sealed_gets_.on_alarm(now);
-    for (auto& [shard, holding] : holdings_)
-      if (holding.primary) holding.primary->log().on_alarm(now);
+    for_each_log([now](ReplicationLog& log) { log.on_alarm(now); });
   }
   if (now < next_round_) return;
   next_round_ = kNever;
-  std::erase_if(retired_, [](const auto& replica) { return !replica->is_occupied(); });
+  old_copies_.tidy(now);
   std::set<NodeId> silent;
   for (auto& [shard, stream] : streams_) silent.insert(stream.take_silent_node());
-  for (auto& [shard, holding] : holdings_)
-    if (holding.primary) silent.insert(holding.primary->log().take_silent_node());
+  for_each_log([&](ReplicationLog& log) { silent.insert(log.take_silent_node()); });
   for (NodeId node : silent)
     if (node != kNoNode && node != context_.self) context_.send(node, wire::Probe{});
   trials_.on_round(std::bind_front(&Lane::survey, this));
@@ -304,28 +245,27 @@ std::map<NodeId, Backlog> Lane::survey(const std::function<std::uint64_t(NodeId)
     if (node != kNoNode && node != context_.self) sender.add_backlog(before(node), backlogs[node]);
   };
   for (const auto& [shard, stream] : streams_) add(stream);
-  for (const auto& [shard, holding] : holdings_)
-    if (holding.primary) add(holding.primary->log());
+  for_each_log(add);
   return backlogs;
 }
 
 bool Lane::awaits_peers() const {
-  return context_.has_unfinished() || std::ranges::any_of(holdings_, [](const auto& entry) {
-           return entry.second.primary && entry.second.primary->log().weight() > 0;
-         });
+  bool awaits = context_.has_unfinished();
+  for_each_log([&](const ReplicationLog& log) { awaits |= log.weight() > 0; });
+  return awaits;
 }
 
 bool Lane::has_work() const {
   if (context_.inbox.ops.has_ops() || !context_.loopback.empty()) return true;
   return context_.memory.header().exits != exits_seen_ || std::ranges::any_of(holdings_, [](const auto& entry) {
-           return entry.second.primary && entry.second.primary->has_local_writes();
+           return entry.second.primary() && entry.second.primary()->has_local_writes();
          });
 }
 
 Instant Lane::next_poll() const {
   Instant next = std::min(context_.alarm, next_round_);
   for (const auto& [shard, holding] : holdings_)
-    if (holding.primary) next = std::min(next, holding.primary->next_poll());
+    if (holding.primary()) next = std::min(next, holding.primary()->next_poll());
   return next;
 }
 

@@ -5,10 +5,9 @@
 #include <map>
 #include <unordered_map>
 
+#include "core/lane/holding.h"
 #include "core/lane/sealed_gets.h"
 #include "core/lane/trials.h"
-#include "core/replication/mirror.h"
-#include "core/replication/primary.h"
 
 namespace ferry {
 
@@ -17,7 +16,6 @@ namespace ferry {
 class Lane {
  public:
   Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t index, const LaneLimits& limits = {});
-  ~Lane();
 
   void on_view(std::shared_ptr<const View> view);
   // Messages may hold anything. Those of an agent that is not the live one of its node must not be delivered.
@@ -30,17 +28,9 @@ class Lane {
   bool has_work() const;
   Instant next_poll() const;
 
-  const Replica* copy_of(ShardId shard) const;  // Null unless this node holds a whole one.
+  const Replica* copy_of(ShardId shard) const;  // As Holding::replica.
 
  private:
-  // This node's part in one shard.
-  struct Holding {
-    Placement placement;
-    std::unique_ptr<Replica> replica;  // Whole, though it may lack writes that are not durable.
-    std::unique_ptr<Primary> primary;
-    std::unique_ptr<Mirror> mirror;
-  };
-
   // One for each kind of message that concerns a lane. The message is valid, and its sender is live.
   void handle(NodeId from, const wire::Write& write, Payload& payload);
   void handle(NodeId from, const wire::Get& get, Payload& payload);
@@ -56,16 +46,11 @@ class Lane {
   template <class Body>
   void handle(NodeId, const Body&, Payload&) {}  // The others are the conductor's.
 
-  // These two return null if this node does not have that role, and then have told the sender to try again.
+  // Null if this node does not have that role, and then it has told the sender to try again.
   template <class Request>
   Primary* primary_for(NodeId from, const Request& request);
-  Holding* mirror_for(NodeId from, const wire::LogPosition& at);
-  Holding* holding(ShardId shard, std::uint32_t epoch);
   Stream* find_stream(ShardId shard);
 
-  void take_part(ShardId shard, const Placement& placement, bool first_view);
-  std::unique_ptr<Replica> take_in(std::unique_ptr<Replica> replica);
-  void retire(std::unique_ptr<Replica> replica);
   Stream& stream(ShardId shard);
   Holding* holding(ShardId shard);
   void submit(Op& op);
@@ -74,6 +59,8 @@ class Lane {
   bool drain_loopback();
   void clear_exited_ranks();
   void on_timers(Instant now);
+  template <class Visit>
+  void for_each_log(Visit visit) const;
   bool awaits_peers() const;
   std::map<NodeId, Backlog> survey(const std::function<std::uint64_t(NodeId)>& before) const;
 
@@ -81,13 +68,13 @@ class Lane {
   Trials trials_{context_};
   SealedGets sealed_gets_{context_, [this](const Work& get) { stream(get.shard).submit(get); }};
   std::unordered_map<ShardId, Stream> streams_;
+  OldCopies old_copies_{context_};
   std::map<ShardId, Holding> holdings_;
-  std::vector<std::unique_ptr<Replica>> retired_;  // Until the last local rank has left them.
 
   enum class Exit : std::uint8_t { none, delivering, cleared };
   std::vector<Exit> exits_;  // By local rank.
   std::uint32_t exits_seen_ = 0, exits_cleared_ = 0;
-  Instant next_round_ = kNever;  // Of probing silent peers and freeing retired copies.
+  Instant next_round_ = kNever;  // Of probing silent peers and freeing old copies.
 };
 
 }  // namespace ferry

@@ -207,7 +207,7 @@ void Stream::resend() {
 void Stream::on_view() {
   const Placement old = std::exchange(placement_, context_.view->placement(shard_));
   if (placement_.state == PlacementState::lost) return give_up();
-  if (placement_.epoch == old.epoch && placement_.state == old.state) return;
+  if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return;
   ++attempt_;
   backoff_.reset();
   resend();

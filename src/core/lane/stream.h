@@ -46,7 +46,7 @@ class Stream {
   // The node that has left this stream waiting since the last call, if any.
   NodeId take_silent_node();
   // The node that must answer what has been sent, if any; and those requests that were first sent before a round.
-  NodeId awaited_node() const { return placement_.state == PlacementState::serving ? placement_.primary : kNoNode; }
+  NodeId awaited_node() const { return placement_.serves() ? placement_.primary : kNoNode; }
   void add_backlog(std::uint64_t before, Backlog& backlog) const;
 
  private:
@@ -93,7 +93,7 @@ class Stream {
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_returning() const { return acked_ < put_off_until_; }
   bool is_retrying() const { return !writes_.empty() && writes_.back().was_blocked; }
-  bool can_send() const { return placement_.state == PlacementState::serving && resume_at_ == kNever; }
+  bool can_send() const { return placement_.serves() && resume_at_ == kNever; }
   bool is_current(NodeId from, std::uint32_t epoch) const {
     return from == placement_.primary && epoch == placement_.epoch;
   }

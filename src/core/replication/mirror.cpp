@@ -4,36 +4,42 @@
 
 namespace ferry {
 
-Mirror::Mirror(LaneContext& context, ShardId shard, const Placement& placement, Replica* whole)
+Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch,
+               Role role, Replica& replica)
     : context_(context),
+      old_copies_(old_copies),
       shard_(shard),
-      placement_(placement),
-      incomplete_(whole ? nullptr : std::make_unique<Replica>(context.memory, context.heap, shard)),
-      replica_(whole ? whole : incomplete_.get()) {}
+      sender_(sender),
+      epoch_(epoch),
+      role_(role),
+      replica_(replica) {}
 
-std::unique_ptr<Replica> Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
-  if (!admit(std::visit([](const auto& body) { return body.at; }, entry))) return nullptr;
-  if (!std::visit([&](const auto& body) { return apply(body, payload); }, entry)) {
-    const auto* begin = std::get_if<wire::LogBegin>(&entry);
-    decline(begin ? begin->copy_bytes : 0);
-    return nullptr;
-  }
+Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
+  const wire::LogPosition at = position_of(entry);
+  if (!admit(at)) return Step::none;
+  if (!std::visit([&](const auto& body) { return apply(body, payload); }, entry)) return fail(at);
   ++applied_;
-  if (!std::holds_alternative<wire::LogEnd>(entry) || !incomplete_) return nullptr;
-  incomplete_->end_claim();
-  propose(EventKind::repaired);
-  return std::move(incomplete_);
+  if (std::holds_alternative<wire::LogJoin>(entry)) return Step::joined;
+  return std::holds_alternative<wire::LogEnd>(entry) ? Step::whole : Step::none;
 }
 
-void Mirror::on_invalid_entry(const wire::LogPosition& at) {
-  if (admit(at)) decline();
+Mirror::Step Mirror::on_invalid_entry(const wire::LogPosition& at) { return admit(at) ? fail(at) : Step::none; }
+
+// A merger may hold the only copy of some writes, so it waits for memory instead of giving up.
+Mirror::Step Mirror::fail(const wire::LogPosition& at) {
+  if (role_ == Role::merger) {
+    context_.send(sender_, retry_of(at));
+    return Step::none;
+  }
+  has_failed_ = true;
+  return Step::failed;
 }
 
 // Whether this is the next entry to apply. One that has been applied is acknowledged again, and a gap is reported.
 bool Mirror::admit(const wire::LogPosition& at) {
-  if (replica_ == nullptr) return false;
+  if (has_failed_) return false;
   if (at.index > applied_ + 1) {
-    context_.send(placement_.primary, retry_of(at));
+    context_.send(sender_, retry_of(at));
     return false;
   }
   owes_ack_ = true;
@@ -41,31 +47,66 @@ bool Mirror::admit(const wire::LogPosition& at) {
 }
 
 bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
-  if (!is_node(write.origin)) return false;
-  const bool differs = !is_refusal(write.result.status) && is_refusal(replica_->execute(write.action, payload).status);
+  // Bytes in gaps mean nothing before a write or after it, and are replaced by a later chunk.
+  if (!is_node(write.origin) || !replica_.back_gaps(write.action, payload)) return false;
+  if (role_ == Role::merger) return merge(write, payload);
+  const bool differs = !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload).status);
   if (!differs)
-    replica_->record(write.origin, write.sequence, write.acked, write.result);
-  else if (!refuse_allocation(write))
+    replica_.record(write.origin, write.sequence, write.acked, write.result);
+  else if (role_ != Role::mirror || !refuse_allocation(write))
     return false;
   std::erase_if(refusals_,
                 [&](const Refusal& old) { return old.origin == write.origin && old.sequence <= write.acked; });
   return true;
 }
 
-bool Mirror::apply(const wire::LogCutOff& mark, Bytes) {
-  replica_->set_cut_off(mark.failures);
+// The write is in the previous holder's copy. If the filter has it, the primary carried it out too, and so sent all its
+// bytes here. Otherwise it happens now: here for the bytes that this copy has, while the others will arrive with it in
+// them. Only the previous holder knows what came of it in those.
+bool Mirror::merge(const wire::LogWrite& write, Bytes payload) {
+  if (write.sequence != replica_.filter()[write.origin].applied + 1) return true;
+  const bool touches_gaps = replica_.touches_gaps(write.action, payload);
+  const Result here = replica_.execute(write.action, payload);
+  replica_.record(write.origin, write.sequence, write.acked, touches_gaps ? write.result : here);
   return true;
 }
 
-bool Mirror::apply(const wire::LogBegin& begin, Bytes) { return incomplete_ && incomplete_->claim(begin.copy_bytes); }
+bool Mirror::apply(const wire::LogCutOff& cut_off, Bytes) {
+  replica_.set_cut_off(cut_off.failures);
+  return true;
+}
+
+bool Mirror::apply(const wire::LogBegin& begin, Bytes table) {
+  if (applied_ != 0 || role_ == Role::merger || !replica_.segments().empty()) return false;
+  std::vector<wire::TableRow> rows;
+  for (std::size_t at = 0; at < table.size(); at += sizeof(wire::TableRow))
+    rows.push_back(load<wire::TableRow>(&table[at]));
+  if (!replica_.lay_out(rows, old_copies_.take_leftovers(shard_).get())) return false;
+  if (replica_.has_old_bytes()) matches_.push_back(begin.at.index);
+  has_begun_ = true;
+  return true;
+}
+
+bool Mirror::apply(const wire::LogDigest& digest, Bytes) {
+  if (replica_.keep_if_equal(digest.range, digest.digest)) matches_.push_back(digest.at.index);
+  return true;
+}
+
+// What the previous holder did not have, it never wrote. Nor did the primary, or this copy would have it.
+bool Mirror::apply(const wire::LogEnd&, Bytes) {
+  while (const auto gap = replica_.gaps().first())
+    if (role_ != Role::merger || !replica_.fill(*gap, {})) return false;
+  replica_.end_claim();
+  return has_begun_ || role_ == Role::merger;
+}
 
 bool Mirror::apply(const wire::LogImage& image, Bytes payload) {
-  return !is_refusal(replica_->execute(image.action, payload).status);
+  return !is_refusal(replica_.execute(image.action, payload).status);
 }
 
 bool Mirror::apply(const wire::LogFilter& filter, Bytes results) {
   if (!is_node(filter.origin)) return false;
-  Progress& progress = replica_->filter()[filter.origin];
+  Progress& progress = replica_.filter()[filter.origin];
   progress.applied = filter.applied;
   for (std::size_t at = 0; at < results.size(); at += sizeof(SavedResult))
     progress.results.push_back(load<SavedResult>(&results[at]));
@@ -76,29 +117,18 @@ bool Mirror::apply(const wire::LogFilter& filter, Bytes results) {
 // has been told its result yet, so the primary can still make its own copy agree with this one.
 bool Mirror::refuse_allocation(const wire::LogWrite& write) {
   if (write.action.verb != Verb::define && write.action.verb != Verb::reserve) return false;
-  if (write.action.verb == Verb::define) replica_->clear_slot_of(write.action.segment);  // As the primary did.
-  replica_->record(write.origin, write.sequence, write.acked, {0, FERRY_ERR_NO_MEMORY});
+  if (write.action.verb == Verb::define) replica_.clear_slot_of(write.action.segment);  // As the primary did.
+  replica_.record(write.origin, write.sequence, write.acked, {0, FERRY_ERR_NO_MEMORY});
   refusals_.push_back({write.origin, write.sequence, write.at.index});
   return true;
 }
 
 void Mirror::acknowledge() {
   if (!std::exchange(owes_ack_, false)) return;
-  std::vector<std::uint64_t> refused;
-  for (const Refusal& refusal : refusals_) refused.push_back(refusal.index);
-  context_.send(placement_.primary, wire::Logged{.shard = shard_, .epoch = placement_.epoch, .index = applied_},
-                Payload(std::as_bytes(std::span(refused))));
-}
-
-// Only a claim that was refused tells what would fit. After any other failure nothing is known to.
-void Mirror::decline(std::uint64_t claimed_bytes) {
-  replica_ = nullptr;
-  incomplete_.reset();
-  propose(EventKind::decline, claimed_bytes > 0 ? std::min(claimed_bytes, context_.heap.room().least() + 1) : 0);
-}
-
-void Mirror::propose(EventKind kind, std::uint64_t too_large) {
-  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch, .too_large = too_large});
+  std::vector<std::uint64_t> listed = std::exchange(matches_, {});
+  for (const Refusal& refusal : refusals_) listed.push_back(refusal.index);
+  context_.send(sender_, wire::Logged{.shard = shard_, .epoch = epoch_, .index = applied_},
+                Payload(std::as_bytes(std::span(listed))));
 }
 
 }  // namespace ferry

@@ -1,20 +1,28 @@
-// The mirror of one shard in one epoch. It applies the log in order and at once: it takes no lock and keeps no queue,
+// The receiving end of one log. It applies the entries in order and at once: it takes no lock and keeps no queue,
 // so two nodes that mirror each other can never wait for each other.
 #pragma once
 
-#include "core/lane/lane_context.h"
-#include "core/replication/replica.h"
+#include "core/replication/old_copies.h"
 
 namespace ferry {
 
 class Mirror {
  public:
-  // With a `whole` copy it follows on from that. With null it builds a new one from a repair.
-  Mirror(LaneContext& context, ShardId shard, const Placement& placement, Replica* whole);
+  enum class Role {
+    mirror,      // Of the shard, in one epoch. The replica is whole, or else empty and about to be filled.
+    third_copy,  // The replica is empty. Nobody waits for this log.
+    merger,      // The replica is partial, and the previous holder sends the rest.
+  };
+  // What an entry has brought about. After `failed`, nothing is applied or acknowledged any more.
+  enum class Step { none, joined, whole, failed };
 
-  // Returns the new copy, once, when its repair is complete. The caller must keep it while this mirror lives.
-  [[nodiscard]] std::unique_ptr<Replica> on_entry(const wire::LogEntry& entry, Bytes payload);
-  void on_invalid_entry(const wire::LogPosition& at);
+  // `epoch` may name a transfer.
+  Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch, Role role,
+         Replica& replica);
+
+  bool listens_to(NodeId from, std::uint32_t epoch) const { return from == sender_ && epoch == epoch_; }
+  [[nodiscard]] Step on_entry(const wire::LogEntry& entry, Bytes payload);
+  [[nodiscard]] Step on_invalid_entry(const wire::LogPosition& at);
   // Once for a batch of entries.
   void acknowledge();
 
@@ -25,26 +33,32 @@ class Mirror {
   };
 
   bool admit(const wire::LogPosition& at);
-  // These fail, having changed nothing, if this node cannot do what the primary did.
+  Step fail(const wire::LogPosition& at);
+  // These fail if this node cannot do what the sender did. The copy then stands as it did before the entry.
   bool apply(const wire::LogWrite& write, Bytes payload);
-  bool apply(const wire::LogCutOff& mark, Bytes payload);
-  bool apply(const wire::LogBegin& begin, Bytes payload);
+  bool apply(const wire::LogCutOff& cut_off, Bytes);
+  bool apply(const wire::LogBegin& begin, Bytes table);
   bool apply(const wire::LogImage& image, Bytes payload);
   bool apply(const wire::LogFilter& filter, Bytes results);
-  bool apply(const wire::LogEnd&, Bytes) { return true; }
+  bool apply(const wire::LogJoin&, Bytes) { return has_begun_; }
+  bool apply(const wire::LogChunk& chunk, Bytes bytes) { return replica_.fill(chunk.range, bytes); }
+  bool apply(const wire::LogDigest& digest, Bytes);
+  bool apply(const wire::LogEnd&, Bytes);
+  bool merge(const wire::LogWrite& write, Bytes payload);
   bool refuse_allocation(const wire::LogWrite& write);
   bool is_node(NodeId node) const { return raw(node) < context_.view->layout().nodes(); }
-  void decline(std::uint64_t claimed_bytes = 0);
-  void propose(EventKind kind, std::uint64_t too_large = 0);
 
   LaneContext& context_;
+  OldCopies& old_copies_;
   const ShardId shard_;
-  const Placement placement_;
-  std::unique_ptr<Replica> incomplete_;
-  Replica* replica_;  // Null after declining.
+  const NodeId sender_;
+  const std::uint32_t epoch_;
+  const Role role_;
+  Replica& replica_;
   std::uint64_t applied_ = 0;
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.
-  bool owes_ack_ = false;
+  std::vector<std::uint64_t> matches_;  // These are listed once. If that is lost, the bytes are sent after all.
+  bool has_begun_ = false, has_failed_ = false, owes_ack_ = false;
 };
 
 }  // namespace ferry

@@ -3,31 +3,24 @@
 #include "base/plant.h"
 
 namespace ferry {
-namespace {
 
-bool is_listed(std::uint64_t index, Bytes list) {
-  for (; list.size() >= sizeof index; list = list.subspan(sizeof index))
-    if (load<std::uint64_t>(list.data()) == index) return true;
-  return false;
-}
-
-}  // namespace
-
-Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own)
+Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Tail& tail,
+                 Stream& own)
     : context_(context),
       shard_(shard),
       placement_(placement),
       replica_(replica),
       gate_(replica.gate()),
+      tail_(tail),
       own_(own),
-      log_(context, shard, placement),
+      log_(context, shard, placement.epoch, placement.mirror),
       failures_seen_(context.view->failures()) {}
 
 // ---- The life of an epoch ----
 
 bool Primary::poll() {
   if (state_ == State::starting) start();
-  if (state_ == State::filling && repair_) repair_->advance();
+  if (state_ == State::waiting && repair_) repair_->advance();
   if (state_ == State::serving && must_hand_over()) stop_and_propose(EventKind::hand_over);
   if (state_ != State::serving) return false;
 
@@ -46,6 +39,9 @@ bool Primary::poll() {
     gate_.wanted = 0;
   }
   send_confirmations();
+  follow_invitation();
+  if (repair_) repair_->advance();
+  if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
   retry_drain_at_ = kNever;
   if (should_move()) {
@@ -58,34 +54,40 @@ bool Primary::poll() {
 }
 
 void Primary::start() {
-  state_ = State::filling;
-  if (placement_.state == PlacementState::repairing && is_logged())
-    repair_.emplace(replica_, log_, context_.limits, context_.memory.entry(owner_of(shard_)).repair);
+  state_ = State::waiting;
+  if (placement_.is_being_repaired() && is_logged()) {
+    const bool has_partner = placement_.previous != kNoNode && !placement_.frozen;
+    repair_.emplace(context_, shard_, replica_, log_,
+                    has_partner ? Repair::To::partner_of_previous : Repair::To::new_copy, tail_);
+  }
   on_view();
 }
 
 void Primary::on_view() {
-  if (state_ == State::filling && context_.view->placement(shard_).state == PlacementState::serving) serve();
+  placement_ = context_.view->placement(shard_);
+  if (placement_.state == PlacementState::serving) repair_.reset();
+  if (state_ == State::waiting && placement_.serves()) serve();
+  if (must_withhold()) gate_.opening = 0;
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
     gate_.cut_off = log_.durable() >= cut_off_index_;
   }
 }
 
-// Until the mirror has the mark, either copy could still turn out to be the one that counts.
+// Until the mirror has the mark, either copy could still turn out to be the one that counts. The mark also tells the
+// mirror that it need withhold nothing if it takes over.
 void Primary::mark_cut_off() {
-  if (std::exchange(failures_marked_, failures_seen_) == failures_seen_) return;
+  if (must_withhold() || std::exchange(failures_marked_, failures_seen_) == failures_seen_) return;
   if (is_logged())
     log_.append(wire::LogCutOff{.failures = failures_marked_});
   else
     replica_.set_cut_off(failures_marked_);
 }
 
-// Both copies are equal now, which makes everything in them durable.
+// Everything in this copy is durable now: it is with the mirror, or else with the previous holder.
 void Primary::serve() {
   state_ = State::serving;
-  repair_.reset();
-  log_.advance(log_.end(), [](ReplicationLog::Entry&) {});
+  tail_.clear();
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
   gate_.mirror = placement_.mirror;
@@ -95,7 +97,10 @@ void Primary::serve() {
 }
 
 void Primary::stop() {
-  state_ = State::stopped;
+  if (std::exchange(state_, State::stopped) != State::stopped)
+    for (const ReplicationLog::Entry& entry : log_.entries())
+      if (const auto* write = std::get_if<wire::LogWrite>(&entry.message))
+        tail_.push_back({*write, Payload(entry.payload.bytes()).keep()});
   gate_.opening = 0;
   gate_.wanted = 0;
   retry_lock_at_ = retry_drain_at_ = kNever;
@@ -103,24 +108,49 @@ void Primary::stop() {
 }
 
 // Stopping comes first, so that the successor need not wait out our lease.
-void Primary::stop_and_propose(EventKind kind) {
+void Primary::stop_and_propose(EventKind kind, std::uint32_t transfer) {
   stop();
-  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch});
+  context_.outbox.propose(
+      {.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch, .status = std::int32_t(transfer)});
 }
 
-// A damaged copy gives way to the one that is not.
+// A damaged copy gives way to the one that is not, as soon as that is whole.
 bool Primary::must_hand_over() const {
   if (!is_logged()) replica_.accept_damage();
-  return replica_.is_damaged();
+  return replica_.is_damaged() && placement_.state == PlacementState::serving;
 }
 
-// A shard goes home as soon as its home holds a whole copy.
+// Once a rank has been reported, nothing more from it may appear. But a merge would bring back any write of it that
+// only the previous holder has. So if there may be one, nobody is shown its absence while a merge can happen.
+bool Primary::must_withhold() const {
+  const bool may_merge = placement_.state == PlacementState::filling && placement_.previous != kNoNode;
+  const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
+  return replica_.is_damaged() || (may_merge && may_reappear);
+}
+
+// ---- Moving ----
+
+void Primary::follow_invitation() {
+  if (third_copy_ && third_copy_->name != placement_.transfer()) third_copy_.reset();
+  if (placement_.invited == kNoNode || last_transfer_ == placement_.transfer()) return;
+  last_transfer_ = placement_.transfer();
+  bar_gate();
+  third_copy_.emplace(context_, shard_, last_transfer_, placement_.invited, replica_, Repair::To::new_copy);
+}
+
+void Primary::abandon_third_copy() {
+  if (!third_copy_) return;
+  context_.outbox.propose(
+      {.kind = EventKind::decline, .rank = owner_of(shard_), .epoch = third_copy_->name, .status = kOutOfTouch});
+  third_copy_.reset();
+}
+
 bool Primary::should_move() const {
-  const Placement now = context_.view->placement(shard_);
-  return now.invited != kNoNode || now.mirror == context_.view->layout().home(owner_of(shard_));
+  if (placement_.state != PlacementState::serving || !is_logged()) return false;
+  return has_third_copy() || context_.view->should_swap(owner_of(shard_));
 }
 
-// Makes the two copies equal. The move is optional, so requests are served for as long as a local rank has a
+// Makes all copies equal. The move is optional, so requests are served for as long as a local rank has a
 // write access open. The gate is closed first: once no writer has been seen, none can come.
 void Primary::drain() {
   gate_.opening = 0;
@@ -130,7 +160,11 @@ void Primary::drain() {
   }
   draining_ = true;
   bar_gate();
-  if (parked_.empty() && log_.durable() == log_.end()) stop_and_propose(EventKind::drained);
+  if (!parked_.empty() || log_.weight() > 0) return;
+  if (!has_third_copy())
+    stop_and_propose(EventKind::drained);
+  else if (third_copy_->log.weight() == 0 || planted(Bug::move_without_draining))
+    stop_and_propose(EventKind::drained, third_copy_->name);
 }
 
 // ---- The ranks of this node ----
@@ -158,9 +192,9 @@ void Primary::open_to_ranks() {
   const std::uint64_t opening = gate_.opening.load(std::memory_order_relaxed);
   const bool closed = opening == 0 || (opening & Gate::kBarred) != 0;
   if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
-  if (barred_ || log_.durable() < uncounted_index_) return;
+  if (barred_ || log_.durable() < uncounted_index_ || must_withhold()) return;
   if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
-  if (ranks_log_writes()) gate_.log.open();
+  if (ranks_log_writes() && !repair_ && !third_copy_) gate_.log.open();
   if (closed) gate_.opening = context_.heap.next_opening();
 }
 
@@ -180,8 +214,7 @@ void Primary::take_local_writes(Place newest) {
 void Primary::on_request(Request request) {
   const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
   const bool adds_weight = std::holds_alternative<wire::Write>(request.message) || !parked_.empty() || !held_.empty();
-  // A copy that was damaged during a repair differs from its mirror, and is about to give way to it.
-  if (state_ != State::serving || draining_ || replica_.is_damaged() || (full && adds_weight)) return refuse(request);
+  if (state_ != State::serving || draining_ || must_withhold() || (full && adds_weight)) return refuse(request);
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
@@ -243,6 +276,7 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
     return true;
   }
 
+  if (repair_ && !repair_->clear_way_for(write.action, payload.bytes())) return false;
   const StripeSet stripes = stripes_to_lock(write.action, payload.bytes());
   if (!lock(stripes)) return false;
   gate_.begin_write(stripes, Holder::lane);
@@ -311,28 +345,36 @@ bool Primary::is_durable(StripeSet stripes) const {
 
 void Primary::commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes) {
   replica_.record(origin, write.sequence, write.acked, result);
-  if (state_ == State::stopped) return;  // Its stream sends it to whoever serves next.
-  if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
-  if (!is_logged()) return;
   const wire::LogWrite entry{
       .origin = origin, .sequence = write.sequence, .acked = write.acked, .result = result, .action = write.action};
+  if (state_ == State::stopped) {
+    // Its stream sends it to whoever serves next.
+    if (is_logged()) tail_.push_back({entry, Payload(payload.bytes()).keep()});
+    return;
+  }
+  if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
+  if (!is_logged()) return;
+  // Nobody waits for a third copy, so it keeps bytes of its own, and is given up if it falls far behind.
+  if (third_copy_ && third_copy_->log.weight() >= context_.limits.third_copy_backlog) abandon_third_copy();
+  if (third_copy_) third_copy_->log.append(entry, Payload(payload.bytes()));
   log_.append(entry, std::move(payload), stripes);
 }
 
-void Primary::on_log_retry(NodeId from, const wire::LogRetry& retry) {
-  if (listens_to(from)) log_.on_retry(retry.attempt);
-}
-
-void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes refused) {
-  if (!listens_to(from)) return;
-  log_.advance(logged.index, [&](const ReplicationLog::Entry& entry) {
-    if (state_ != State::serving) return;
-    if (const auto* mark = std::get_if<wire::LogCutOff>(&entry.message)) return replica_.set_cut_off(mark->failures);
-    // Serving began with an empty log, and otherwise only `commit` has appended since.
-    const auto& write = std::get<wire::LogWrite>(entry.message);
-    if (is_listed(write.at.index, refused)) replica_.undo_allocation(write);
-    if (write.at.index > uncounted_index_) gate_.settle(entry.stripes);
-    confirm(write.origin, write.sequence);
+void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
+  if (state_ == State::stopped) return;
+  if (third_copy_ && third_copy_->log.listens_to(from, logged.epoch)) return third_copy_->on_logged(logged, listed);
+  if (!log_.listens_to(from, logged.epoch)) return;
+  log_.advance(logged.index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {
+    if (repair_) repair_->on_logged(entry.message, is_listed);
+    if (const auto* mark = std::get_if<wire::LogCutOff>(&entry.message)) replica_.set_cut_off(mark->failures);
+    const auto* write = std::get_if<wire::LogWrite>(&entry.message);
+    if (write == nullptr) return;
+    if (is_listed) {
+      replica_.undo_allocation(*write);
+      abandon_third_copy();  // It has carried the allocation out.
+    }
+    if (write->at.index > uncounted_index_) gate_.settle(entry.stripes);
+    confirm(write->origin, write->sequence);
   });
   if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;
   for (; !held_.empty() && held_.front().index <= log_.durable(); held_.pop_front()) {

@@ -1,6 +1,9 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   starting ─► filling the mirror ─► serving ─► stopped (drained, damaged or deposed)
+//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (drained, damaged or deposed)
+//
+// While it serves, it may be filling its mirror, or making a third copy (core/replication/repair.h). Local ranks then
+// write through the lane, like remote ones.
 //
 // It never waits. A request that meets a locked stripe is parked, with all that follow it to this shard. If the holder
 // stalls, the primary bars the gate and serves on without locks. The holder's write is then either logged, and complete
@@ -23,16 +26,21 @@ class Primary {
     Payload payload;
   };
 
-  // `own` is this node's stream to the shard, which numbers what local ranks write directly.
-  Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Stream& own);
+  // `own` is this node's stream to the shard, which numbers what local ranks write directly. `tail` is that of the
+  // replica: the primary empties it when it begins to serve, and adds to it when it stops.
+  Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Tail& tail, Stream& own);
   Primary(const Primary&) = delete;
   ~Primary() { stop(); }
 
   void on_view();  // The epoch is unchanged.
   void on_request(Request request);
-  void on_logged(NodeId from, const wire::Logged& logged, Bytes refused);
-  void on_log_retry(NodeId from, const wire::LogRetry& retry);
-  ReplicationLog& log() { return log_; }
+  void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
+  template <class Visit>
+  void for_each_log(Visit visit) {
+    if (state_ == State::stopped) return;
+    visit(log_);
+    if (third_copy_) visit(third_copy_->log);
+  }
 
   // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
   void close_local_log() { take_local_writes(gate_.log.close()); }
@@ -46,7 +54,7 @@ class Primary {
   Instant next_poll() const { return std::min(retry_lock_at_, retry_drain_at_); }
 
  private:
-  enum class State { starting, filling, serving, stopped };
+  enum class State { starting, waiting, serving, stopped };
   struct HeldReply {
     std::uint64_t index;  // Goes out once the log is durable this far.
     NodeId to;
@@ -59,14 +67,18 @@ class Primary {
   void stop();
   void mark_cut_off();
   bool must_hand_over() const;
+  bool must_withhold() const;
+  void follow_invitation();
+  void abandon_third_copy();
+  bool has_third_copy() const { return third_copy_ && third_copy_->repair.is_complete(); }
   bool should_move() const;
   void drain();
-  void stop_and_propose(EventKind kind);
+  void stop_and_propose(EventKind kind, std::uint32_t transfer = 0);
   void unbar_gate();
   void open_to_ranks();
   void take_local_writes(Place newest);
 
-  // These return false if a stripe is locked, and otherwise have dealt with the request.
+  // These return false if a stripe is locked or the repair must catch up, and otherwise have dealt with the request.
   bool try_request(Request& request);
   bool try_write(NodeId from, const wire::Write& write, Payload& payload);
   bool try_get(NodeId from, const wire::Get& get, Bytes runs);
@@ -80,20 +92,22 @@ class Primary {
   void confirm(NodeId origin, std::uint64_t sequence);
   void send_confirmations();
   void refuse(const Request& request);
-  bool listens_to(NodeId from) const { return from == placement_.mirror && state_ != State::stopped; }
   bool is_logged() const { return placement_.mirror != kNoNode; }
   bool ranks_log_writes() const { return is_logged() || gate_.unprotected; }
 
   LaneContext& context_;
   const ShardId shard_;
-  const Placement placement_;  // Its state may be out of date.
+  Placement placement_;
   Replica& replica_;
   Gate& gate_;
+  Tail& tail_;
   Stream& own_;
   State state_ = State::starting;
 
   ReplicationLog log_;
-  std::optional<Repair> repair_;
+  std::optional<Repair> repair_;  // Through log_, until the mirror is whole.
+  std::optional<Transfer> third_copy_;
+  std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.

@@ -57,9 +57,15 @@ Result Replica::execute(const Action& action, Bytes payload) {
 }
 
 ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes) {
-  std::uint64_t end = start + bytes;
+  const std::uint64_t end = start + bytes;
   if (!heap_.reserve(memory_.place_of(find(segment, end) + start), bytes, claimed_)) return FERRY_ERR_NO_MEMORY;
-  // Ranges that touch the new one become part of it.
+  note_backed({segment, start, end});
+  return FERRY_OK;
+}
+
+// Ranges that touch the new one become part of it.
+void Replica::note_backed(const ByteRange& range) {
+  auto [segment, start, end] = range;
   Ranges& ranges = backed_.at(segment);
   for (auto after = ranges.upper_bound(end); after != ranges.begin() && std::prev(after)->second >= start;) {
     const auto touching = std::prev(after);
@@ -68,14 +74,18 @@ ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint6
     ranges.erase(touching);
   }
   if (start < end) ranges[start] = end;
-  return FERRY_OK;
 }
 
 ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
   if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
-  Extent& extent = gate_.extents[slot_of(segment)];
   const Place place = heap_.allocate(bytes, claimed_);
   if (place == Place{}) return FERRY_ERR_NO_MEMORY;
+  install(segment, bytes, place);
+  return FERRY_OK;
+}
+
+void Replica::install(SegmentId segment, std::uint64_t bytes, Place place) {
+  Extent& extent = gate_.extents[slot_of(segment)];
   drop(extent.segment);  // Left behind if whoever was to drop it failed first.
   segments_[segment] = bytes;
   backed_[segment] = {};
@@ -83,7 +93,6 @@ ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
   extent.place = place;
   extent.bytes = bytes;
   extent.segment = segment;
-  return FERRY_OK;
 }
 
 void Replica::drop(SegmentId segment) {
@@ -91,6 +100,7 @@ void Replica::drop(SegmentId segment) {
   if (!entry) return;
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
   backed_.erase(segment);
+  gaps_.remove(segment);
   bytes_ -= round_up(entry.mapped(), kPageBytes);
   Extent& extent = gate_.extents[slot_of(segment)];
   extent.segment = SegmentId{};

@@ -5,6 +5,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/replication/byte_set.h"
+#include "core/replication/leftovers.h"
 #include "core/replication/receipts.h"
 #include "core/replication/shadow.h"
 #include "memory/node/heap.h"
@@ -37,10 +39,6 @@ class Replica {
   const Ranges& backed(SegmentId segment) const { return backed_.at(segment); }
   std::uint64_t bytes() const { return bytes_; }  // The room that the segments take.
 
-  // Sets room aside for segments that are about to be defined, until the claim is ended.
-  [[nodiscard]] bool claim(std::uint64_t bytes) { return heap_.claim(bytes, claimed_); }
-  void end_claim() { heap_.give_back(claimed_); }
-
   // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
   std::byte* find(SegmentId segment, std::uint64_t reach) const;
   bool can_read(const Action& get, Bytes runs) const {
@@ -58,6 +56,24 @@ class Replica {
   // Of the nodes among this many failures, the copy has exactly those writes that the shard keeps for good.
   std::uint32_t cut_off() const { return cut_off_; }
   void set_cut_off(std::uint32_t failures) { cut_off_ = failures; }
+
+  // ---- A copy that is being made ----
+
+  std::vector<wire::TableRow> table() const;
+  // Gives an empty replica those segments, with all their bytes as gaps. It takes what it can from the leftovers, if
+  // any, and claims room for all the rest, until the claim is ended. After a failure it is of no use.
+  [[nodiscard]] bool lay_out(std::span<const wire::TableRow> table, Leftovers* leftovers);
+  void end_claim() { heap_.give_back(claimed_); }
+  // The bytes whose true value has yet to arrive. They may hold anything, and may have no memory behind them.
+  const ByteSet& gaps() const { return gaps_; }
+  bool has_old_bytes() const { return has_old_bytes_; }  // In its gaps, from leftovers.
+  bool touches_gaps(const Action& write, Bytes payload) const;
+  [[nodiscard]] bool back_gaps(const Action& write, Bytes payload);  // So that the write can be executed.
+  // These two close the gaps within the range, and leave all else alone. No bytes stand for zeros.
+  [[nodiscard]] bool fill(const ByteRange& range, Bytes bytes);
+  [[nodiscard]] bool keep_if_equal(const ByteRange& range, const Digest& digest);
+  // For a copy that has been given up, and that no rank is inside.
+  std::unique_ptr<Leftovers> dismantle();
 
   // ---- Local ranks ----
 
@@ -107,6 +123,11 @@ class Replica {
   ferry_status define(SegmentId segment, std::uint64_t bytes);
   ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void drop(SegmentId segment);
+  void install(SegmentId segment, std::uint64_t bytes, Place place);
+  void note_backed(const ByteRange& range);
+  bool is_backed(const ByteRange& range) const;
+  bool adopt(SegmentId segment, std::uint64_t size, Leftovers& leftovers);
+  bool back_gaps(const ByteRange& range);
 
   NodeMemory memory_;
   Heap& heap_;
@@ -115,6 +136,8 @@ class Replica {
   std::map<SegmentId, Ranges> backed_;
   std::uint64_t bytes_ = 0;
   Room claimed_;
+  ByteSet gaps_;
+  bool has_old_bytes_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_;

@@ -1,7 +1,9 @@
-// The primary's end of the log of one shard in one epoch. Entries are kept until the mirror has applied them.
+// The sending end of the log of one shard in one epoch, or in one transfer. Entries are kept until the receiver, which
+// is called the mirror here, has applied them.
 #pragma once
 
 #include <deque>
+#include <set>
 #include <utility>
 
 #include "base/backoff.h"
@@ -19,12 +21,14 @@ class ReplicationLog {
     Loan loan;                // After the payload, so that it ends first.
   };
 
-  ReplicationLog(LaneContext& context, ShardId shard, const Placement& placement)
-      : context_(context), shard_(shard), epoch_(placement.epoch), mirror_(placement.mirror) {}
+  ReplicationLog(LaneContext& context, ShardId shard, std::uint32_t epoch, NodeId mirror)
+      : context_(context), shard_(shard), epoch_(epoch), mirror_(mirror) {}
 
   std::uint64_t end() const { return durable_ + entries_.size(); }  // The index of the last entry.
   std::uint64_t durable() const { return durable_; }
   std::size_t weight() const { return weight_; }
+  const std::deque<Entry>& entries() const { return entries_; }  // Those that are not durable.
+  bool listens_to(NodeId from, std::uint32_t epoch) const { return from == mirror_ && epoch == epoch_; }
 
   // Gives the entry its position, and sends it.
   template <wire::IsLogEntry Body>
@@ -41,15 +45,18 @@ class ReplicationLog {
     entries_.push_back(std::move(entry));
   }
 
-  // Calls settle(Entry&) for each entry up to `index`, in order, and forgets it.
+  // Calls settle(Entry&, bool is_listed) for each entry up to `index`, in order, and forgets it. `list` is the payload
+  // of the acknowledgement.
   template <class Settle>
-  void advance(std::uint64_t index, Settle settle) {
+  void advance(std::uint64_t index, Bytes list, Settle settle) {
+    std::set<std::uint64_t> listed;
+    for (std::size_t at = 0; at < list.size(); at += sizeof index) listed.insert(load<std::uint64_t>(&list[at]));
     heard_ = true;
     for (; durable_ < index && !entries_.empty(); ++durable_, entries_.pop_front()) {
       weight_ -= weight_of(entries_.front().payload.bytes().size());
       lag_.on_durable(durable_ + 1, entries_.front().payload.bytes().size());
       entries_.front().loan.repay();
-      settle(entries_.front());
+      settle(entries_.front(), listed.contains(durable_ + 1));
       backoff_.reset();
     }
   }

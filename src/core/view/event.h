@@ -21,10 +21,12 @@ enum class EventKind : std::uint32_t {
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
   hand_over,    // The author, its primary, has stopped serving and gives way to the mirror, which copies it back.
-  invite,       // The author, its primary, wants `subject` in place of the mirror. The shard goes on serving.
-  drained,      // The author, its primary, has stopped serving, and both copies are equal. The shard moves homeward.
+  invite,       // The author, its primary, wants a third copy on `subject`. The shard goes on serving.
+  drained,      // The author, its primary, has stopped serving, and the mirror's copy equals its own. So does the
+                // third one, if `status` names its transfer. The best two of them become the holders.
   repaired,     // The author, its mirror, now holds a whole copy.
   decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.
+                // With a transfer as its epoch: the invited node or the primary gives up the third copy.
   offer,        // The author has more room than when it last declined.
   // Appended by launchers.
   agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
@@ -32,6 +34,17 @@ enum class EventKind : std::uint32_t {
   abort,         // The job must end everywhere with `status`, because of `rank` or else of `subject`.
   // Appended by agents that have no launcher.
   deserted,  // Every rank of the author has exited, though it may still be delivering their writes.
+  // Appended by agents.
+  joined,    // The author, its mirror, has the shard's table of segments and its filter, and can follow the log.
+  merged,    // The author's copy alone has every durable write, so it becomes the previous holder.
+  vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
+  reoccupy,  // That reason no longer holds.
+};
+
+// Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others.
+enum class Vacancy : std::int32_t {
+  drained = 1,  // Its operator wants it so.
+  slow = 2,     // It holds up the others.
 };
 
 // What all agents must agree on. The first join of node 0 decides, or the first of all if node 0 fails before it.
@@ -54,8 +67,8 @@ struct Event {
   NodeId subject = kNoNode;
   Rank rank{};
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
-  std::uint32_t epoch = 0;            // The shard's epoch, or for a join the node's earlier joins.
-  std::int32_t status = 0;            // For abort; or one of the marks above.
+  std::uint32_t epoch = 0;  // The shard's epoch or transfer, or for a join the node's earlier joins.
+  std::int32_t status = 0;  // As each kind says; or one of the marks above.
   std::uint64_t too_large = 0;        // For decline and offer: as NodeInfo::too_large.
   // For join.
   Endpoint endpoint;

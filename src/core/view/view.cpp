@@ -4,46 +4,12 @@
 #include <utility>
 
 namespace ferry {
-namespace {
-
-// Without a mirror there is nothing to wait for, and no reason to keep an older copy.
-void begin_epoch(Placement& shard, NodeId primary, NodeId mirror, NodeId previous) {
-  const bool alone = mirror == kNoNode;
-  shard = {shard.epoch + 1, alone ? PlacementState::serving : PlacementState::repairing, primary, mirror,
-           alone ? kNoNode : previous};
-}
-
-// For two copies that are known to be equal, so that nothing needs to be copied.
-void serve_at_once(Placement& shard, NodeId primary, NodeId mirror) {
-  shard = {shard.epoch + 1, PlacementState::serving, primary, mirror};
-}
-
-void lose_mirror(Placement& shard, NodeId previous) {
-  if (shard.optional) return serve_at_once(shard, shard.primary, shard.previous);
-  shard = {shard.epoch + 1, PlacementState::repairing, shard.primary, kNoNode, previous};
-}
-
-// Returns whether the shard's service was interrupted.
-bool lose_holder(Placement& shard, NodeId node) {
-  if (shard.invited == node) shard.invited = kNoNode;
-  if (shard.previous == node) {
-    shard.previous = kNoNode;
-    shard.optional = false;
-  }
-  const bool was_primary = shard.led_by(node), was_mirror = shard.mirror == node;
-  if (was_primary) shard = {shard.epoch + 1, PlacementState::orphaned, node, kNoNode, shard.successor()};
-  if (was_mirror) lose_mirror(shard, shard.previous);
-  if (shard.state == PlacementState::orphaned && shard.previous == kNoNode)
-    shard = {shard.epoch + 1, PlacementState::lost};
-  return was_primary || was_mirror;
-}
-
-}  // namespace
 
 View::View(std::span<const std::uint32_t> node_of)
     : layout_(std::make_shared<Layout>(node_of)),
       nodes_(layout_->nodes()),
       placements_(layout_->ranks()),
+      buddies_(layout_->ranks(), kNoNode),
       failed_at_(layout_->ranks()),
       absent_(layout_->nodes()) {}
 
@@ -84,8 +50,15 @@ bool View::apply(const Event& event) {
     case EventKind::invite:
     case EventKind::drained:
     case EventKind::repaired:
+    case EventKind::joined:
+    case EventKind::merged:
     case EventKind::decline:
-      effective = authorised && names_rank && started() && move_shard(event);
+      if (!authorised || !names_rank || !started()) return false;
+      effective = (event.epoch & Placement::kTransferBit) != 0 ? end_transfer(event) : move_shard(event);
+      break;
+    case EventKind::vacate:
+    case EventKind::reoccupy:
+      effective = authorised && set_vacancy(event);
       break;
     case EventKind::abort:
       return true;
@@ -140,7 +113,7 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   if (was == NodeState::absent)
     arrived();
   else if (started())
-    for (Placement& shard : placements_) failovers_ += lose_holder(shard, id);
+    for (Placement& shard : placements_) failovers_ += shard.lose_holder(id);
   return true;
 }
 
@@ -150,65 +123,110 @@ bool View::move_shard(const Event& event) {
   if (event.epoch != shard.epoch) return false;
   const bool serves_with_mirror =
       shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode;
-  // A choice that has failed meanwhile leaves the shard waiting for another, not unprotected.
-  const auto begin_with_choice = [&](NodeId previous) {
+  const auto take_choice = [&] {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
-    if (mirror == kNoNode && event.status == kOutOfTouch && is_live(previous) && holds_only_copy(previous))
-      return void(shard = {shard.epoch + 1, PlacementState::repairing, author, kNoNode, previous});
-    begin_epoch(shard, author, mirror, previous);
-    if (mirror != kNoNode && (mirror == author || !is_live(mirror))) shard.mirror = kNoNode;
+    const bool comes_second = event.status == kOutOfTouch && is_live(shard.previous) && holds_only_copy(shard.previous);
+    if (mirror == kNoNode && !comes_second) {
+      shard = {.epoch = shard.epoch, .state = PlacementState::serving, .primary = author, .transfers = shard.transfers};
+    } else if (mirror != author && is_live(mirror)) {
+      shard.set_mirror(mirror);
+    }
+    // Otherwise the choice has failed meanwhile, which leaves the shard waiting for another, and not unprotected.
   };
   switch (event.kind) {
     case EventKind::promote:
-      if (shard.successor() != author) return false;
+      if (!shard.may_take_over(author)) return false;
       failovers_ += shard.state != PlacementState::orphaned;
-      begin_with_choice(shard.state == PlacementState::orphaned ? kNoNode : shard.primary);
+      shard.promote_successor();
+      take_choice();
       return true;
     case EventKind::remirror:
       if (!shard.led_by(author)) return false;
       failovers_ += shard.mirror != kNoNode && mirror != layout_->home(event.rank);
-      if (shard.optional)
-        serve_at_once(shard, author, shard.previous);
-      else
-        begin_with_choice(shard.successor());
+      shard.lose_mirror();
+      take_choice();
       return true;
     case EventKind::hand_over:
       if (!serves_with_mirror) return false;
-      begin_epoch(shard, shard.mirror, author, author);
+      shard.promote_successor();
+      shard.set_mirror(author);
       return true;
     case EventKind::invite:
-      if (!serves_with_mirror || !is_live(mirror) || mirror == author || mirror == shard.mirror) return false;
-      return std::exchange(shard.invited, mirror) != mirror;
+      if (!serves_with_mirror || shard.invited != kNoNode) return false;
+      if (!is_live(mirror) || mirror == author || mirror == shard.mirror) return false;
+      shard.invited = mirror;
+      ++shard.transfers;
+      return true;
     case EventKind::drained:
       if (!serves_with_mirror) return false;
-      move_homeward(event.rank);
+      choose_holders(event.rank, std::uint32_t(event.status) == shard.transfer() ? shard.invited : kNoNode);
+      return true;
+    case EventKind::joined:
+      if (shard.mirror != author || shard.state != PlacementState::repairing || shard.frozen) return false;
+      shard.state = PlacementState::filling;
       return true;
     case EventKind::repaired:
-      if (shard.mirror != author || shard.state != PlacementState::repairing) return false;
+      if (shard.mirror != author || !shard.is_being_repaired()) return false;
       shard.state = PlacementState::serving;
-      shard.previous = kNoNode;
-      shard.optional = false;
+      shard.previous = shard.partial = kNoNode;
+      shard.frozen = false;
       return true;
-    default:
+    case EventKind::decline:
       if (shard.mirror != author) return false;
       if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
-      lose_mirror(shard, shard.successor());
+      shard.lose_mirror();
       return true;
+    default:
+      return false;
   }
 }
 
-// The primary has stopped with both copies equal, so every outcome must start an epoch, and none gives up a copy.
-void View::move_homeward(Rank rank) {
-  Placement& shard = placements_[raw(rank)];
-  if (shard.mirror == layout_->home(rank)) {
-    serve_at_once(shard, shard.mirror, shard.primary);
-  } else if (shard.invited == kNoNode) {
-    serve_at_once(shard, shard.primary, shard.mirror);  // The invited node has failed.
-  } else {
-    begin_epoch(shard, shard.primary, shard.invited, shard.mirror);
-    shard.optional = true;
+bool View::end_transfer(const Event& event) {
+  Placement& shard = placements_[raw(event.rank)];
+  const NodeId author = event.author;
+  if (event.epoch != shard.transfer()) return false;
+  if (shard.partial != kNoNode) {
+    if (event.kind != EventKind::merged || (author != shard.partial && author != shard.previous)) return false;
+    shard.previous = author;
+    shard.partial = kNoNode;
+    return true;
   }
+  if (event.kind != EventKind::decline || (author != shard.invited && author != shard.primary)) return false;
+  if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
+  shard.invited = kNoNode;
+  return true;
+}
+
+bool View::set_vacancy(const Event& event) {
+  if (raw(event.subject) >= nodes_.size()) return false;
+  std::uint32_t& reasons = nodes_[raw(event.subject)].vacancies;
+  const std::uint32_t wanted = event.kind == EventKind::vacate ? reasons | event.status : reasons & ~event.status;
+  return std::exchange(reasons, wanted) != wanted;
+}
+
+// Higher is better. A shard is best at home, where its rank reaches it through shared memory.
+int View::fitness_to_lead(Rank rank, NodeId id) const {
+  if (is_vacating(id)) return 0;
+  return id == layout_->home(rank) ? 2 : 1;
+}
+
+bool View::should_swap(Rank rank) const {
+  const Placement& shard = placements_[raw(rank)];
+  return shard.state == PlacementState::serving && shard.mirror != kNoNode &&
+         fitness_to_lead(rank, shard.mirror) > fitness_to_lead(rank, shard.primary);
+}
+
+// The primary has stopped, so every outcome must start an epoch. Its copy equals the mirror's, and the one on `third`
+// if that is a node. So any two of them will do.
+void View::choose_holders(Rank rank, NodeId third) {
+  Placement& shard = placements_[raw(rank)];
+  std::vector<NodeId> holders{shard.primary, shard.mirror};
+  if (third != kNoNode) holders.insert(holders.begin() + 1, third);  // Of equals, the earlier is chosen.
+  const NodeId primary = std::ranges::max(holders, {}, [&](NodeId id) { return fitness_to_lead(rank, id); });
+  std::erase(holders, primary);
+  const auto fitness_to_mirror = [&](NodeId id) { return std::pair(are_apart(id, primary), !is_vacating(id)); };
+  shard.serve_on(primary, std::ranges::max(holders, {}, fitness_to_mirror));
 }
 
 // Once nobody is absent, every shard is placed. All are empty, so their mirrors are whole at once.
@@ -232,6 +250,7 @@ void View::arrived() {
     const NodeId primary = original(home) ? home : choose_mirror(Rank{i}, home, original);
     if (primary != kNoNode)
       placements_[i] = {1, PlacementState::serving, primary, choose_mirror(Rank{i}, primary, original)};
+    if (primary == home) buddies_[i] = placements_[i].mirror;
   }
 }
 
@@ -263,7 +282,7 @@ NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(N
   for (std::uint32_t step = 0; step <= count; ++step) {
     const NodeId candidate{(step == 0 ? first : first + leap + step) % count};
     if (candidate == primary || !is_live(candidate) || !usable(candidate)) continue;
-    if (node(candidate).machine != node(primary).machine) return candidate;
+    if (are_apart(candidate, primary)) return candidate;
     if (same_machine == kNoNode) same_machine = candidate;
   }
   return same_machine;

@@ -7,6 +7,7 @@
 
 #include "base/layout.h"
 #include "core/view/event.h"
+#include "core/view/placement.h"
 
 namespace ferry {
 
@@ -25,35 +26,7 @@ struct NodeInfo {
   std::uint64_t machine = 0;
   std::uint32_t kernel = 0, cores = 0;
   std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
-};
-
-enum class PlacementState : std::uint8_t {
-  serving,    // The mirror is whole, or there is deliberately none.
-  repairing,  // The primary is choosing or filling a mirror, and serves nothing meanwhile.
-  orphaned,   // The primary has failed, and `previous` is waiting out its lease.
-  lost,
-};
-
-// Invariant: every durable write is in the primary's copy (unless orphaned) and in the successor's.
-// Every change raises the epoch, except an invitation and the change from repairing to serving.
-struct Placement {
-  std::uint32_t epoch = 0;
-  PlacementState state = PlacementState::lost;
-  NodeId primary = kNoNode, mirror = kNoNode;
-  NodeId previous = kNoNode;  // Keeps its whole copy until the repair ends.
-  NodeId invited = kNoNode;   // While serving: it is to become the mirror, once the primary has drained its log.
-  // While repairing: the copy of `previous` equals the primary's. If the repair fails, those two serve as before.
-  bool optional = false;
-
-  // The one node that may take over.
-  NodeId successor() const { return state == PlacementState::serving ? mirror : previous; }
-  // The nodes whose copies each have every durable write. Either may be kNoNode.
-  NodeId leader() const { return led_by(primary) ? primary : kNoNode; }
-  NodeId standby() const { return state == PlacementState::serving || previous != mirror ? successor() : kNoNode; }
-  bool led_by(NodeId node) const {
-    return primary == node && (state == PlacementState::serving || state == PlacementState::repairing);
-  }
-  bool operator==(const Placement&) const = default;
+  std::uint32_t vacancies = 0;  // The set of reasons why it should neither serve nor mirror, each a Vacancy.
 };
 
 class View {
@@ -72,7 +45,13 @@ class View {
   const NodeInfo& node(NodeId id) const { return nodes_[raw(id)]; }
   bool is_live(NodeId id) const { return raw(id) < nodes_.size() && node(id).state == NodeState::live; }
   bool is_live(NodeId id, Incarnation incarnation) const { return is_live(id) && node(id).incarnation == incarnation; }
+  // Roles leave such a node, as far as that costs no protection. Its ranks and their unmirrored memory stay.
+  bool is_vacating(NodeId id) const { return node(id).vacancies != 0; }
+  bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   Placement placement(ShardId shard) const;
+  NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.
+  // Whether the rank's shard is serving, and its mirror would be the better primary.
+  bool should_swap(Rank rank) const;
   bool holds_only_copy(NodeId id) const;  // Of some mirrored shard, even one that it is copying to a new mirror.
   bool serves_alone(NodeId id) const;     // It holds one, and has gone on without a mirror.
 
@@ -88,12 +67,16 @@ class View {
   bool join(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool move_shard(const Event& event);
-  void move_homeward(Rank rank);
+  bool end_transfer(const Event& event);
+  bool set_vacancy(const Event& event);
+  void choose_holders(Rank rank, NodeId third);
+  int fitness_to_lead(Rank rank, NodeId id) const;
   void arrived();
 
   std::shared_ptr<const Layout> layout_;
   std::vector<NodeInfo> nodes_;
   std::vector<Placement> placements_;  // Of each rank's mirrored shard.
+  std::vector<NodeId> buddies_;
   std::vector<std::uint32_t> failed_at_;
   JobRules rules_;
   bool has_rules_ = false;

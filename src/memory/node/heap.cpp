@@ -36,7 +36,7 @@ Place Heap::allocate(std::uint64_t bytes, Room& claimed) {
   claimed.allowance -= prepaid;
   allowance_ += prepaid;
   if (bytes > allowance_.get()) return {};
-  allowance_.set(allowance_.get() - bytes);
+  use_allowance(bytes);
   lock.unlock();
   const Place place = take(bytes);
   lock.lock();
@@ -72,7 +72,11 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& claimed) {
   promised_ -= prepaid;
   const std::uint64_t unchecked = unchecked_.fetch_add(bytes) + bytes;
   if (unchecked >= kCheckEvery) {
-    if (spare_memory() < kCheckEvery) return false;
+    if (spare_memory() < kCheckEvery) {
+      const std::lock_guard lock(mutex_);
+      if (shelf_.empty()) return false;
+      clear_shelf();
+    }
     unchecked_ = 0;
   }
   return reserve_pages(memory_.at(place), bytes);
@@ -84,11 +88,50 @@ void Heap::release(Place place, std::uint64_t bytes) {
   allowance_ += round_up(bytes, kPageBytes);
 }
 
+std::uint64_t Heap::shelve(Place place, std::uint64_t bytes) {
+  bytes = round_up(bytes, kPageBytes);
+  const std::lock_guard lock(mutex_);
+  allowance_ += bytes;
+  shelved_ += bytes;
+  shelf_[++tickets_] = {raw(place), bytes};
+  if (memory_.shape().cramped_by != 0) clear_shelf();  // Addresses are short too.
+  return tickets_;
+}
+
+bool Heap::unshelve(std::uint64_t ticket) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = shelf_.extract(ticket);
+  if (!entry) return false;
+  shelved_ -= entry.mapped().bytes;
+  use_allowance(entry.mapped().bytes);
+  return true;
+}
+
+void Heap::discard(std::uint64_t ticket) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = shelf_.extract(ticket);
+  if (!entry) return;
+  shelved_ -= entry.mapped().bytes;
+  add_garbage(entry.mapped());
+}
+
+void Heap::use_allowance(std::uint64_t bytes) {
+  allowance_.set(allowance_.get() - bytes);
+  if (allowance_.get() < shelved_) clear_shelf();
+}
+
+void Heap::clear_shelf() {
+  for (const auto& [ticket, block] : shelf_) add_garbage(block);
+  shelf_.clear();
+  shelved_ = 0;
+}
+
 bool Heap::claim(std::uint64_t bytes, Room& claimed) {
   const std::uint64_t spare = spare_memory();
   const std::lock_guard lock(mutex_);
-  if (bytes > allowance_.get() || bytes > unpromised(spare, promised_)) return false;
-  allowance_.set(allowance_.get() - bytes);
+  if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
+  if (bytes > unpromised(spare, promised_)) clear_shelf();
+  use_allowance(bytes);
   promised_ += bytes;
   claimed.allowance += bytes;
   claimed.spare += bytes;
@@ -103,7 +146,7 @@ void Heap::give_back(Room& claimed) {
   claimed = {};
 }
 
-Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory(), promised_)}; }
+Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory() + shelved_, promised_)}; }
 
 Place Heap::allocate_metadata(std::uint64_t bytes) {
   const Place place = take(round_up(bytes, kPageBytes));
@@ -116,8 +159,12 @@ Place Heap::allocate_metadata(std::uint64_t bytes) {
 
 void Heap::release_metadata(Place place, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  garbage_[raw(place)] = round_up(bytes, kPageBytes);
-  unswept_.insert(raw(place));
+  add_garbage({raw(place), round_up(bytes, kPageBytes)});
+}
+
+void Heap::add_garbage(const Block& block) {
+  garbage_[block.start] = block.bytes;
+  unswept_.insert(block.start);
   has_garbage_ = true;
 }
 

@@ -30,6 +30,11 @@ class Heap {
   [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& claimed);
   void release(Place place, std::uint64_t bytes);
 
+  // As release, except that the bytes stay until their room is needed. Until then `unshelve` can take them back.
+  [[nodiscard]] std::uint64_t shelve(Place place, std::uint64_t bytes);  // Returns a ticket.
+  [[nodiscard]] bool unshelve(std::uint64_t ticket);
+  void discard(std::uint64_t ticket);
+
   // Sets room aside, all or none, so that two copies which do not both fit cannot each get a half and fail.
   [[nodiscard]] bool claim(std::uint64_t bytes, Room& claimed);
   void give_back(Room& claimed);
@@ -54,6 +59,11 @@ class Heap {
 
   Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
 
+  // These three need the mutex.
+  void use_allowance(std::uint64_t bytes);
+  void clear_shelf();
+  void add_garbage(const Block& block);
+
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
   std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all claims.
@@ -63,6 +73,9 @@ class Heap {
   Counter& allowance_;
   std::map<std::uint64_t, std::uint64_t> garbage_;  // The size of each block, by its start.
   std::set<std::uint64_t> unswept_;                 // The starts of those blocks, and of the parts being swept.
+  std::map<std::uint64_t, Block> shelf_;            // By ticket.
+  std::atomic<std::uint64_t> shelved_ = 0;          // Its bytes. Invariant: the allowance covers them.
+  std::uint64_t tickets_ = 0;
   std::vector<Gate*> spare_gates_;
 };
 

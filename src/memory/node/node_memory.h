@@ -74,11 +74,16 @@ struct RankEntry {
   RepairProgress repair;
 };
 
+// What `ferry drain` asks for. It is the only thing that anybody outside the job writes.
+enum class OperatorOrder : std::uint8_t { none, drain, undo_drain };
+
 struct NodeEntry {
   std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
   std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;  // A NodeState, for observers.
+  std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.
+  std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
   std::atomic<bool> blocked;        // For observers: it answers pings, but no data moves between it and this node.
   // A bit for each lane (core/lane/trials.h). The conductor and the lane both set the first, and only the lane clears
   // it. The lane sets the second, and the conductor clears it.

@@ -1,0 +1,98 @@
+#include "inspect/drain.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/observer.h"
+#include "inspect/diagnosis.h"
+#include "inspect/words.h"
+
+namespace ferry::cli {
+namespace {
+
+using inspect::Snapshot;
+
+constexpr Duration kPatience = 30s;  // Without any sign of progress.
+
+struct Options {
+  Observer observer;
+  std::uint32_t node = 0;
+  bool undo = false, force = false, no_wait = false;
+};
+
+std::uint32_t healthy_node(const Snapshot& job) {
+  for (const auto& [id, report] : job.nodes)
+    if (health_of(job, id) == inspect::Health::up) return id;
+  throw std::runtime_error("no agent that can be seen from here is running");
+}
+
+bool is_drained(const Snapshot& job, std::uint32_t node) {
+  const auto found = job.view.vacating.find(node);
+  return found != job.view.vacating.end() && (found->second.reasons & raw(Vacancy::drained)) != 0;
+}
+
+// Changes for as long as the job moves anything.
+std::uint64_t progress_of(const Snapshot& job) {
+  std::uint64_t sum = 0;
+  for (const auto& [id, vacating] : job.view.vacating) sum += vacating.roles;
+  for (const auto& [id, node] : job.nodes)
+    for (const auto& [rank, repair] : node.repairs) sum += repair.sent_bytes;
+  return sum;
+}
+
+// Returns false if the job stands still before that.
+bool await(Observer& observer, const std::function<bool(const Snapshot&)>& is_done) {
+  std::uint64_t progress = 0;
+  for (Instant until = Clock::now() + kPatience; Clock::now() < until;) {
+    const std::optional<Snapshot> job = observer.look();
+    if (!job) throw std::runtime_error("the job has ended");
+    if (is_done(*job)) return true;
+    if (std::exchange(progress, progress_of(*job)) != progress) until = Clock::now() + kPatience;
+    std::this_thread::sleep_for(observer.is_through_etcd() ? 1s : 100ms);
+  }
+  return false;
+}
+
+int drain(Options& options) {
+  const std::uint32_t node = options.node;
+  const Snapshot job = options.observer.look().value();
+  if (node >= job.view.nodes)
+    throw std::invalid_argument(fmt::format("the job has only {}", inspect::counted(job.view.nodes, "node")));
+  if (!options.undo && !options.force)
+    if (const std::string obstacle = obstacle_to_draining(job, node); !obstacle.empty())
+      throw std::runtime_error(fmt::format("node {} cannot be drained: {}", node, obstacle));
+
+  options.observer.order({node, options.undo, healthy_node(job)}, job);
+  if (!await(options.observer, [&](const Snapshot& now) { return is_drained(now, node) != options.undo; }))
+    throw std::runtime_error("the job has not taken the order yet; its view store may be down");
+  if (options.undo || options.no_wait) {
+    fmt::print("node {} {}\n", node, options.undo ? "may hold shards again" : "is being drained");
+    return 0;
+  }
+  const auto is_empty = [&](const Snapshot& now) {
+    if (!is_drained(now, node)) throw std::runtime_error("the drain has been undone");
+    return now.view.vacating.at(node).roles == 0;
+  };
+  if (!await(options.observer, is_empty))
+    throw std::runtime_error(
+        fmt::format("node {} still holds copies, which move as soon as they can; see `ferry status`", node));
+  fmt::print("node {} is drained: it neither serves nor mirrors any shard\n", node);
+  return 0;
+}
+
+}  // namespace
+
+Action define_drain(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  command.add_flag("--undo", options->undo, "Let the node hold shards again, and take its own back");
+  command.add_flag("--no-wait", options->no_wait, "Return once the job has taken the order");
+  command.add_flag("--force", options->force, "Move what can be moved, even if that may not be all");
+  options->observer.define(command);
+  command.get_option("job")->required()->description("The job's name");
+  command.add_option("node", options->node, "The node's number")->required()->type_name("NODE")->group("Positionals");
+  return [options] { return drain(*options); };
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,64 @@
+#include "core/conductor/moves.h"
+
+#include <utility>
+
+namespace ferry {
+
+void Moves::consider(Rank rank, const Placement& shard, Instant now) {
+  if (view_.should_swap(rank)) return;  // The lane sees to that.
+  const NodeId buddy = view_.buddy(rank);
+  NodeId node = kNoNode;
+  if (may_go_home(rank, now))
+    node = view_.layout().home(rank);
+  else if (view_.layout().home(rank) == self_ && shard.mirror != buddy && is_ready(buddy, rank, now) &&
+           protects_as_well(buddy, shard.mirror))
+    node = buddy;
+  else if (view_.is_vacating(shard.mirror))
+    node = choose_replacement(rank, shard.mirror, now);
+  if (node == kNoNode || is_room_needed(node)) return;
+
+  Attempt& attempt = attempts_[rank];
+  const bool is_repeat = attempt.epoch == shard.epoch;
+  if (is_repeat && now < attempt.again_at) return;
+  // A move that keeps failing, say because the node cannot keep up, is tried ever more rarely.
+  const Duration pause = is_repeat ? std::min(2 * attempt.pause, view_.rules().expel) : view_.rules().lease / 2;
+  attempt = {shard.epoch, pause, now + pause};
+  outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = shard.epoch});
+}
+
+void Moves::review(Rank rank, const Placement& shard, Instant now) {
+  const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
+                           view_.is_vacating(shard.mirror);
+  if (has_purpose && !view_.is_vacating(shard.invited) && !liveness_.is_silent(shard.invited, now)) return;
+  if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
+  outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.transfer(), .status = kOutOfTouch});
+}
+
+bool Moves::can_take(NodeId node, Rank rank, Instant now) const {
+  return !liveness_.is_silent(node, now) && memory_.entry(rank).copy_bytes < view_.node(node).too_large;
+}
+
+bool Moves::may_go_home(Rank rank, Instant now) const {
+  const NodeId home = view_.layout().home(rank);
+  return home != self_ && is_ready(home, rank, now);
+}
+
+// To take back a copy that it once had.
+bool Moves::is_ready(NodeId node, Rank rank, Instant now) const {
+  return view_.is_live(node) && !view_.is_vacating(node) && liveness_.is_steady(node, now) && can_take(node, rank, now);
+}
+
+NodeId Moves::choose_replacement(Rank rank, NodeId mirror, Instant now) const {
+  return view_.choose_mirror(rank, self_, [&](NodeId node) {
+    return protects_as_well(node, mirror) && !view_.is_vacating(node) && can_take(node, rank, now);
+  });
+}
+
+bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
+  return view_.are_apart(node, self_) || !view_.are_apart(mirror, self_);
+}
+
+// Moving is optional, and protection is not. So a node's room goes first to any shard that it could protect.
+bool Moves::is_room_needed(NodeId node) const { return sole_holders_.size() > sole_holders_.count(node); }
+
+}  // namespace ferry

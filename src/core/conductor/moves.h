@@ -1,0 +1,60 @@
+// Decides on the moves that nothing forces: a shard or its mirror goes back to where it began, or leaves a node that
+// is vacating.
+//
+// The primary invites a node and makes a third copy there, while the mirror follows the log as ever. So a move that
+// fails costs nothing. Only when all three copies are equal does the view choose the best two. A primary that should
+// leave first swaps roles with its mirror, which needs no copy, so a third copy never comes from a node that is leaving
+// unless both holders are.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/conductor/liveness.h"
+
+namespace ferry {
+
+class Moves {
+ public:
+  // `sole_holders` are the primaries of all shards that have no second copy.
+  Moves(const NodeMemory& memory, const View& view, const Liveness& liveness, const std::set<NodeId>& sole_holders,
+        Outbox& outbox)
+      : memory_(memory),
+        self_(memory.shape().node),
+        view_(view),
+        liveness_(liveness),
+        sole_holders_(sole_holders),
+        outbox_(outbox) {}
+
+  // Both are for a shard that this node serves with a whole mirror: the first without an invitation, the other with.
+  void consider(Rank rank, const Placement& shard, Instant now);
+  void review(Rank rank, const Placement& shard, Instant now);
+
+  bool can_take(NodeId node, Rank rank, Instant now) const;
+  bool may_go_home(Rank rank, Instant now) const;
+  // A node that is not vacating, and protects the shard as well as `mirror` does.
+  NodeId choose_replacement(Rank rank, NodeId mirror, Instant now) const;
+
+ private:
+  // What this node last proposed for a shard.
+  struct Attempt {
+    std::uint32_t epoch = 0;
+    Duration pause{};
+    Instant again_at;             // No other invitation follows in that epoch before then.
+    std::uint32_t withdrawn = 0;  // A transfer.
+  };
+
+  bool is_ready(NodeId node, Rank rank, Instant now) const;
+  bool protects_as_well(NodeId node, NodeId mirror) const;
+  bool is_room_needed(NodeId node) const;
+
+  NodeMemory memory_;
+  const NodeId self_;
+  const View& view_;
+  const Liveness& liveness_;
+  const std::set<NodeId>& sole_holders_;
+  Outbox& outbox_;
+  std::map<Rank, Attempt> attempts_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,180 @@
+#include "core/lane/holding.h"
+
+#include "base/check.h"
+#include "core/replication/sealed_copy.h"
+
+namespace ferry {
+namespace {
+
+bool relies_on(const Placement& placement, NodeId node) {
+  return placement.led_by(node) || placement.successor() == node || placement.partial == node;
+}
+
+}  // namespace
+
+// Ranks may outlive the lane, so the gate closes and the memory stays.
+Holding::~Holding() {
+  primary_.reset();
+  if (replica_) replica_->abandon();
+}
+
+bool Holding::involves(const Placement& placement, NodeId node) {
+  return relies_on(placement, node) || placement.mirror == node || placement.invited == node;
+}
+
+// ---- Views. Any number of them may have been skipped. ----
+
+void Holding::on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own) {
+  const NodeId self = context_.self;
+  const Placement old = std::exchange(placement_, placement);
+  const bool new_epoch = old.epoch != placement.epoch, new_transfer = old.transfer() != placement.transfer();
+  if (new_epoch) {
+    primary_.reset();
+    mirror_.reset();
+  }
+  if (new_transfer) {
+    merge_.reset();
+    transferee_.reset();
+  }
+  if (!mirror_ && (old.invited != self || new_transfer)) give_up(fresh_);
+  if (!relies_on(placement, self) && !mirror_ && !transferee_) give_up(replica_);
+  if (!placement.led_by(self) && placement.previous != self) tail_.clear();
+
+  if (relies_on(placement, self) && !replica_) {
+    // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
+    FERRY_CHECK(first_view && context_.view->node(self).original);
+    begin_fresh_copy();
+    install_fresh_copy();
+  }
+  if (new_epoch)
+    begin_epoch(own);
+  else if (primary_)
+    primary_->on_view();
+  if (new_transfer) begin_transfer();
+}
+
+void Holding::begin_epoch(const std::function<Stream&()>& own) {
+  if (placement_.led_by(context_.self))
+    primary_ = std::make_unique<Primary>(context_, shard_, placement_, *replica_, tail_, own());
+  if (placement_.mirror == context_.self) {
+    Replica& copy = placement_.state == PlacementState::serving ? *replica_ : begin_fresh_copy();
+    mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, copy);
+  }
+}
+
+void Holding::begin_transfer() {
+  const std::uint32_t name = placement_.transfer();
+  if (placement_.invited == context_.self)
+    transferee_ = follow(placement_.primary, name, Mirror::Role::third_copy, begin_fresh_copy());
+  if (placement_.partial == context_.self)
+    transferee_ = follow(placement_.previous, name, Mirror::Role::merger, *replica_);
+  if (placement_.partial != kNoNode && placement_.previous == context_.self)
+    merge_ = std::make_unique<Transfer>(context_, shard_, name, placement_.partial, *replica_, Repair::To::partial_copy,
+                                        tail_);
+}
+
+std::unique_ptr<Mirror> Holding::follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica) {
+  return std::make_unique<Mirror>(context_, old_copies_, shard_, sender, epoch, role, replica);
+}
+
+// ---- Copies ----
+
+Replica& Holding::begin_fresh_copy() {
+  fresh_ = std::make_unique<Replica>(context_.memory, context_.heap, shard_);
+  return *fresh_;
+}
+
+// A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.
+void Holding::install_fresh_copy() {
+  if (!fresh_) return;
+  for (std::uint32_t local_rank = 0; local_rank < context_.memory.shape().local_ranks; ++local_rank)
+    if (context_.memory.local_rank(local_rank).exited) fresh_->evict(local_rank);
+  fresh_->accept_damage();  // It found the gate closed, and stored nothing.
+  old_copies_.give_up(shard_, std::exchange(replica_, std::move(fresh_)), false);
+  tail_.clear();
+}
+
+void Holding::give_up(std::unique_ptr<Replica>& copy) {
+  if (!copy) return;
+  const View& view = *context_.view;
+  const NodeId self = context_.self;
+  const Rank rank = owner_of(shard_);
+  const bool belongs_here = (view.layout().home(rank) == self || view.buddy(rank) == self) && !view.is_vacating(self);
+  old_copies_.give_up(shard_, std::move(copy), belongs_here || involves(placement_, self));
+}
+
+// ---- Logs ----
+
+Mirror* Holding::follower_of(NodeId from, std::uint32_t epoch) const {
+  if (mirror_ && mirror_->listens_to(from, epoch)) return mirror_.get();
+  return transferee_ && transferee_->listens_to(from, epoch) ? transferee_.get() : nullptr;
+}
+
+bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) {
+  const std::uint32_t epoch = position_of(entry).epoch;
+  Mirror* follower = follower_of(from, epoch);
+  const auto* begin = std::get_if<wire::LogBegin>(&entry);
+  if (follower) on_step(follower->on_entry(entry, payload), epoch, begin ? begin->copy_bytes : 0);
+  return follower != nullptr;
+}
+
+bool Holding::on_invalid_entry(NodeId from, const wire::LogPosition& at) {
+  Mirror* follower = follower_of(from, at.epoch);
+  if (follower) on_step(follower->on_invalid_entry(at), at.epoch, 0);
+  return follower != nullptr;
+}
+
+void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t claimed_bytes) {
+  const bool as_mirror = epoch == placement_.epoch;
+  if (step == Mirror::Step::failed) {
+    fresh_.reset();
+    // Only a claim that was refused tells what would fit. After any other failure nothing is known to.
+    propose(EventKind::decline, epoch,
+            claimed_bytes > 0 ? std::min(claimed_bytes, context_.heap.room().least() + 1) : 0);
+  } else if (step == Mirror::Step::joined && as_mirror && !placement_.frozen) {
+    install_fresh_copy();
+    propose(EventKind::joined, epoch);
+  } else if (step == Mirror::Step::whole && as_mirror) {
+    // This node may also be one end of a merge. The new copy ends that, since it has every durable write.
+    const bool was_merging = merge_ || transferee_;
+    merge_.reset();
+    transferee_.reset();
+    install_fresh_copy();
+    propose(EventKind::repaired, epoch);
+    if (was_merging) propose(EventKind::merged, placement_.transfer());
+  } else if (step == Mirror::Step::whole && placement_.invited == context_.self) {
+    install_fresh_copy();
+  } else if (step == Mirror::Step::whole) {
+    propose(EventKind::merged, epoch);
+  }
+}
+
+void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
+  if (primary_) primary_->on_logged(from, logged, listed);
+  if (merge_ && merge_->log.listens_to(from, logged.epoch)) merge_->on_logged(logged, listed);
+}
+
+void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large) {
+  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .too_large = too_large});
+}
+
+// ---- Polling ----
+
+void Holding::evict(std::uint32_t local_rank) {
+  if (primary_ && replica_->gate().held_by(holder_in(local_rank)) != 0) primary_->bar_gate();
+  if (replica_) replica_->evict(local_rank);
+  if (primary_) primary_->poll();
+}
+
+bool Holding::poll() {
+  if (primary_) return primary_->poll();
+  if (mirror_) mirror_->acknowledge();
+  if (transferee_) transferee_->acknowledge();
+  if (merge_) merge_->repair.advance();
+  if (!replica_) return false;
+  replica_->drop_finished_shadows();
+  offer_sealed_segments(context_, shard_, *replica_);
+  return false;
+}
+
+}  // namespace ferry

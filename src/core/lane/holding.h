@@ -1,0 +1,65 @@
+// This node's part in one shard: its copy, and the roles that the view gives it.
+#pragma once
+
+#include "core/replication/mirror.h"
+#include "core/replication/primary.h"
+
+namespace ferry {
+
+class Holding {
+ public:
+  Holding(LaneContext& context, OldCopies& old_copies, ShardId shard)
+      : context_(context), old_copies_(old_copies), shard_(shard) {}
+  Holding(const Holding&) = delete;
+  ~Holding();
+
+  static bool involves(const Placement& placement, NodeId node);
+  // `own` gives this node's stream to the shard.
+  void on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own);
+
+  // These two return false if this node follows no such log.
+  [[nodiscard]] bool on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload);
+  [[nodiscard]] bool on_invalid_entry(NodeId from, const wire::LogPosition& at);
+  void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
+  void evict(std::uint32_t local_rank);
+  bool poll();  // As Primary::poll.
+
+  const Placement& placement() const { return placement_; }
+  Primary* primary() const { return primary_.get(); }
+  // It is whole if the view has this node as the primary or the successor, though it may lack writes that are not
+  // durable.
+  Replica* replica() const { return replica_.get(); }
+  // Those that this node sends.
+  template <class Visit>
+  void for_each_log(Visit visit) const {
+    if (primary_) primary_->for_each_log(visit);
+    if (merge_) visit(merge_->log);
+  }
+
+ private:
+  void begin_epoch(const std::function<Stream&()>& own);
+  void begin_transfer();
+  std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
+  Replica& begin_fresh_copy();
+  Mirror* follower_of(NodeId from, std::uint32_t epoch) const;
+  void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t claimed_bytes);
+  void install_fresh_copy();
+  void give_up(std::unique_ptr<Replica>& copy);
+  void propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large = 0);
+
+  LaneContext& context_;
+  OldCopies& old_copies_;
+  const ShardId shard_;
+  Placement placement_;
+
+  std::unique_ptr<Replica> replica_;  // The copy that the view relies on, or may come to rely on.
+  Tail tail_;                         // Of replica_.
+  std::unique_ptr<Replica> fresh_;    // One that is being made, and that nobody relies on yet.
+
+  std::unique_ptr<Primary> primary_;  // These two last for an epoch.
+  std::unique_ptr<Mirror> mirror_;
+  std::unique_ptr<Transfer> merge_;  // These two last for a transfer: as the previous holder, and as its receiver.
+  std::unique_ptr<Mirror> transferee_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,34 @@
+#include "core/replication/old_copies.h"
+
+namespace ferry {
+
+// Ranks may outlive the lane.
+OldCopies::~OldCopies() {
+  for (auto& replica : occupied_) replica->abandon();
+}
+
+void OldCopies::give_up(ShardId shard, std::unique_ptr<Replica> replica, bool may_return) {
+  if (!replica) return;
+  if (replica->is_occupied()) {
+    replica->shrink();
+    occupied_.push_back(std::move(replica));
+  } else if (may_return && context_.limits.keeps_leftovers && !replica->segments().empty()) {
+    left_over_[shard] = {replica->dismantle(), context_.outbox.now() + context_.view->rules().expel};
+  }
+}
+
+std::unique_ptr<Leftovers> OldCopies::take_leftovers(ShardId shard) {
+  auto entry = left_over_.extract(shard);
+  return entry ? std::move(entry.mapped().leftovers) : nullptr;
+}
+
+void OldCopies::evict(std::uint32_t local_rank) {
+  for (auto& replica : occupied_) replica->evict(local_rank);
+}
+
+void OldCopies::tidy(Instant now) {
+  std::erase_if(occupied_, [](const auto& replica) { return !replica->is_occupied(); });
+  std::erase_if(left_over_, [now](const auto& entry) { return now >= entry.second.until; });
+}
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#include "inspect/drain.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "inspect/diagnosis.h"
+#include "inspect/headroom.h"
+#include "inspect/processes.h"
+#include "inspect/words.h"
+#include "memory/node/node_memory.h"
+
+namespace ferry::inspect {
+
+std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
+  Ranks staying, unseen;
+  std::set<std::string> hosts, staying_hosts;
+  for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
+    const Health health = health_of(job, id);
+    if (health == Health::joining) return "the job has not started yet";
+    if (health == Health::unseen) unseen.insert(id);
+    if (health != Health::up) continue;
+    hosts.insert(job.nodes.at(id).host);
+    if (id == node || job.view.vacating.contains(id)) continue;
+    staying.insert(id);
+    staying_hosts.insert(job.nodes.at(id).host);
+  }
+  if (!unseen.empty()) return fmt::format("the room on {} cannot be seen from here", named("node", unseen));
+  if (staying.size() < 2) return "two other nodes are needed to hold the two copies of each shard";
+  if (hosts.size() > 1 && staying_hosts.size() < 2) return "both copies of each shard would be on one machine";
+  const std::uint64_t lacking = bytes_without_room(job, staying);
+  return lacking == 0 ? "" : fmt::format("the other nodes have no room for {} of it", volume_of(lacking));
+}
+
+void deliver(const DrainOrder& order, const Snapshot& seen_here) {
+  const auto report = seen_here.nodes.find(order.via);
+  if (report == seen_here.nodes.end() || order.node >= seen_here.view.nodes) return;
+  const Fd for_reading = open_memory_file(report->second.pid, "ferry");
+  const Fd file(open(fmt::format("/proc/self/fd/{}", for_reading.get()).c_str(), O_RDWR | O_CLOEXEC));
+  struct stat about;
+  if (!file || fstat(file.get(), &about) != 0) throw std::runtime_error("cannot reach the agent's memory");
+  Window window(file.get(), about.st_size, AddressRange::Access::write);
+  if (!window.keep(0, sizeof(NodeHeader))) throw std::runtime_error("cannot map the agent's memory");
+  NodeMemory::open(window).entry(NodeId{order.node}).order =
+      order.undo ? OperatorOrder::undo_drain : OperatorOrder::drain;
+}
+
+}  // namespace ferry::inspect

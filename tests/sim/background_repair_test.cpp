@@ -1,0 +1,147 @@
+// Repairs and moves that go on while the shard serves.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+constexpr NodeId n3{3};
+
+// The shard of r0 begins on n0 with its mirror on n1. A repair takes a round trip for every word.
+class Background : public Scenario {
+ protected:
+  void start_slowly() {
+    start({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+           .limits = {.repair_window = 1, .image_bytes = 8},
+           .latency = 1ms});
+  }
+  void await_filling() {
+    await([&] { return placement(r0).state == PlacementState::filling; });
+  }
+  // It goes on taking requests, but reaches nobody.
+  void mute(NodeId node, Duration duration) {
+    for (NodeId other{0}; raw(other) < job->nodes(); other = NodeId{raw(other) + 1})
+      if (other != node) job->cut(node, other, duration);
+  }
+  void complete_while_filling(Rank rank, Order::What what) {
+    complete(rank, what);
+    EXPECT_EQ(placement(r0).state, PlacementState::filling);
+  }
+  bool holds_nothing(NodeId node) {
+    return std::ranges::none_of(job->processes, [&](const Process& process) {
+      return placement(process.rank).primary == node || placement(process.rank).mirror == node;
+    });
+  }
+  std::uint64_t gaps_on(NodeId node) {
+    return job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false))->gaps().bytes();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Background, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(Background, AShardServesWhileItIsCopied) {
+  start_slowly();
+  job->crash(n0, true);
+  await_filling();
+  for (const Order::What what : {put, get, fetch_add}) complete_while_filling(r4, what);
+}
+
+TEST_P(Background, APauseAndThenACrashOfTheOtherHolderLoseNothing) {
+  start_slowly();
+  complete(r4, accumulate);
+  job->pause(seed() % 2 == 0 ? n0 : n1, 4 * kLease);
+  await_filling();
+  complete_while_filling(r4, put);
+  job->crash(placement(r0).primary, true);
+  await([&] { return placement(r0).partial != kNoNode; });
+  complete(r4, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// Only n0 has the write of r0 to the counter, while both it and n1 carry out that of r4 to the register.
+TEST_P(Background, TheTailOfADeposedPrimaryCountsOnce) {
+  start_slowly();
+  mute(n0, 4 * kLease);
+  issue(r0, fetch_add);
+  issue(r4, put);
+  await_filling();
+  await([&] { return is_idle(r4); });
+  job->crash(n1, true);
+  await([&] { return is_idle(r0); });
+  complete(r4, get);
+}
+
+TEST_P(Background, WhatTheSilentMirrorMissedGoesToTheNewOneFirst) {
+  start_slowly();
+  job->isolate(n1, 4 * kLease);
+  issue(r4, put);
+  await([&] { return is_idle(r4); });
+  EXPECT_GT(gaps_on(placement(r0).mirror), 0u);
+  job->crash(n0, true);
+  complete(r4, get);
+}
+
+TEST_P(Background, AReportedRanksWriteDoesNotComeBackWithTheOldCopy) {
+  start_slowly();
+  mute(n0, 5 * kLease);
+  issue(r4, put);
+  pass(kLease / 4);
+  job->crash(NodeId{4}, true);
+  job->give_all({.what = allreduce, .team = set_of(r3) | set_of(r4)});
+  issue(r3, get);
+  await_filling();
+  pass(kLease / 2);
+  job->crash(n1, true);
+  complete(r3, get);
+}
+
+TEST_P(Background, AnEarlierFailureHoldsUpNoLaterRepair) {
+  start_slowly();
+  job->kill(r3);
+  pass(kLease);
+  job->pause(n0, 4 * kLease);
+  await_filling();
+  complete_while_filling(r4, put);
+}
+
+TEST_P(Background, ThePartialCopyOutlastsItsMirrorsPause) {
+  start_slowly();
+  job->pause(n0, 6 * kLease);
+  await_filling();
+  complete_while_filling(r4, put);
+  job->pause(placement(r0).mirror, 3 * kLease);
+  await([&] { return placement(r0).frozen; });
+  job->crash(n1, true);
+  complete(r4, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Background, ADrainedNodeGivesUpEveryRoleAndTakesThemBack) {
+  start_slowly();
+  job->drain(n0, true);
+  await([&] { return placement(r0).invited != kNoNode; });
+  EXPECT_EQ(placement(r0).primary, n1);  // So the copy does not come from the node that is leaving.
+  complete(r4, accumulate);
+  EXPECT_NE(placement(r0).invited, kNoNode);
+  await([&] { return holds_nothing(n0); });
+  job->drain(n0, false);
+  await_return();
+  await([&] { return placement(r4).mirror == n0; });
+  EXPECT_EQ(job->view().failovers(), 0u);
+}
+
+TEST_P(Background, ANodeThatFallsSilentDuringAMoveHoldsUpNobody) {
+  start_slowly();
+  job->drain(n1, true);
+  await([&] { return placement(r0).invited != kNoNode; });
+  const NodeId invited = placement(r0).invited;
+  const Rank writer = invited == n3 ? r4 : r3;
+  job->pause(invited, 3 * kLease);
+  issue(writer, accumulate);
+  pass(kLease / 2);
+  EXPECT_TRUE(is_idle(writer));
+  EXPECT_EQ(placement(r0).mirror, n1);
+}
+
+}  // namespace
+}  // namespace ferry::sim
