@@ -9,8 +9,10 @@ using enum Order::What;
 class Room : public Scenario {
  protected:
   // The shard of r0 is at home on n0, and mirrored on n1.
-  void start_with_pages(std::vector<std::uint64_t> pages) {
+  // Without leftovers, a node that returns needs new memory for all that it takes back.
+  void start_with_pages(std::vector<std::uint64_t> pages, bool keeps_leftovers = true) {
     Config config{.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}};
+    config.limits.keeps_leftovers = keeps_leftovers;
     for (const std::uint64_t count : pages) config.memory.push_back(count * kPageBytes);
     start(config);
   }
@@ -33,7 +35,7 @@ TEST_P(Room, AFullJobIsProtectedSoonAfterAPause) {
 }
 
 TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
-  start_with_pages({2, 3, 3});
+  start_with_pages({2, 3, 3}, false);
   job->pause(n0, 3 * kLease);
   await_move();
   await([&] { return all_are_mirrored(); });
@@ -81,7 +83,7 @@ TEST_P(Room, APauseCostsNoRoomAfterwards) {
 }
 
 TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
-  start_with_pages({4, 4, 4});
+  start_with_pages({4, 4, 4}, false);
   segment.id = SegmentId{kSegmentSlots + 2};
   all(Order::alloc);
   job->pause(n0, 3 * kLease);
