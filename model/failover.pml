@@ -4,6 +4,8 @@
  * its conductor. Any node may be suspected at any time.
  * A failed node carries on with its old view until it is restarted, empty.
  *
+ * A repair is one step here, during which nothing is served. filling.pml shows that serving meanwhile keeps that picture.
+ *
  * Time is abstract: a holder gives a lease up at any moment, and a grantor's wait ends only after that. Reads are
  * checked on node 0, which starts as the primary, so only its leases are kept.
  *
@@ -18,7 +20,7 @@
 #define NOBODY 3
 
 mtype = { serving, repairing, orphaned, lost };
-typedef Placement { byte epoch; mtype phase; byte primary; byte mirror; byte previous; bool optional };
+typedef Placement { byte epoch; mtype phase; byte primary; byte mirror; byte previous; bool invited };
 
 Placement view[VIEWS + 1];
 byte top;                  /* The newest view. */
@@ -32,6 +34,7 @@ byte conductor[3], lane[3]; /* The view that each has acted on. */
 byte times[3];   /* How often the copy contains the write. */
 bool filter[3];  /* The copy knows that it does. */
 bool unsettled[3], stopped[3], filled[3];
+bool third_whole[3], third_behind[3]; /* What a primary knows of the copy on the node that it has invited. */
 bool confirmed;  /* Somebody has been told of the write, or has seen it. */
 
 bool lease[3];          /* Node 0 holds one from this node. */
@@ -64,12 +67,6 @@ byte must_have_seen[3]; /* What this node's grants demand of node 0's lane. */
   append(NOW.epoch + 1, (m == NOBODY -> serving : repairing), p, (LIVE(m) -> m : NOBODY), (m == NOBODY -> NOBODY : old))
 #define serve_at_once(p, m) append(NOW.epoch + 1, serving, p, m, NOBODY)
 
-#ifdef WITHOUT_EQUAL_COPIES_TO_FALL_BACK_ON
-#define FALLS_BACK (NOW.phase == repairing && NOW.previous != NOBODY && NOW.previous != NOW.mirror)
-#else
-#define FALLS_BACK NOW.optional
-#endif
-
 inline publish() {
   top++;
 #ifdef WITHOUT_PREVIOUS_HOLDER
@@ -86,10 +83,9 @@ inline fail() {
   :: LEADS(NOW, n) && SUCCESSOR(NOW) == NOBODY || NOW.phase == orphaned && NOW.previous == n ->
      append(NOW.epoch + 1, lost, NOBODY, NOBODY, NOBODY);
      assert(holders == 0) /* Lost only when every copy is. */
-  :: NOW.mirror == n && FALLS_BACK -> serve_at_once(NOW.primary, NOW.previous)
-  :: NOW.mirror == n && !FALLS_BACK ->
+  :: NOW.mirror == n ->
      append(NOW.epoch + 1, repairing, NOW.primary, NOBODY, (NOW.previous == n -> NOBODY : NOW.previous))
-  :: else -> NEXT.optional = (NOW.optional && NOW.previous != n);
+  :: else -> NEXT.invited = 0; /* If a node was invited, it was this one. */
      append(NOW.epoch, NOW.phase, NOW.primary, NOW.mirror, (NOW.previous == n -> NOBODY : NOW.previous))
   fi;
   failed_at[n] = top
@@ -98,6 +94,7 @@ inline fail() {
 inline restart() {
   failed_at[n] = 0; born_at[n] = top; conductor[n] = top; lane[n] = top;
   times[n] = 0; filter[n] = 0; unsettled[n] = 0; stopped[n] = 0; filled[n] = 0;
+  third_whole[n] = 0; third_behind[n] = 0;
   takeover[n] = 0; deposes_0[n] = 0; must_have_seen[n] = 0;
   if
   :: n == 0 -> lease[1] = 0; lease[2] = 0
@@ -143,8 +140,7 @@ inline follow_log() {
 
 #define promote(m) begin_epoch(n, m, (NOW.phase == orphaned -> NOBODY : NOW.primary))
 #define MAY_PROMOTE (takeover[n] != 0 && MAY_APPEND(takeover[n]) && SUCCESSOR(NOW) == n)
-#define GIVES_UP_MIRROR (LEADS(C, n) && MAY_APPEND(C.epoch) && LEADS(NOW, n))
-#define MAY_REMIRROR (GIVES_UP_MIRROR && !FALLS_BACK)
+#define MAY_REMIRROR (LEADS(C, n) && MAY_APPEND(C.epoch) && LEADS(NOW, n))
 
 /* ---- Lane, Primary and Mirror ---- */
 
@@ -155,7 +151,20 @@ inline follow_log() {
 #endif
 
 #define MAY_MOVE (HANDS_OVER && MAY_APPEND(L.epoch) && NOW.primary == n && NOW.phase == serving && NOW.mirror != NOBODY)
-#define THIRD_NODE (3 - NOW.primary - NOW.mirror)
+#define THIRD(v) (3 - v.primary - v.mirror)
+#define FEEDS_THIRD (SERVES && L.invited && view[lane[THIRD(L)]].invited && FOLLOWS(THIRD(L)))
+
+#ifdef WITHOUT_DRAINING_TO_THE_THIRD_COPY
+#define THIRD_IS_EQUAL (third_whole[n])
+#else
+#define THIRD_IS_EQUAL (third_whole[n] && !third_behind[n])
+#endif
+
+#ifdef WITHOUT_CHECKING_THE_INVITATION
+#define IS_STILL_INVITED LIVE(THIRD(NOW))
+#else
+#define IS_STILL_INVITED NOW.invited
+#endif
 
 #ifdef WITHOUT_DRAINING
 #define DRAINED true
@@ -175,6 +184,7 @@ inline follow_conductor() {
   :: L.epoch != view[lane[n] - 1].epoch -> unsettled[n] = 0; stopped[n] = 0; filled[n] = 0
   :: else
   fi;
+  third_whole[n] = third_whole[n] && L.invited; third_behind[n] = third_behind[n] && L.invited;
   if
   :: !LEADS(L, n) && SUCCESSOR(L) != n && !filled[n] -> times[n] = 0; filter[n] = 0
   :: else
@@ -183,7 +193,7 @@ inline follow_conductor() {
 
 inline write() {
   if
-  :: !filter[n] -> times[n]++; filter[n] = 1; unsettled[n] = (L.mirror != NOBODY)
+  :: !filter[n] -> times[n]++; filter[n] = 1; unsettled[n] = (L.mirror != NOBODY); third_behind[n] = third_whole[n]
   :: else
   fi;
 #ifdef WITHOUT_WAITING_FOR_THE_MIRROR
@@ -230,7 +240,8 @@ end:
   :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 1) % 3, SUCCESSOR(NOW)) }
   :: d_step { MAY_REMIRROR -> begin_epoch(n, (n + 2) % 3, SUCCESSOR(NOW)) }
   :: d_step { MAY_REMIRROR -> begin_epoch(n, NOBODY, NOBODY) }
-  :: d_step { GIVES_UP_MIRROR && FALLS_BACK -> serve_at_once(n, NOW.previous) }
+  :: d_step { MAY_REMIRROR && NOW.phase == serving && NOW.mirror != NOBODY && !NOW.invited && LIVE(THIRD(NOW)) ->
+              NEXT.invited = 1; append(NOW.epoch, serving, n, NOW.mirror, NOBODY) }
 
   :: d_step { lane[n] < conductor[n] -> follow_conductor() }
   :: d_step { SERVES -> write() }
@@ -241,10 +252,14 @@ end:
               append(NOW.epoch, serving, NOW.primary, n, NOBODY) }
   :: d_step { SERVES && L.mirror != NOBODY -> stopped[n] = 1 }
   :: d_step { MAY_MOVE -> begin_epoch(NOW.mirror, n, n) }
-  /* Any node may be the shard's home, and any may have been invited. */
+  /* Any node may be the best primary, and any the best mirror. */
   :: d_step { MAY_MOVE && DRAINED -> serve_at_once(NOW.mirror, n) }
-  :: d_step { MAY_MOVE && DRAINED && !LIVE(THIRD_NODE) -> serve_at_once(n, NOW.mirror) }
-  :: d_step { MAY_MOVE && DRAINED && LIVE(THIRD_NODE) -> NEXT.optional = 1; begin_epoch(n, THIRD_NODE, NOW.mirror) }
+  :: d_step { MAY_MOVE && DRAINED -> serve_at_once(n, NOW.mirror) }
+  :: d_step { FEEDS_THIRD && (!third_whole[n] || third_behind[n]) ->
+              times[THIRD(L)] = times[n]; filter[THIRD(L)] = filter[n]; filled[THIRD(L)] = 1;
+              third_whole[n] = 1; third_behind[n] = 0 }
+  :: d_step { MAY_MOVE && DRAINED && THIRD_IS_EQUAL && IS_STILL_INVITED -> serve_at_once(n, THIRD(NOW)) }
+  :: d_step { MAY_MOVE && DRAINED && THIRD_IS_EQUAL && IS_STILL_INVITED -> serve_at_once(THIRD(NOW), n) }
 
   /* A read never misses a confirmed write. */
   :: d_step { n == 0 && SERVES && LEASED && !unsettled[n] && confirmed && times[n] == 0 -> assert(false) }

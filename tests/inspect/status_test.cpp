@@ -129,6 +129,11 @@ TEST(Status, AsksEveryMachineThroughEtcd) {
   await_status("far " + etcd.options(), has("nodes", R"({"node": 2, "state": "unseen"})"));
   machines[1].signal(SIGCONT);
 
+  EXPECT_THAT(ferry_says("drain far 3 " + etcd.options()), HasSubstr("node 3 is drained"));
+  await_status(etcd.options(), has("nodes", R"({"node": 3, "vacating": ["drained"], "roles": 0})"));
+  ferry_says("drain far 3 --undo " + etcd.options());
+  await_status(etcd.options(), [](const json& now) { return !now["nodes"][3].contains("vacating"); });
+
   scene.finish();
   for (Launcher& machine : machines) machine.expect_end(0);
   EXPECT_TRUE(etcd.keys().empty());

@@ -1,0 +1,96 @@
+// Repairs and moves that go on while the job runs. The simulator has the cases that need a fault at an exact step.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+constexpr size_t kPart = 16 * MiB;
+
+std::pair<int, std::string> run_ferry(Job& job, const std::string& command, const std::string& arguments) {
+  const pid_t launcher = job.on(job.survivors()[0], [] { return getppid(); });
+  const std::string line =
+      BINARY_DIRECTORY "/ferry " + command + " local-" + std::to_string(launcher) + " " + arguments + " 2>&1";
+  FILE* pipe = popen(line.c_str(), "r");
+  std::string output;
+  for (int letter; (letter = fgetc(pipe)) != EOF;) output += letter;
+  return {WEXITSTATUS(pclose(pipe)), output};
+}
+
+nlohmann::json shards_of(Job& job) { return nlohmann::json::parse(run_ferry(job, "status", "--json").second).at("shards"); }
+
+ferry_segment allocate_and_fill(Job& job) {
+  const ferry_segment segment = job.allocate(kPart);
+  job.on_all([=] {
+    put_pattern({segment, ferry_rank(), 0}, kPart, 1);
+    EXPECT_OK(patiently(ferry_barrier));
+  });
+  return segment;
+}
+
+TEST(Return, FetchesOnlyWhatChanged) {
+  Job job({3, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
+  const ferry_segment segment = allocate_and_fill(job);
+  job.pause_node(0);
+  job.on(1, [=] {
+    for (int target : {0, 2}) add_pattern({segment, target, 0}, MiB, 1);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  await("new mirrors", [&] { return job.counter(1, &ferry_counters::shards_at_risk) == 0; });
+  const auto sent = [&] { return job.counter(1, &ferry_counters::bytes_sent) + job.counter(2, &ferry_counters::bytes_sent); };
+  const uint64_t before = sent();
+  job.resume(0);
+  await("the way home", [&] { return shards_of(job).empty(); });
+  EXPECT_LT(sent() - before, kPart / 2);
+  job.crash_node(1);
+  job.on(2, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, MiB, 2)); });
+}
+
+TEST(Drain, EmptiesANodeUnderLoadSoThatItAndAnotherMayCrash) {
+  Job job({4, 1, {"FERRY_LEASE=10s", "FERRY_EXPEL=10min"}});
+  const ferry_segment segment = allocate_and_fill(job);
+  job.start(3, [=] {
+    for (int round = 0; round < 8; ++round) {
+      for (int target = 0; target < ferry_size(); ++target) add_pattern({segment, target, 0}, kPart, 1);
+      EXPECT_OK(patiently(ferry_fence));
+    }
+  });
+  const auto [status, output] = run_ferry(job, "drain", "1");
+  EXPECT_EQ(status, 0) << output;
+  job.finish(3);
+  EXPECT_EQ(job.counter(0, &ferry_counters::failovers), 0u);
+  job.crash_node(1);
+  job.crash_node(2);
+  job.on(0, [=] {
+    for (int rank = 0; rank < ferry_size(); ++rank) EXPECT_TRUE(holds_pattern({segment, rank, 0}, kPart, 9));
+  });
+}
+
+TEST(Drain, CanBeUndone) {
+  Job job({3, 2, {"FERRY_LEASE=1s", "FERRY_EXPEL=10min"}});
+  const ferry_segment segment = allocate_and_fill(job);
+  EXPECT_EQ(run_ferry(job, "drain", "0").first, 0);
+  EXPECT_THAT(run_ferry(job, "status", "").second, testing::HasSubstr("node 0 is drained, and holds no shard"));
+  EXPECT_THAT(run_ferry(job, "drain", "1").second, testing::HasSubstr("two other nodes are needed"));
+  job.on(0, [=] { add_pattern({segment, 0, 0}, kPart, 1); });
+  EXPECT_EQ(run_ferry(job, "drain", "0 --undo").first, 0);
+  await("the way home", [&] { return shards_of(job).empty(); });
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, kPart, 2)); });
+}
+
+TEST(Drain, IsRefusedIfTheOthersLackTheRoom) {
+  Job job({3, 1, {"FERRY_MEMORY=40MiB"}});
+  allocate_and_fill(job);
+  const auto [status, output] = run_ferry(job, "drain", "2");
+  EXPECT_EQ(status, 1);
+  EXPECT_THAT(output, testing::HasSubstr("node 2 cannot be drained: the other nodes have no room for 32"));
+  EXPECT_TRUE(shards_of(job).empty());
+}
+
+}  // namespace
+}  // namespace ferry::test
