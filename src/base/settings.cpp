@@ -22,6 +22,9 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
+    {"FERRY_REPAIR", &Settings::repair, "background", "background|wait",
+     "After a crash, whether memory is served while it gets a new mirror. With wait, a fence always means two whole "
+     "copies."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "64", "0..4096",

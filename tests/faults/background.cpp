@@ -22,7 +22,9 @@ std::pair<int, std::string> run_ferry(Job& job, const std::string& command, cons
   return {WEXITSTATUS(pclose(pipe)), output};
 }
 
-nlohmann::json shards_of(Job& job) { return nlohmann::json::parse(run_ferry(job, "status", "--json").second).at("shards"); }
+nlohmann::json shards_of(Job& job) {
+  return nlohmann::json::parse(run_ferry(job, "status", "--json").second).at("shards");
+}
 
 ferry_segment allocate_and_fill(Job& job) {
   const ferry_segment segment = job.allocate(kPart);
@@ -42,7 +44,9 @@ TEST(Return, FetchesOnlyWhatChanged) {
     EXPECT_OK(patiently(ferry_fence));
   });
   await("new mirrors", [&] { return job.counter(1, &ferry_counters::shards_at_risk) == 0; });
-  const auto sent = [&] { return job.counter(1, &ferry_counters::bytes_sent) + job.counter(2, &ferry_counters::bytes_sent); };
+  const auto sent = [&] {
+    return job.counter(1, &ferry_counters::bytes_sent) + job.counter(2, &ferry_counters::bytes_sent);
+  };
   const uint64_t before = sent();
   job.resume(0);
   await("the way home", [&] { return shards_of(job).empty(); });

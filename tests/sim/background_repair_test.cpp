@@ -10,9 +10,9 @@ constexpr NodeId n3{3};
 // The shard of r0 begins on n0 with its mirror on n1. A repair takes a round trip for every word.
 class Background : public Scenario {
  protected:
-  void start_slowly() {
+  void start_slowly(bool waits = false) {
     start({.node_of = {0, 1, 2, 3, 4},
-           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease, .waits_for_repairs = waits},
            .limits = {.repair_window = 1, .image_bytes = 8},
            .latency = 1ms});
   }
@@ -44,6 +44,13 @@ TEST_P(Background, AShardServesWhileItIsCopied) {
   job->crash(n0, true);
   await_filling();
   for (const Order::What what : {put, get, fetch_add}) complete_while_filling(r4, what);
+}
+
+TEST_P(Background, AJobThatWaitsForRepairsConfirmsNothingUntilThereAreTwoWholeCopies) {
+  start_slowly(true);
+  job->crash(n0, true);
+  complete(r4, put);
+  EXPECT_EQ(placement(r0).state, PlacementState::serving);
 }
 
 TEST_P(Background, APauseAndThenACrashOfTheOtherHolderLoseNothing) {

@@ -209,6 +209,7 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
   Random repairs(scramble(~seed));
   drawn.limits.third_copy_backlog = repairs.one_of<std::size_t>({1000, MiB, MiB});
   drawn.limits.keeps_leftovers = !repairs.one_in(4);
+  drawn.rules.waits_for_repairs = repairs.one_in(8);
   const bool aims_at_repairs = repairs.one_in(4);
   if (aims_at_repairs) RepairFaults::slow_down_repairs(drawn, repairs);
   Cluster cluster(drawn, seed, tracing);

@@ -65,7 +65,9 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
 // them. Only the previous holder knows what came of it in those.
 bool Mirror::merge(const wire::LogWrite& write, Bytes payload) {
   if (write.sequence != replica_.filter()[write.origin].applied + 1) return true;
-  const bool touches_gaps = replica_.touches_gaps(write.action, payload);
+  const bool atomic = is_atomic(write.action.verb);
+  if (atomic) replica_.restore_words(write.action, write.result.value);
+  const bool touches_gaps = !atomic && replica_.touches_gaps(write.action, payload);
   const Result here = replica_.execute(write.action, payload);
   replica_.record(write.origin, write.sequence, write.acked, touches_gaps ? write.result : here);
   return true;

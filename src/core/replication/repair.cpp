@@ -40,7 +40,8 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
 void Repair::begin(const Tail& tail) {
   const std::vector<wire::TableRow> table = replica_.table();
   log_.append(wire::LogBegin{.copy_bytes = replica_.bytes()}, Payload(std::as_bytes(std::span(table))));
-  replica_.receipts().for_each_image([this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
+  replica_.receipts().for_each_image(
+      [this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
   if (!planted(Bug::repair_without_filter))
     for (const auto& [origin, progress] : replica_.filter())
       log_.append(wire::LogFilter{.origin = origin, .applied = progress.applied},

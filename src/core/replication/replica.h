@@ -69,6 +69,9 @@ class Replica {
   bool has_old_bytes() const { return has_old_bytes_; }  // In its gaps, from leftovers.
   bool touches_gaps(const Action& write, Bytes payload) const;
   [[nodiscard]] bool back_gaps(const Action& write, Bytes payload);  // So that the write can be executed.
+  // For an atomic that found `old` in another copy: closes any gap in the words that it changes, so that it runs here
+  // as it did there. Its gaps must be backed.
+  void restore_words(const Action& atomic, std::int64_t old);
   // These two close the gaps within the range, and leave all else alone. No bytes stand for zeros.
   [[nodiscard]] bool fill(const ByteRange& range, Bytes bytes);
   [[nodiscard]] bool keep_if_equal(const ByteRange& range, const Digest& digest);

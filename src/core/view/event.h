@@ -52,6 +52,8 @@ struct JobRules {
   std::uint32_t lanes = 1;  // 0 leaves the choice to the view.
   std::uint32_t mirror_width = 16;
   Duration lease = 2s, expel = 30s;
+  std::uint32_t waits_for_repairs = 0;  // Unless 0, a shard with only one whole copy serves nothing while it is copied.
+  std::uint32_t unused = 0;
 };
 
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
@@ -67,8 +69,8 @@ struct Event {
   NodeId subject = kNoNode;
   Rank rank{};
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
-  std::uint32_t epoch = 0;  // The shard's epoch or transfer, or for a join the node's earlier joins.
-  std::int32_t status = 0;  // As each kind says; or one of the marks above.
+  std::uint32_t epoch = 0;            // The shard's epoch or transfer, or for a join the node's earlier joins.
+  std::int32_t status = 0;            // As each kind says; or one of the marks above.
   std::uint64_t too_large = 0;        // For decline and offer: as NodeInfo::too_large.
   // For join.
   Endpoint endpoint;

@@ -131,6 +131,7 @@ bool View::move_shard(const Event& event) {
       shard = {.epoch = shard.epoch, .state = PlacementState::serving, .primary = author, .transfers = shard.transfers};
     } else if (mirror != author && is_live(mirror)) {
       shard.set_mirror(mirror);
+      if (rules_.waits_for_repairs != 0 && shard.previous == kNoNode) shard.frozen = true;
     }
     // Otherwise the choice has failed meanwhile, which leaves the shard waiting for another, and not unprotected.
   };
