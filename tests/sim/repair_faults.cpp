@@ -30,6 +30,12 @@ void RepairFaults::begin() {
     case 1:
       return crash(node);
     case 2:
+    case 3:
+      // What was on its way to it never arrives, which leaves the primaries that it mirrors with a tail.
+      cluster_.isolate(node, silence);
+      world_.after(silence - 1ns, [=, this] { reset_connections(node); });
+      return;
+    case 4:
       cluster_.drain(node, true);
       return world_.after(random_.up_to(2 * kLease), [=, this] { cluster_.drain(node, false); });
     default:
@@ -48,13 +54,14 @@ void RepairFaults::on_placement(const Placement& shard) {
   if (!random_.one_in(shard.state == PlacementState::repairing ? 8 : 2)) return;
   is_armed_ = false;
   --strikes_left_;
-  world_.after(random_.one_in(3) ? random_.any_scale_up_to(kLease) : random_.up_to(kLease), [=, this] {
+  world_.after(random_.up_to(random_.one_of({kLease / 16, kLease / 4, kLease})), [=, this] {
     is_armed_ = true;
     if (world_.now() < end_) strike(shard);
   });
 }
 
 void RepairFaults::strike(const Placement& shard) {
+  if (shard.state == PlacementState::filling && random_.one_in(2)) return crash(shard.primary);
   NodeId node = random_.one_of({shard.primary, shard.mirror, shard.previous, shard.partial, shard.invited});
   if (node == kNoNode) node = shard.primary;
   const Duration silence = any_silence();
@@ -68,13 +75,18 @@ void RepairFaults::strike(const Placement& shard) {
       cluster_.machines[raw(node)].full_until = world_.now() + silence;
       return;
     case 3:
-      for (NodeId other{0}; raw(other) < cluster_.nodes(); other = NodeId{raw(other) + 1})
-        cluster_.network.reset(node, other, random_.one_in(2));
-      return;
+      return reset_connections(node);
     case 4:
       return cluster_.kill(cluster_.view().layout().ranks_on(node).front());
     default:
       return crash(node);
+  }
+}
+
+void RepairFaults::reset_connections(NodeId node) {
+  for (NodeId other{0}; raw(other) < cluster_.nodes(); other = NodeId{raw(other) + 1}) {
+    cluster_.network.reset(node, other, random_.one_in(2));
+    cluster_.network.reset(other, node, random_.one_in(2));
   }
 }
 

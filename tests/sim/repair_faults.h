@@ -18,6 +18,7 @@ class RepairFaults {
   void begin();
   void on_placement(const Placement& shard);
   void strike(const Placement& shard);
+  void reset_connections(NodeId node);
   void crash(NodeId node);
   Duration any_silence() { return std::min(end_ - world_.now(), kLease + random_.up_to(3 * kLease)); }
 

@@ -61,10 +61,10 @@ std::size_t Repair::window() const {
 }
 
 void Repair::advance() {
-  if (ended_ || !send_from(before_join_, limits_.image_bytes)) return;
+  if (ended_ || !send_from(before_join_)) return;
   if (!std::exchange(has_joined_, true)) log_.append(wire::LogJoin{});
-  if (send_from(differing_, limits_.image_bytes)) {
-    if (!compares_) send_from(unexamined_, limits_.image_bytes);
+  if (send_from(differing_)) {
+    if (!compares_) send_from(unexamined_);
     while (!unexamined_.empty() && in_flight_ < window()) send_digest();
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
@@ -95,9 +95,9 @@ void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
 }
 
 // These two return whether all of it has been sent.
-bool Repair::send_from(ByteSet& wanted, std::uint64_t most) {
+bool Repair::send_from(ByteSet& wanted) {
   while (const auto range = wanted.first()) {
-    const ByteRange head = head_of(*range, most);
+    const ByteRange head = head_of(*range, log_.durable() == 0 ? small_chunk_ : limits_.image_bytes);
     if (!send_unsent(head, window())) return false;
     wanted.remove(head);
   }

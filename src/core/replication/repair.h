@@ -44,7 +44,7 @@ class Repair {
 
  private:
   void begin(const Tail& tail);
-  bool send_from(ByteSet& wanted, std::uint64_t most);
+  bool send_from(ByteSet& wanted);
   bool send_unsent(ByteRange range, std::size_t window);
   void send_chunk(const ByteRange& range);
   void send_digest();
