@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <signal.h>
 
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -65,6 +66,12 @@ void work(ferry_segment output) {
     add_terms(output);
     ++board->rounds[ferry_rank()];
   }
+}
+
+int64_t claimed() {
+  ferry_tasks_report report{.size = sizeof report};
+  EXPECT_OK(ferry_tasks_progress(pool, &report));
+  return report.claimed;
 }
 
 int repeats(int64_t tasks) {
@@ -272,15 +279,86 @@ TEST_P(PoolOnNodes, RanksAndANodeDieUnderLoad) {
   job.await_rounds(3);
   board->stop = true;
   job.finish_all();
-  const int64_t tasks = job.on(2, [] {
-    ferry_tasks_report report{.size = sizeof report};
-    EXPECT_OK(ferry_tasks_progress(pool, &report));
-    return report.claimed;
-  });
+  const int64_t tasks = job.on(2, [] { return claimed(); });
   job.start_all([] {});
   expect_complete(job, output, tasks);
   EXPECT_LE(repeats(tasks), 6);
 }
+
+// A task here is one word's worth, so a rank that is killed is most likely in a claim or in a write.
+TEST_P(PoolOnNodes, RanksDieWhileTheyDoLittleButClaim) {
+  Job job(ring(GetParam(), 15 / GetParam()));
+  const ferry_segment output = job.allocate(8);
+  job.on_all([=] { begin(output, int64_t{1} << 40); });
+  job.start_all([=] {
+    while (patiently([] { return ferry_tasks_next(pool, &task); }) == FERRY_OK && task >= 0) {
+      add_pattern({output, 0, 0}, 8, (task + 1) * (task + 1));
+      ++board->rounds[ferry_rank()];
+      if (board->stop) {
+        EXPECT_OK(ferry_tasks_stop(pool));
+      }
+    }
+  });
+  for (int rank = 0; rank < 13; ++rank) {
+    job.await_rounds(1);
+    job.crash_rank(rank);
+  }
+  board->stop = true;
+  job.finish_all();
+  job.on_all([=] {
+    uint64_t sum = 0;
+    for (uint64_t number = claimed(); number > 0; --number) sum += number * number;
+    EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
+    EXPECT_TRUE(holds_pattern({output, 0, 0}, 8, sum));
+  });
+}
+
+TEST(Pool, AClaimThatTimesOutSkipsNoTask) {
+  Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 10); });
+  job.pause_agent(0);
+  job.on(2, [] {
+    for (int call = 0; call < 2; ++call)
+      expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_tasks_next(pool, &task); });
+  });
+  job.resume(0);
+  job.on_all([=] {
+    work(output);
+    EXPECT_OK(end());
+    audit(output, 10);
+  });
+  EXPECT_EQ(repeats(10), 0);
+}
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They keep freed memory.
+size_t private_bytes_of(pid_t process) {
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
+  std::string word;
+  while (status >> word && word != "RssAnon:") continue;
+  size_t kib = 0;
+  status >> kib;
+  return kib * KiB;
+}
+
+// Rank 1 holds the first task all along. The receipts of the others would take 23 MiB on each node.
+TEST(Pool, ReceiptsDoNotPileUpBehindASlowTask) {
+  Job job(ring(2, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 10'001); });
+  job.on(1, [] { next(); });
+  const size_t before = private_bytes_of(job.agent(1));
+  job.on(0, [=] {
+    for (int i = 0; i < 10'000 && next(); ++i)
+      for (size_t word = 0; word < 100; ++word) add_pattern({output, 0, 8 * word}, 8, 1);
+  });
+  EXPECT_LT(private_bytes_of(job.agent(1)), before + 8 * MiB);
+  job.on_all([] {
+    EXPECT_FALSE(next());
+    EXPECT_OK(end());
+  });
+}
+#endif
 
 }  // namespace
 }  // namespace ferry::test
