@@ -18,6 +18,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [task-pools](task-pools.md) | Tasks that count exactly once, and receipts that stay bounded |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |
+| [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [launcher](launcher.md) | Leaving no process behind |

@@ -15,7 +15,7 @@ namespace {
 const SettingDefinition kDefinitions[] = {
     {"FERRY_TIMEOUT", &Settings::timeout, "10s", "1ms..1000h",
      "How long a call waits for another node or a lock, without progress, before it returns an error."},
-    {"FERRY_LEASE", &Settings::lease, "2s", "20ms..1000h",
+    {"FERRY_LEASE", &Settings::lease, "1s", "20ms..1000h",
      "How long a node may be silent before its mirrors take over its shards."},
     {"FERRY_EXPEL", &Settings::expel, "30s", "20ms..1000h",
      "How long a node may be silent before its ranks are declared failed."},

@@ -166,7 +166,7 @@ TEST(Run, RaisesTheSoftLimitAndExplainsTheHardOne) {
 
 TEST(Info, ShowsValuesAndDefaults) {
   const std::string text = shell("FERRY_LEASE=500ms " FERRY_PROGRAM " info");
-  EXPECT_THAT(text, HasSubstr("FERRY_LEASE=500ms  (default: 2s)\n    How long a node may be silent"));
+  EXPECT_THAT(text, HasSubstr("FERRY_LEASE=500ms  (default: 1s)\n    How long a node may be silent"));
   EXPECT_THAT(text, HasSubstr("FERRY_EXPEL=30s\n"));
 }
 

@@ -18,7 +18,7 @@
 
 namespace ferry {
 
-// Longer than TCP stands still on the fullest links that were measured (journal/half-failures.md).
+// Far longer than TCP stands still on a full link (journal/short-lease.md).
 constexpr Duration stall_limit(const JobRules& rules) { return 7 * rules.lease; }
 
 class Paths {

@@ -51,7 +51,7 @@ enum class Vacancy : std::int32_t {
 struct JobRules {
   std::uint32_t lanes = 1;  // 0 leaves the choice to the view.
   std::uint32_t mirror_width = 16;
-  Duration lease = 2s, expel = 30s;
+  Duration lease = 1s, expel = 30s;
   std::uint32_t waits_for_repairs = 0;  // Unless 0, a shard with only one whole copy serves nothing while it is copied.
   std::uint32_t unused = 0;
 };
