@@ -36,6 +36,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [lending](lending.md) | Sending payloads without copying them |
 | [loans](loans.md) | Who owns a buffer that was lent to the network |
+| [packing](packing.md) | Sending exact sums at the width that they need, and fills |
 | [checksums](checksums.md) | Detecting damage in transit |
 | [riding-replies](riding-replies.md) | Half as many system calls for small requests |
 | [binding](binding.md) | Keeping a node on its own cores, and why that is not the default |

@@ -45,6 +45,7 @@ struct LogCutOff {
 struct TableRow {
   SegmentId segment;
   std::uint64_t size, begin, end;
+  Quantum quantum;
 };
 
 // A repair begins. The payload lists TableRows. The receiver lists this entry if it has old bytes to compare.
@@ -104,10 +105,12 @@ struct LogChunk {
   static constexpr const char* kName = "log_chunk";
   LogPosition at;
   ByteRange range;
+  ImageFormat format;
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const {
-    return is_chunk(range) && (payload.empty() || payload.size() == range.end - range.begin);
+    if (!is_chunk(range) || !format.is_valid(payload)) return false;
+    return payload.empty() || format.image_bytes(payload) == range.end - range.begin;
   }
 };
 

@@ -39,6 +39,7 @@ class Payload {
   bool is_lasting() const { return lasts_; }
   LendablePage* page() const { return page_; }                            // Null if the bytes cannot be lent.
   std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
+  void shorten(std::size_t bytes) { bytes_ = bytes_.first(bytes); }
   // A write is summed once, by the rank that issued it if possible, and keeps that checksum on its way to the mirror.
   std::uint64_t checksum() const { return checksum_; }  // 0 if it is not known.
   void set_checksum(std::uint64_t checksum) { checksum_ = checksum; }

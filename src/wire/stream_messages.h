@@ -3,6 +3,7 @@
 
 #include "memory/ops/seal.h"
 #include "wire/handling.h"
+#include "wire/image.h"
 
 namespace ferry {
 
@@ -70,12 +71,15 @@ struct Data {
   std::uint32_t rank_connection = 0;
   Flag sealed;  // Whether the segment is.
   std::int64_t status = FERRY_OK;
+  ImageFormat format;  // Never packed on a rank's own connection.
 
   Handling handling() const {
-    return {
-        .is_reply = true, .payload_may_change = !sealed, .lands_in_place = true, .rank_connection = rank_connection};
+    return {.is_reply = true,
+            .payload_may_change = !sealed && !format.is_packed(),
+            .lands_in_place = !format.is_packed(),
+            .rank_connection = rank_connection};
   }
-  bool is_valid(Bytes payload) const { return status == FERRY_OK || payload.empty(); }
+  bool is_valid(Bytes payload) const { return (status == FERRY_OK || payload.empty()) && format.is_valid(payload); }
 };
 
 // The stream is durable up to `sequence`. The payload lists the SavedResults that the origin may lack.

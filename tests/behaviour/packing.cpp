@@ -83,9 +83,14 @@ class Traffic : public InJob {
     return ferry_put(to, values, bytes, nullptr);
   }
 
+  static ferry_status get(ferry_address from, double* values, size_t bytes) {
+    return ferry_get(values, from, bytes, nullptr);
+  }
+
   const int next_node = ranks_per_node();
 };
 using WithPacking = Traffic;
+using WithPackedReplies = Traffic;
 using WithoutPacking = Traffic;
 
 TEST_F(WithPacking, SumsShrinkOnTheirWayToThePrimaryAndTheMirror) {
@@ -99,7 +104,15 @@ TEST_F(WithPacking, OtherSegmentsAreNeverPacked) {
   EXPECT_GE(cost_of(FERRY_SUMS_RELAXED, next_node, add), 2);
 }
 
-TEST_F(WithoutPacking, SumsTravelWhole) { EXPECT_GE(cost_of(FERRY_SUMS_EXACT, next_node, add), 2); }
+TEST_F(WithPackedReplies, OnlySegmentsWithAQuantumShrink) {
+  EXPECT_LT(cost_of(FERRY_SUMS_EXACT, next_node, get), 0.3);
+  EXPECT_GE(cost_of(FERRY_SUMS_SERIAL, next_node, get), 1);
+}
+
+TEST_F(WithoutPacking, SumsTravelWhole) {
+  EXPECT_GE(cost_of(FERRY_SUMS_EXACT, next_node, add), 2);
+  EXPECT_GE(cost_of(FERRY_SUMS_EXACT, next_node, get), 1);
+}
 
 }  // namespace
 }  // namespace ferry::test

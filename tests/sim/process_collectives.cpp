@@ -60,7 +60,9 @@ Task Process::manage(Segment segment, Verb verb, ferry_status& status) {
   Slot& slot = prepare(segment.part(rank).shard, {.segment = segment.id,
                                                   .offset = verb == Verb::define ? segment.bytes() : 0,
                                                   .bytes = reserves ? std::uint32_t(segment.bytes()) : 0,
-                                                  .verb = verb});
+                                                  .verb = verb,
+                                                  .flags = std::uint8_t(model_.exact_sums ? Action::exact : 0),
+                                                  .quantum_exponent = -1074});
   relay(slot);
   co_await fence();
   status = slot.op->result.status == FERRY_ERR_UNPROTECTED ? FERRY_OK : ferry_status(slot.op->result.status);

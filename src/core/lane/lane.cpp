@@ -82,6 +82,7 @@ void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
 }
 
 void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
+  if (data.format.is_packed()) payload = wire::unpack_image(payload.bytes(), data.format);
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
   if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
 }

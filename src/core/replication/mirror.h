@@ -41,7 +41,9 @@ class Mirror {
   bool apply(const wire::LogImage& image, Bytes payload);
   bool apply(const wire::LogFilter& filter, Bytes results);
   bool apply(const wire::LogJoin&, Bytes) { return has_begun_; }
-  bool apply(const wire::LogChunk& chunk, Bytes bytes) { return replica_.fill(chunk.range, bytes); }
+  bool apply(const wire::LogChunk& chunk, Bytes bytes) {
+    return replica_.fill(chunk.range, wire::unpack_image(bytes, chunk.format).bytes());
+  }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
   bool merge(const wire::LogWrite& write, Bytes payload);

@@ -324,10 +324,12 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   } else {
     context_.inbox.requests_served += 1;
     Payload data = replica_.read(action, runs);
+    if (from != context_.self && get.rank_connection == 0)
+      data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
     if (stable || is_durable(stripes)) {
       context_.send(from, reply, std::move(data));
     } else {
-      waiting_weight_ += weight_of(action.bytes);
+      waiting_weight_ += weight_of(data.bytes().size());
       held_.push_back({log_.end(), from, reply, std::move(data).keep()});
     }
   }

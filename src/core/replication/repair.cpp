@@ -114,9 +114,11 @@ bool Repair::send_unsent(ByteRange range, std::size_t window) {
 
 // The bytes are copied, since they may have changed by the time that the entry is sent again.
 void Repair::send_chunk(const ByteRange& range) {
-  const wire::LogChunk chunk{.range = range};
+  wire::LogChunk chunk{.range = range};
   Payload bytes = read(range);
-  log_.append(chunk, is_all_zero(bytes.bytes()) ? Payload() : std::move(bytes));
+  if (is_all_zero(bytes.bytes())) bytes = {};
+  bytes = wire::pack_image(std::move(bytes), replica_.quantum_of(range.segment), chunk.format);
+  log_.append(chunk, std::move(bytes));
   in_flight_ += cost_of(chunk);
   unsent_.remove(range);
 }

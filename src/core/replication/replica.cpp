@@ -42,7 +42,11 @@ Payload Replica::read(const Action& get, Bytes runs) const {
 }
 
 Result Replica::execute(const Action& action, Bytes payload) {
-  if (action.verb == Verb::define) return {0, define(action.segment, action.offset)};
+  if (action.verb == Verb::define) {
+    const ferry_status status = define(action.segment, action.offset);
+    if (status == FERRY_OK) quanta_[action.segment] = {action.quantum_exponent, action.has(Action::exact)};
+    return {0, status};
+  }
   if (action.verb == Verb::drop) drop(action.segment);
   if (action.verb == Verb::drop || is_about_receipts(action.verb)) {
     receipts_.execute(action, payload);
@@ -76,6 +80,11 @@ void Replica::note_backed(const ByteRange& range) {
   if (start < end) ranges[start] = end;
 }
 
+wire::Quantum Replica::quantum_of(SegmentId segment) const {
+  const auto found = quanta_.find(segment);
+  return found == quanta_.end() ? wire::Quantum{} : found->second;
+}
+
 ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
   if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
   const Place place = heap_.allocate(bytes, claimed_);
@@ -100,6 +109,7 @@ void Replica::drop(SegmentId segment) {
   if (!entry) return;
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
   backed_.erase(segment);
+  quanta_.erase(segment);
   gaps_.remove(segment);
   bytes_ -= round_up(entry.mapped(), kPageBytes);
   Extent& extent = gate_.extents[slot_of(segment)];

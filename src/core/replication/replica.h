@@ -37,7 +37,8 @@ class Replica {
   // The ranges of a segment that have memory, from each start to its end. Nothing is written outside them.
   using Ranges = std::map<std::uint64_t, std::uint64_t>;
   const Ranges& backed(SegmentId segment) const { return backed_.at(segment); }
-  std::uint64_t bytes() const { return bytes_; }  // The room that the segments take.
+  wire::Quantum quantum_of(SegmentId segment) const;  // Set if it was defined as exact.
+  std::uint64_t bytes() const { return bytes_; }      // The room that the segments take.
 
   // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
   std::byte* find(SegmentId segment, std::uint64_t reach) const;
@@ -137,6 +138,7 @@ class Replica {
   Gate& gate_;
   std::map<SegmentId, std::uint64_t> segments_;
   std::map<SegmentId, Ranges> backed_;
+  std::map<SegmentId, wire::Quantum> quanta_;
   std::uint64_t bytes_ = 0;
   Room claimed_;
   ByteSet gaps_;

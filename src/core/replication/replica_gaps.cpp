@@ -9,8 +9,8 @@ namespace ferry {
 std::vector<wire::TableRow> Replica::table() const {
   std::vector<wire::TableRow> rows;
   for (const auto& [segment, size] : segments_) {
-    if (backed(segment).empty()) rows.push_back({segment, size, 0, 0});
-    for (const auto& [begin, end] : backed(segment)) rows.push_back({segment, size, begin, end});
+    if (backed(segment).empty()) rows.push_back({segment, size, 0, 0, quantum_of(segment)});
+    for (const auto& [begin, end] : backed(segment)) rows.push_back({segment, size, begin, end, quantum_of(segment)});
   }
   return rows;
 }
@@ -27,6 +27,7 @@ bool Replica::lay_out(std::span<const wire::TableRow> table, Leftovers* leftover
   if (!heap_.claim(missing, claimed_)) return false;
   for (const auto& [segment, size] : sizes)
     if (!segments_.contains(segment) && define(segment, size) != FERRY_OK) return false;
+  for (const wire::TableRow& row : table) quanta_[row.segment] = row.quantum;
   return segments_ == sizes;  // Unless two of them had one slot.
 }
 

@@ -26,14 +26,14 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, s
   }
   backed = std::min(backed, bytes);
   const bool small = backed <= kSmallPart && 4 * memory.shape().local_ranks * bytes <= memory.header().allowance.get();
-  if (small) rounds_.refuse(reserve(id, shard, bytes, backed));
+  if (small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
   rounds_.flags = memory.shape().cramped_by | (small ? 0 : kNeedsAdmission);
   Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
 
   if (status == FERRY_OK && (rounds_.flags & kNeedsAdmission) != 0) {
     rounds_.refuse(admit(segment));
     status = rounds_.release_sizes(id);
-    if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, shard, bytes, backed));
+    if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
     // Gathered again, since a rank that has failed meanwhile may have only some of its part.
     if (status == FERRY_OK) status = rounds_.gather_sizes(id, bytes, segment.sizes);
   }
@@ -73,11 +73,16 @@ Status Allocation::admit(const Segment& segment) const {
 }
 
 // A few steps at a time, so that the lanes get on with other work in between.
-Status Allocation::reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed) {
+Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, std::uint64_t bytes,
+                           std::uint64_t backed) {
+  Action define{.segment = id, .offset = bytes, .verb = Verb::define};
+  if (segment.sums == FERRY_SUMS_EXACT && attachment_.settings().pack != Switch::off) {
+    define.flags = Action::exact;
+    define.quantum_exponent = segment.quantum_exponent;
+  }
   for (std::uint64_t at = 0; at < backed;) {
     const RequestId request = rma_.requests.open();
-    if (at == 0)
-      rma_.routes.via_agent.send_control(shard, {.segment = id, .offset = bytes, .verb = Verb::define}, request);
+    if (at == 0) rma_.routes.via_agent.send_control(shard, define, request);
     for (int step = 0; step < 2 && at < backed; ++step, at += kMaxReserve) {
       const std::uint32_t part = std::min(backed - at, kMaxReserve);
       rma_.routes.via_agent.send_control(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve},

@@ -15,7 +15,7 @@ class Allocation {
   Status create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed);
   Status destroy(SegmentId id, const Segment& segment);
   // Not collective: gives one shard its part.
-  Status reserve(SegmentId id, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
+  Status reserve(SegmentId id, const Segment& segment, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
  private:
   Status admit(const Segment& segment) const;

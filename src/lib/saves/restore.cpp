@@ -60,7 +60,7 @@ void Restore::read_part(const Segment& segment, Rank rank) {
   if (file.size() != part.size + sizeof(std::uint64_t)) file.reject("is cut short or altered");
   if (segment.sizes.of(rank) == 0)
     if (const Status status =
-            Allocation(attachment_, rma_, rounds_).reserve(segment.id, part.shard, part.size, part.size))
+            Allocation(attachment_, rma_, rounds_).reserve(segment.id, segment, part.shard, part.size, part.size))
       throw StepFailure{status, "there is no room for " + whose};
 
   PartChecksum checksum(manifest_.header.identity, rank);

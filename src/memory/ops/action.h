@@ -23,7 +23,7 @@ enum class Verb : std::uint8_t {
   swap,
   claim,  // Adds 1 to the first word of its range, and copies the sum to the last. See lib/tasks/cell.h.
   compare_swap,
-  define,   // Gives the segment `offset` bytes of address space.
+  define,   // Gives the segment `offset` bytes of address space. If it is `exact`, its images are packed.
   reserve,  // Backs a range of it with memory.
   deposit,  // The data is Receipts. If the action has one of its own, they wait for the merged sum that has it too.
   forget,   // Drops the receipts of the tasks below that of the action's own, except those that the data lists.
@@ -74,7 +74,7 @@ struct Action {
   std::uint8_t flags = 0;
   std::uint8_t unused = 0;
   std::int32_t quantum_exponent = 0;
-  Receipt receipt;  // Empty unless this is an accumulate of a task.
+  Receipt receipt;                 // Empty unless this is an accumulate of a task.
   std::uint64_t packed_bytes = 0;  // What the data takes in the payload if it is packed (packing.h). Otherwise 0.
 
   constexpr bool has(Flag flag) const { return (flags & flag) != 0; }
