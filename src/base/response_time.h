@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/clock.h"
 
@@ -26,6 +27,21 @@ class ResponseTime {
  private:
   Duration half_life_;
   Duration mean_{};
+  Instant updated_at_;
+};
+
+// The shortest answer time, which is that of the path without queues. It creeps up, since the path may have changed.
+class LeastTime {
+ public:
+  void add(Duration sample, Instant now) {
+    least_ = least_ ? std::min(sample, *least_ + (now - updated_at_) / kCreep) : sample;
+    updated_at_ = now;
+  }
+  Duration get() const { return least_.value_or(Duration{}); }
+
+ private:
+  static constexpr int kCreep = 512;  // 2 ms in a second.
+  std::optional<Duration> least_;
   Instant updated_at_;
 };
 

@@ -16,11 +16,13 @@ bool SealedGets::submit(const Work& work) {
   const Instant now = context_.outbox.now();
   if (!context_.memory.header().may_trust_seals(now)) return false;
   if (share_fetch(work)) return true;
-  const NodeId holder = choose_holder(work.shard, kNoNode, now);
-  // On a link that slow, a request could be taken for lost and would then travel twice.
-  if (holder == kNoNode || expected_wait(holder, now) > lease() / 2) return false;
-  ask(fetches_[work.shard].emplace_back(Fetch{.work = work, .tag = ++last_tag_, .began = now}), holder, now);
-  if (look_at_ == kNever) look_at_ = context_.set_alarm(now + least_patience());
+  const NodeId holder = first_holder(work.shard, now);
+  if (holder == kNoNode) return false;
+  Fetch& fetch = fetches_[work.shard].emplace_back(Fetch{.work = work, .tag = ++last_tag_});
+  if (holder == context_.self || window_.admits(work.local_rank))
+    begin(fetch, holder, work.local_rank, now);
+  else
+    window_.wait({work.local_rank, work.shard, fetch.tag});
   return true;
 }
 
@@ -31,12 +33,54 @@ bool SealedGets::share_fetch(const Work& get) {
   for (auto fetch = found->second.rbegin(); fetch != found->second.rend() && budget-- > 0; ++fetch) {
     if (!context_.can_share(fetch->work, get)) continue;
     fetch->riders.push_back(get);
+    if (!fetch->is_waiting()) return true;
+    window_.wait({get.local_rank, get.shard, fetch->tag});  // It goes at the turn of whichever rank comes first.
+    begin_waiting();
     return true;
   }
   return false;
 }
 
+// ---- The window ----
+
+// A request to this node, or to one that is silent, brings nothing onto the links. So it must keep no other waiting.
+void SealedGets::begin(Fetch& fetch, NodeId holder, std::uint32_t local_rank, Instant now) {
+  if (holder != context_.self && !is_silent(holder, now)) {
+    fetch.counted_for = local_rank;
+    window_.enter(local_rank, fetch.weight());
+  }
+  fetch.began = now;
+  ask(fetch, holder, now);
+  if (look_at_ == kNever) look_at_ = context_.set_alarm(now + least_patience());
+}
+
+// Follows whatever may have made room. So gets wait only while one is under way, whose end will let them go on.
+void SealedGets::begin_waiting() {
+  while (const auto ticket = window_.next()) {
+    const auto fetch = find(ticket->shard, ticket->tag);
+    if (!fetch || !(*fetch)->is_waiting()) continue;
+    const Instant now = context_.outbox.now();
+    const NodeId holder = first_holder(ticket->shard, now);
+    if (holder == kNoNode)
+      give_up(*fetch);
+    else
+      begin(**fetch, holder, ticket->local_rank, now);
+  }
+}
+
+void SealedGets::leave_window(Fetch& fetch) {
+  if (const auto local_rank = std::exchange(fetch.counted_for, std::nullopt))
+    window_.leave(*local_rank, fetch.weight());
+}
+
 // ---- Choosing ----
+
+// None, if the get had better go to the stream.
+NodeId SealedGets::first_holder(ShardId shard, Instant now) {
+  const NodeId holder = choose_holder(shard, kNoNode, now);
+  // On a link that slow, a request could be taken for lost and would then travel twice.
+  return holder == kNoNode || expected_wait(holder, now) > lease() / 2 ? kNoNode : holder;
+}
 
 NodeId SealedGets::choose_holder(ShardId shard, NodeId except, Instant now) {
   const Placement placement = context_.view->placement(shard);
@@ -54,6 +98,12 @@ Duration SealedGets::expected_wait(NodeId node, Instant now) {
   const Peer& known = peer(node);
   const Duration oldest = known.requests.empty() ? Duration{} : now - known.requests.front().sent_at;
   return std::max(known.response_time.at(now), oldest);
+}
+
+// For how long that node has owed a reply and sent none.
+Duration SealedGets::silence_of(NodeId node, Instant now) {
+  const Peer& known = peer(node);
+  return known.requests.empty() ? Duration{} : now - std::max(known.heard_at, known.requests.front().sent_at);
 }
 
 void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
@@ -83,14 +133,18 @@ void SealedGets::on_alarm(Instant now) {
   std::vector<NodeId> silent;
   for (const auto& [node, known] : peers_) {
     if (known.requests.empty()) continue;
-    const Duration silence = now - std::max(known.heard_at, known.requests.front().sent_at);
     // A reply can be lost unnoticed, while those on a new connection come.
     const bool is_overtaken = known.requests.front().sent_at + lease() < known.answered;
-    if (silence >= lease() || is_overtaken || !context_.view->is_live(node)) silent.push_back(node);
+    if (silence_of(node, now) >= lease() || is_overtaken || !context_.view->is_live(node)) silent.push_back(node);
   }
   for (NodeId node : silent) on_reset(node);
   for (auto& [shard, fetches] : fetches_)
-    for (Fetch& fetch : fetches) hedge(fetch, now);
+    for (Fetch& fetch : fetches) {
+      if (fetch.is_waiting()) continue;
+      if (is_silent(fetch.first, now)) leave_window(fetch);
+      hedge(fetch, now);
+    }
+  begin_waiting();
   const bool awaits_replies =
       std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.requests.empty(); });
   look_at_ = awaits_replies ? context_.set_alarm(now + least_patience() / 2) : kNever;
@@ -110,9 +164,20 @@ void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {
   const auto found = find(data.shard, data.tag);
   if (!found) return;
   const bool is_whole = data.status == FERRY_OK && payload.size() == (*found)->work.landing.size();
-  if (!is_whole || !context_.memory.header().may_trust_seals(context_.outbox.now())) return give_up(*found);
+  if (!is_whole || !context_.memory.header().may_trust_seals(context_.outbox.now()))
+    give_up(*found);
+  else
+    finish(*found, from, payload);
+  begin_waiting();
+}
 
-  const Fetch fetch = remove(*found);
+void SealedGets::finish(Fetches::iterator at, NodeId from, Bytes payload) {
+  if (at->counted_for) {
+    const Peer& holder = peer(from);
+    const bool is_late = holder.heard_at - at->began > holder.least_time.get() + allowed_delay();
+    window_.on_answer(*at->counted_for, at->weight(), is_late);
+  }
+  const Fetch fetch = remove(at);
   for (const Work& rider : fetch.riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
   if (payload.data() != fetch.work.landing.data())
     std::memcpy(fetch.work.landing.data(), payload.data(), payload.size());
@@ -122,6 +187,7 @@ void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {
 
 void SealedGets::on_retry(NodeId from, const wire::Retry& retry) {
   if (take_reply(from, retry.tag)) on_failed_request(retry.shard, retry.tag);
+  begin_waiting();
 }
 
 void SealedGets::on_reset(NodeId node) {
@@ -131,6 +197,7 @@ void SealedGets::on_reset(NodeId node) {
   const std::deque<Request> lost = std::exchange(found->second.requests, {});
   found->second.response_time.add(std::max(now - lost.front().sent_at, least_patience()), now);
   for (const Request& request : lost) on_failed_request(request.shard, request.tag);
+  begin_waiting();
 }
 
 // Returns whether that node owed this reply.
@@ -141,6 +208,7 @@ bool SealedGets::take_reply(NodeId from, std::uint64_t tag) {
   known.heard_at = context_.outbox.now();
   known.answered = std::max(known.answered, request->sent_at);
   known.response_time.add(known.heard_at - request->sent_at, known.heard_at);
+  known.least_time.add(known.heard_at - request->sent_at, known.heard_at);
   known.requests.erase(request);
   return true;
 }
@@ -173,6 +241,7 @@ std::optional<SealedGets::Fetches::iterator> SealedGets::find(ShardId shard, std
 }
 
 SealedGets::Fetch SealedGets::remove(Fetches::iterator at) {
+  leave_window(*at);
   Fetch fetch = std::move(*at);
   const auto of_shard = fetches_.find(fetch.work.shard);
   of_shard->second.erase(at);

@@ -3,6 +3,8 @@
 // A get asks the holder that is expected to answer sooner. If it has waited several times as long as the other should
 // take, it asks that one too, and the first answer counts. Full links slow both down, so they cause few second
 // requests. No holder is asked twice. A get that both have failed goes to the shard's stream, which knows how to wait.
+//
+// Gets may first wait in the lane's window. The holder is chosen when they leave it.
 #pragma once
 
 #include <deque>
@@ -10,6 +12,7 @@
 #include <unordered_map>
 
 #include "base/response_time.h"
+#include "core/lane/get_window.h"
 #include "core/lane/lane_context.h"
 
 namespace ferry {
@@ -19,7 +22,9 @@ class SealedGets {
   using PassToStream = std::function<void(const Work&)>;
 
   SealedGets(LaneContext& context, PassToStream pass_to_stream)
-      : context_(context), pass_to_stream_(std::move(pass_to_stream)) {}
+      : context_(context),
+        pass_to_stream_(std::move(pass_to_stream)),
+        window_(context.memory.shape().local_ranks, context.limits.least_get_window) {}
 
   // For any op. Returns false, having done nothing, unless it is a get that can go this way.
   bool submit(const Work& work);
@@ -34,11 +39,15 @@ class SealedGets {
  private:
   struct Fetch {
     Work work;
-    std::vector<Work> riders;  // Gets of the same range.
-    std::uint64_t tag = 0;     // Once the fetch is over, a late reply matches nothing.
-    Instant began;
+    std::vector<Work> riders;                  // Gets of the same range.
+    std::uint64_t tag = 0;                     // Once the fetch is over, a late reply matches nothing.
+    Instant began;                             // When the first holder was asked.
     NodeId first = kNoNode, second = kNoNode;  // Who has been asked.
     int awaited = 0;                           // How many of them may still answer.
+    std::optional<std::uint32_t> counted_for;  // The local rank for which it is in the window.
+
+    bool is_waiting() const { return first == kNoNode; }
+    std::size_t weight() const { return weight_of(work.landing.size()); }
   };
   using Fetches = std::list<Fetch>;
 
@@ -50,12 +59,21 @@ class SealedGets {
   };
   struct Peer {
     ResponseTime response_time;
+    LeastTime least_time;
     std::deque<Request> requests;  // Oldest first.
     Instant heard_at;
     Instant answered;  // When the newest request that it has answered was sent.
   };
 
   bool share_fetch(const Work& get);
+  NodeId first_holder(ShardId shard, Instant now);
+  void begin(Fetch& fetch, NodeId holder, std::uint32_t local_rank, Instant now);
+  void begin_waiting();
+  void leave_window(Fetch& fetch);
+  Duration silence_of(NodeId node, Instant now);
+  // Full links must not pass for silence, or they would get still more.
+  bool is_silent(NodeId node, Instant now) { return silence_of(node, now) >= lease() / 4; }
+  void finish(Fetches::iterator fetch, NodeId from, Bytes payload);
   NodeId choose_holder(ShardId shard, NodeId except, Instant now);
   Duration expected_wait(NodeId node, Instant now);
   void ask(Fetch& fetch, NodeId node, Instant now);
@@ -68,11 +86,14 @@ class SealedGets {
   Peer& peer(NodeId node);
   Duration lease() const { return context_.view->rules().lease; }
   Duration least_patience() const { return std::min<Duration>(50ms, lease() / 8); }
+  // How long an answer may spend in queues before the window shrinks.
+  Duration allowed_delay() const { return std::min<Duration>(15ms, least_patience()); }
 
   LaneContext& context_;
   const PassToStream pass_to_stream_;
   std::unordered_map<ShardId, Fetches> fetches_;  // No list is empty.
   std::unordered_map<NodeId, Peer> peers_;
+  GetWindow window_;
   std::uint64_t last_tag_ = 0;
   Instant look_at_ = kNever;  // For fetches that are late.
 };
