@@ -61,7 +61,7 @@ void LaneThread::run() {
       look();
       continue;
     }
-    const Instant due = std::min(lane_.next_poll(), transport_->next_flush());
+    const Instant due = lane_.next_poll();
     const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
     if (!spinner.spin(limit, ample_cores_, [&] { return has_work() || look(); })) sleep_until(due, has_work);
     usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;

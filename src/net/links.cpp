@@ -34,20 +34,6 @@ void let_speed_up(int socket) {
     if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
 }
 
-long fx(const char* name) { const char* v = getenv(name); return v ? atol(v) : 0; }
-const long kSplit = fx("FX_SPLIT"), kRtoMax = fx("FX_RTO_MAX"), kRtoMin = fx("FX_RTO_MIN"), kSndbuf = fx("FX_SNDBUF"), kClamp = fx("FX_CLAMP"), kNoLend = fx("FX_NOLEND"),
-  kHold = fx("FX_HOLD"), kRide = fx("FX_RIDE"), kGetSndbuf = fx("FX_GETSNDBUF"), kPrio = fx("FX_PRIO"), kUser = fx("FX_USER"), kNagle = fx("FX_NAGLE");
-const char* const kCc = getenv("FX_CC");
-NodeId key(NodeId node, int track) { return NodeId{raw(node) + track * 100000u}; }
-void seti(int fd, int level, int option, int value) { setsockopt(fd, level, option, &value, sizeof value); }
-int track_of(const Message& m) {
-  if (!kSplit) return 0;
-  if (auto get = m.as<wire::Get>()) return get->action.has(Action::sealed);
-  if (auto data = m.as<wire::Data>()) return bool(data->sealed);
-  if (kSplit == 2 && (m.is<wire::Logged>() || m.is<wire::LogWrite>() || m.is<wire::LogBegin>() || m.is<wire::LogImage>() || m.is<wire::LogFilter>() || m.is<wire::LogEnd>() || m.is<wire::LogRetry>())) return 2;
-  return 0;
-}
-
 }  // namespace
 
 struct Links::Connection final : Decoder::Sink {
@@ -69,15 +55,12 @@ struct Links::Connection final : Decoder::Sink {
   Incarnation incarnation{};
   std::uint64_t dial = 0;
   bool dialled = false;
-  int track = 0;
   Fd socket;
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
   Decoder decoder;
   SendQueue queue;
-  bool corked = false;
-  Instant push_at = kNever;
   bool listed = false;                       // In unflushed_.
   bool full = false;                         // Waiting for the socket to take more.
   std::size_t small_run = 0;                 // Messages sent since the last large one.
@@ -101,28 +84,18 @@ void Links::on_view(const View& view) {
   view_ = &view;
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
-      if (connection && !view.is_live(connection->node, connection->incarnation)) drop(*connection);
+      if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
 }
 
-std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled, int track) {
+std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
   auto connection = std::make_unique<Connection>(listener_, pool_, node);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
-  connection->track = track;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
   if (socket) {
     // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
     const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
     setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
-    if (kNagle && self_.channel != NodeHeader::kConductor) seti(socket.get(), IPPROTO_TCP, TCP_NODELAY, 0);
-    if (kUser) seti(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUser);
-    if (kRtoMax) seti(socket.get(), IPPROTO_TCP, 44, kRtoMax);
-    if (kRtoMin) seti(socket.get(), IPPROTO_TCP, 45, kRtoMin);
-    if (kSndbuf) seti(socket.get(), SOL_SOCKET, SO_SNDBUF, kSndbuf * 512);
-    if (kGetSndbuf && track == 1) seti(socket.get(), SOL_SOCKET, SO_SNDBUF, kGetSndbuf * 512);
-    if (kClamp) seti(socket.get(), IPPROTO_TCP, TCP_WINDOW_CLAMP, kClamp * 1024);
-    if (kPrio && track != 1) seti(socket.get(), SOL_SOCKET, SO_PRIORITY, 6);
-    if (kCc) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCc, strlen(kCc));
     poller_.add(socket.get(), connection->handler);
   }
   connection->socket = std::move(socket);
@@ -131,11 +104,10 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
 
 void Links::adopt(Fd socket, const Hello& hello) {
   if (!view_->is_live(hello.from.node, hello.from.incarnation)) return;
-  const int track = hello.dial % 4;
-  auto& accepted = peers_[key(hello.from.node, track)].accepted;
+  auto& accepted = peers_[hello.from.node].accepted;
   if (accepted && accepted->dial > hello.dial) return;
   if (accepted) drop(*accepted);
-  accepted = open(std::move(socket), hello.from.node, false, track);
+  accepted = open(std::move(socket), hello.from.node, false);
   accepted->dial = hello.dial;
 }
 
@@ -145,7 +117,7 @@ void Links::drop(Connection& connection) {
   poller_.close(connection.socket);
   FERRY_CHECK(backlog_ >= connection.queue.size());
   backlog_ -= connection.queue.size();
-  Peer& peer = peers_[key(connection.node, connection.track)];
+  Peer& peer = peers_[connection.node];
   std::unique_ptr<Connection>& owner = connection.dialled ? peer.dialled : peer.accepted;
   FERRY_CHECK(owner.get() == &connection);  // A connection is replaced only after it has been dropped.
   dropped_.push_back(std::move(owner));
@@ -155,25 +127,19 @@ void Links::drop(Connection& connection) {
 
 void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* lender) {
   if (!view_->is_live(to)) return;
-  const int track = track_of(message);
-  if (kNoLend) lender = nullptr;
-  Peer& peer = peers_[key(to, track)];
+  Peer& peer = peers_[to];
   const Handling handling = message.handling();
-  static const bool one = fx("FX_ONE");
-  bool on_accepted = handling.is_reply;
-  if (one && self_.channel != NodeHeader::kConductor) on_accepted = to < self_.node ? peer.accepted || handling.is_reply : false;
-  if (kRide && self_.channel != NodeHeader::kConductor) on_accepted = false;
-  if (!on_accepted && !peer.dialled) {
-    peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true, track);
+  if (!handling.is_reply && !peer.dialled) {
+    peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
     peer.dialled->state = Connection::State::shaking_hands;
     peer.dialled->handshake = std::make_unique<Handshake>(
-        Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_ * 4 + track});
+        Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
     if (peer.dialled->socket)
       keep_alive(peer.dialled->socket, true);
     else
       drop(*peer.dialled);
   }
-  Connection* connection = (on_accepted ? peer.accepted : peer.dialled).get();
+  Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 
   if (handling.begins_bulk) let_speed_up(connection->socket.get());
@@ -193,10 +159,6 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 }
 
 void Links::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
-  if (kHold && self_.channel != NodeHeader::kConductor) {
-    if (!std::exchange(connection.corked, true)) seti(connection.socket.get(), IPPROTO_TCP, TCP_CORK, 1);
-    if (connection.push_at == kNever) held_.push_back(&connection), connection.push_at = Clock::now() + kHold * 1us;
-  }
   backlog_ -= connection.queue.size();
   const bool alive = connection.queue.flush(connection.socket.get(), tail, lender);
   backlog_ += connection.queue.size();
@@ -220,15 +182,13 @@ bool Links::congested(NodeId node) {
 
 // A lane that is busy with small requests spends most of its time on system calls, and this halves them.
 void Links::carry_replies(Connection& dialled) {
-  Connection* accepted = peers_[key(dialled.node, dialled.track)].accepted.get();
-  static const bool one = fx("FX_ONE");
-  if (one || self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.queue.size() == 0) return;
+  Connection* accepted = peers_[dialled.node].accepted.get();
+  if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.queue.size() == 0) return;
   if (accepted == nullptr || !accepted->is_writable() || accepted->queue.size() == 0) return;
   dialled.queue.take(accepted->queue);
   dialled.carried_for = accepted->dial;
 }
 
-Instant Links::next_flush() const { return held_.empty() ? kNever : held_.front()->push_at; }
 bool Links::flush() {
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
@@ -237,15 +197,10 @@ bool Links::flush() {
     if (connection->is_writable()) transmit(*connection);
   }
   unflushed_.clear();
-  if (!dropped_.empty()) std::erase_if(held_, [](Connection* c) { return c->state == Connection::State::dropped; });
-  for (const Instant now = Clock::now(); !held_.empty() && held_.front()->push_at <= now; held_.pop_front()) {
-    seti(held_.front()->socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-    held_.front()->push_at = kNever;
-  }
   if (dropped_.empty()) return false;
   for (const auto& connection : std::exchange(dropped_, {})) {
     // The peer may never see this one end, but it probes its own while it lacks a reply.
-    Connection* accepted = peers_[key(connection->node, connection->track)].accepted.get();
+    Connection* accepted = peers_[connection->node].accepted.get();
     if (accepted && accepted->dial == connection->carried_for) drop(*accepted);
     listener_.on_reset(connection->node);
   }

@@ -6,7 +6,6 @@
 // as well, so that the node which asked hears of the loss.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <unordered_map>
 #include <vector>
@@ -41,7 +40,6 @@ class Links {
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const;
 
  private:
   struct Connection;
@@ -49,7 +47,7 @@ class Links {
     std::unique_ptr<Connection> dialled, accepted;
   };
 
-  std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled, int track);
+  std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
@@ -69,7 +67,6 @@ class Links {
   const View* view_ = nullptr;
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Connection*> unflushed_;
-  std::deque<Connection*> held_;
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.
   std::uint64_t dials_ = 0;

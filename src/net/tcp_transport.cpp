@@ -34,7 +34,6 @@ class TcpTransport final : public AgentTransport {
   bool congested(NodeId node) override { return links_.congested(node); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
 
-  Instant next_flush() const override { return links_.next_flush(); }
   bool flush() override {
     const bool any_reset = links_.flush();
     rank_connections_.tidy();
