@@ -4,6 +4,7 @@ set(without_descriptors "UBSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/
 
 add_subdirectory(store)
 add_subdirectory(lending)
+add_subdirectory(links)
 add_subdirectory(packing)
 add_subdirectory(launcher)
 add_subdirectory(lifetimes)

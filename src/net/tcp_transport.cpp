@@ -40,6 +40,8 @@ class TcpTransport final : public AgentTransport {
     return any_reset;
   }
 
+  Instant next_flush() const override { return links_.next_flush(); }
+
  private:
   Links links_;
   RankConnections rank_connections_;
