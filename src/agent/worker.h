@@ -57,7 +57,6 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   // A rank pushes and then reads `asleep`; we set it and then look for work. One of us sees the other.
   template <class HasWork>
   bool sleep_until(Instant deadline, HasWork has_work) {
-    deadline = std::min(deadline, transport_->next_flush());
     inbox_.asleep = true;
     const Duration limit = has_work() ? Duration{} : deadline == kNever ? 1h : deadline - Clock::now();
     return poller_.wait(limit, [this] { inbox_.asleep.store(false, std::memory_order_relaxed); });

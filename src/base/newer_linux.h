@@ -13,9 +13,8 @@ namespace ferry::newer_linux {
 inline constexpr int kPopulateWrite = 23;  // Linux 5.14
 inline constexpr int kCollapse = 25;       // Linux 6.1
 
-// Options of a TCP socket, which fail with ENOPROTOOPT where they are unknown. Both came with Linux 6.15.
-inline constexpr int kTcpRtoMaxMs = 44;
-inline constexpr int kTcpRtoMinUs = 45;
+// An option of a TCP socket, which fails with ENOPROTOOPT where it is unknown.
+inline constexpr int kTcpRtoMaxMs = 44;  // Linux 6.15
 
 // These fail with ENOSYS where they are unknown. Calls this new have the same number on x86, Arm, POWER and RISC-V.
 inline int pidfd_open(pid_t pid) { return syscall(434, pid, 0); }  // Linux 5.3

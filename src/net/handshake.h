@@ -36,7 +36,6 @@ class Handshake {
 
   explicit Handshake(const Hello& unsigned_hello) : hello_(unsigned_hello) {}
   Step advance(int socket, const Secret& secret);  // Whenever the socket is readable.
-  bool has_heard() const { return challenged_ || received_ > 0; }
 
  private:
   Hello hello_;

@@ -18,7 +18,6 @@ constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one tur
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
-constexpr Duration kRedialAfter = 200ms;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
 // while the path was cut.
@@ -29,11 +28,10 @@ void keep_alive(const Fd& socket, int on) {
   setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
 }
 
-// TCP waits at least 200 ms before it sends a lost packet again, and doubles that without a useful limit. Its margins
-// are meant for the Internet. An older kernel keeps them, and then only TCP_USER_TIMEOUT bounds the wait.
-void shorten_back_off(const Fd& socket) {
-  const int least_us = 20'000, most_ms = 1000;  // The kernel allows no lower maximum.
-  setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMinUs, &least_us, sizeof least_us);
+// TCP doubles its wait each time that a packet is lost again, up to two minutes. On an older kernel, only
+// TCP_USER_TIMEOUT ends that.
+void limit_back_off(const Fd& socket) {
+  const int most_ms = 1000;  // The kernel allows no less.
   setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
 }
 
@@ -97,42 +95,20 @@ void Links::on_view(const View& view) {
       if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
 }
 
-std::unique_ptr<Links::Connection> Links::open(NodeId node, bool dialled) {
+std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
   auto connection = std::make_unique<Connection>(listener_, pool_, node);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
-  return connection;
-}
-
-void Links::attach(Connection& connection, Fd socket) {
-  // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
-  const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
-  shorten_back_off(socket);
-  poller_.add(socket.get(), connection.handler);
-  connection.socket = std::move(socket);
-}
-
-void Links::dial(Connection& connection) {
-  Fd socket = dial_tcp(view_->node(connection.node).endpoint);
-  if (!socket) return drop(connection);
-  keep_alive(socket, true);
-  attach(connection, std::move(socket));
-}
-
-// TCP makes up for a lost packet of its own handshake only after a second, which no option shortens. So a call that has
-// heard nothing is made once more. Nothing has been sent on it, and so nothing is lost.
-void Links::redial_unanswered() {
-  while (!calls_.empty() && calls_.front().redial_at <= Clock::now()) {
-    const Call call = calls_.front();
-    calls_.pop_front();
-    Connection* connection = peers_[call.node].dialled.get();
-    if (connection == nullptr || connection->dial != call.dial) continue;
-    if (!connection->handshake || connection->handshake->has_heard()) continue;
-    poller_.close(connection->socket);
-    dial(*connection);
+  if (socket) {
+    // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
+    const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
+    limit_back_off(socket);
+    poller_.add(socket.get(), connection->handler);
   }
+  connection->socket = std::move(socket);
+  return connection;
 }
 
 void Links::adopt(Fd socket, const Hello& hello) {
@@ -140,9 +116,8 @@ void Links::adopt(Fd socket, const Hello& hello) {
   auto& accepted = peers_[hello.from.node].accepted;
   if (accepted && accepted->dial > hello.dial) return;
   if (accepted) drop(*accepted);
-  accepted = open(hello.from.node, false);
+  accepted = open(std::move(socket), hello.from.node, false);
   accepted->dial = hello.dial;
-  attach(*accepted, std::move(socket));
 }
 
 void Links::drop(Connection& connection) {
@@ -164,15 +139,14 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   Peer& peer = peers_[to];
   const Handling handling = message.handling();
   if (!handling.is_reply && !peer.dialled) {
-    peer.dialled = open(to, true);
-    peer.dialled->dial = ++dials_;
+    peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
     peer.dialled->state = Connection::State::shaking_hands;
     peer.dialled->handshake = std::make_unique<Handshake>(
-        Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = dials_});
-    // Within one machine no packet is lost, and an agent that is slow to answer is only busy.
-    if (view_->node(to).endpoint.address != view_->node(self_.node).endpoint.address)
-      calls_.push_back({to, dials_, Clock::now() + kRedialAfter});
-    dial(*peer.dialled);
+        Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
+    if (peer.dialled->socket)
+      keep_alive(peer.dialled->socket, true);
+    else
+      drop(*peer.dialled);
   }
   Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
@@ -225,7 +199,6 @@ void Links::carry_replies(Connection& dialled) {
 }
 
 bool Links::flush() {
-  redial_unanswered();
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   for (Connection* connection : unflushed_) {

@@ -6,7 +6,6 @@
 // as well, so that the node which asked hears of the loss.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <unordered_map>
 #include <vector>
@@ -41,7 +40,6 @@ class Links {
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const { return calls_.empty() ? kNever : calls_.front().redial_at; }
 
  private:
   struct Connection;
@@ -49,16 +47,7 @@ class Links {
     std::unique_ptr<Connection> dialled, accepted;
   };
 
-  struct Call {
-    NodeId node;
-    std::uint64_t dial;
-    Instant redial_at;
-  };
-
-  std::unique_ptr<Connection> open(NodeId node, bool dialled);
-  void attach(Connection& connection, Fd socket);
-  void dial(Connection& connection);
-  void redial_unanswered();
+  std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
@@ -81,7 +70,6 @@ class Links {
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.
   std::uint64_t dials_ = 0;
-  std::deque<Call> calls_;  // The latest dials to other machines, oldest first.
   std::unique_ptr<std::byte[]> scratch_;
 };
 

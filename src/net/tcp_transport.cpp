@@ -40,8 +40,6 @@ class TcpTransport final : public AgentTransport {
     return any_reset;
   }
 
-  Instant next_flush() const override { return links_.next_flush(); }
-
  private:
   Links links_;
   RankConnections rank_connections_;

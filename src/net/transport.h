@@ -42,7 +42,6 @@ class AgentTransport {
   virtual std::uint64_t bytes_moved(NodeId node) = 0;
   // Sends what waits and reports resets, and returns whether there were any. Not to be called from the listener.
   virtual bool flush() = 0;
-  virtual Instant next_flush() const = 0;  // When flush is due even if nothing else happens.
 };
 
 // The listener is called from the poller's handlers, and from flush.
