@@ -56,6 +56,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                      std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
       vigil_(name_.node, config.store, join_event().rules, conductor_.view(), *this) {
   poller_.add(lifeline_.fd(), on_lifeline_);
+  file.memory().header().keeps_roles = !settings.shed;
   publish_agent_info(file.memory(), config.job, secret, settings.lease);
   if (!datagrams_.is_open())
     spdlog::warn("cannot use UDP port {}, so a full link may cause needless failovers", acceptor_.endpoint().port);

@@ -37,6 +37,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   }
   bool congested(NodeId node) final { return transport_->congested(node); }
   std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }
+  PacketCounts packets(NodeId node) final { return transport_->packets(node); }
   void wake(Op& op) final { wake_all(op.state); }
   void propose(Event event) final {
     event.author = name_.node;

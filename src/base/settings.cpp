@@ -25,6 +25,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_REPAIR", &Settings::repair, "background", "background|wait",
      "After a crash, whether memory is served while it gets a new mirror. With wait, a fence always means two whole "
      "copies."},
+    {"FERRY_SHED", &Settings::shed, "on", "",
+     "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "64", "0..4096",

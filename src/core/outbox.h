@@ -1,6 +1,7 @@
 // All that the protocol core can do to the world. The agent implements it with sockets, and the simulator without.
 #pragma once
 
+#include "base/packet_counts.h"
 #include "core/view/event.h"
 #include "memory/ops/op.h"
 #include "wire/message.h"
@@ -26,6 +27,7 @@ class Outbox {
   virtual bool congested(NodeId node) = 0;
   // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.
   virtual std::uint64_t bytes_moved(NodeId) { return 0; }
+  virtual PacketCounts packets(NodeId) { return {}; }  // That it has sent, likewise.
 
   virtual void wake(Op& op) = 0;
 

@@ -183,6 +183,11 @@ std::uint64_t Links::bytes_moved(NodeId node) {
   return dialled ? tcp_bytes_moved(dialled->socket.get()) : 0;
 }
 
+PacketCounts Links::packets(NodeId node) {
+  const auto& dialled = peers_[node].dialled;
+  return dialled ? tcp_packets(dialled->socket.get()) : PacketCounts{};
+}
+
 bool Links::congested(NodeId node) {
   if (backlog_ < kTotalBacklog) return false;
   const auto& accepted = peers_[node].accepted;

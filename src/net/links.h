@@ -38,6 +38,7 @@ class Links {
   void lend(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, &file_); }
   bool congested(NodeId node);
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
+  PacketCounts packets(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
 

@@ -2,9 +2,13 @@
 
 #include <cstdint>
 
+#include "base/packet_counts.h"
+
 namespace ferry {
 
 // The bytes that a connection has received, plus those that the other end has acknowledged. 0 if that is not known.
 std::uint64_t tcp_bytes_moved(int socket);
+
+PacketCounts tcp_packets(int socket);
 
 }  // namespace ferry

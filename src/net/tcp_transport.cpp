@@ -33,6 +33,7 @@ class TcpTransport final : public AgentTransport {
   void lend(NodeId to, const Message& message, Bytes payload) override { links_.lend(to, message, payload); }
   bool congested(NodeId node) override { return links_.congested(node); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
+  PacketCounts packets(NodeId node) override { return links_.packets(node); }
 
   bool flush() override {
     const bool any_reset = links_.flush();

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/packet_counts.h"
 #include "core/view/view.h"
 #include "memory/node/node_file.h"
 #include "net/handshake.h"
@@ -40,6 +41,7 @@ class AgentTransport {
   virtual void lend(NodeId to, const Message& message, Bytes payload) = 0;
   virtual bool congested(NodeId node) = 0;
   virtual std::uint64_t bytes_moved(NodeId node) = 0;
+  virtual PacketCounts packets(NodeId node) = 0;
   // Sends what waits and reports resets, and returns whether there were any. Not to be called from the listener.
   virtual bool flush() = 0;
 };

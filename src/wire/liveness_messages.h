@@ -30,7 +30,7 @@ struct Pong {
   Flag follows_log;           // The sender's lanes are keeping up with the event log.
   Flag store_is_silent;       // The store does not answer the sender.
   std::uint32_t stalled = 0;  // As in Ping.
-  std::uint32_t unused = 0;
+  std::uint32_t lag_us = 0;   // How long the sender's mirrors take to acknowledge.
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty() && ping_sent_at >= Instant{}; }
@@ -49,6 +49,26 @@ struct Echo {
 
   Handling handling() const { return {.is_reply = true}; }
   bool is_valid(Bytes payload) const { return !payload.empty(); }
+};
+
+// The sender wants to compare its link with the receiver's. See core/conductor/shedding.h.
+struct AskSpeed {
+  static constexpr const char* kName = "ask_speed";
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+// The answer, which may take most of a lease.
+struct Speed {
+  static constexpr const char* kName = "speed";
+  std::uint64_t rate = 0;  // What the sender's link can carry, in bytes a second.
+  std::uint64_t room = 0;  // For how many bytes of copies it has memory.
+  Flag is_lossy;
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
 }  // namespace ferry::wire

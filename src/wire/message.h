@@ -43,9 +43,8 @@ struct BodyList {
 using Bodies = BodyList<
     Write, Get, Data, Durable, Retry,
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogJoin, LogChunk, LogDigest, LogEnd, Logged, LogRetry,
-    Ping, Pong, Probe, Echo,
-    Arrive, Query, Outcome,
-    LogCutOff>;
+    Ping, Pong, Probe, Echo, AskSpeed, Speed,
+    Arrive, Query, Outcome>;
 // clang-format on
 
 template <class Body>

@@ -43,6 +43,7 @@ void AgentThread::lend(NodeId to, const Message& message, Bytes payload) {
 void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Network::Handling handling) {
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
+  agent_.memory.header().inboxes[index_].bytes_sent += sizeof message + payload.size();
   const Handling needs = message.handling();
   const bool may_ride = !message.is<wire::Pong>() && !message.is<wire::Echo>();  // A real echo is too large for that.
   if (needs.is_reply && !needs.is_datagram) return around_.network.reply(port, to, message, payload, may_ride);
@@ -119,6 +120,7 @@ MutableBytes LaneThread::landing(const Port& from, const Message& message) {
 void LaneThread::on_packet(const Port& from, const Packet& packet) {
   if (!admit(from, packet)) return;
   Bytes payload = packet.payload;
+  agent_.memory.header().inboxes[index_].bytes_received += sizeof packet.message + payload.size();
   if (packet.message.handling().lands_in_place && around_.world.random.one_in(2))
     if (const MutableBytes landing = lane->landing(from.node, packet.message); !landing.empty()) {
       std::ranges::copy(payload, landing.begin());

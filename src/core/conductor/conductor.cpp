@@ -13,6 +13,7 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
       liveness_(memory, view_, outbox),
       failover_(memory, view_, liveness_, paths_, checkup_, outbox),
       room_offers_(memory, heap, view_, outbox),
+      shedding_(memory, heap, view_, checkup_, outbox),
       collectives_(memory, heap, view_, outbox),
       reported_(memory.shape().local_ranks) {
   outbox_.propose(join_);
@@ -62,6 +63,7 @@ void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
 void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
   paths_.on_pong(from, pong, now);
+  shedding_.on_partner_lag(from, pong.lag_us * 1us, now);
   const bool is_astray = strays_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
 }
@@ -85,6 +87,8 @@ void Conductor::poll(Instant now) {
   if (tick) {
     watch_progress(now);
     take_orders();
+    shedding_.poll(now);
+    liveness_.set_lag(shedding_.lag());
     std::set<NodeId> partners;
     failover_.add_partners(partners);
     collectives_.add_partners(partners);

@@ -6,6 +6,7 @@
 #include "core/collectives/collectives.h"
 #include "core/conductor/failover.h"
 #include "core/conductor/room.h"
+#include "core/conductor/shedding.h"
 #include "core/conductor/strays.h"
 
 namespace ferry {
@@ -38,6 +39,8 @@ class Conductor {
   // One for each kind of message that concerns the conductor. The message is valid, and its sender is live.
   void handle(NodeId from, const wire::Ping& ping, Bytes payload);
   void handle(NodeId from, const wire::Pong& pong, Bytes payload);
+  void handle(NodeId from, const wire::AskSpeed&, Bytes) { shedding_.on_ask_speed(from, outbox_.now()); }
+  void handle(NodeId from, const wire::Speed& speed, Bytes) { shedding_.on_speed(from, speed); }
   void handle(NodeId from, const wire::Arrive& arrive, Bytes payload) { collectives_.on_arrive(from, arrive, payload); }
   void handle(NodeId from, const wire::Query& query, Bytes payload) { collectives_.on_query(from, query, payload); }
   void handle(NodeId from, const wire::Outcome& outcome, Bytes payload) {
@@ -66,6 +69,7 @@ class Conductor {
   Strays strays_{view_, liveness_};
   Failover failover_;
   RoomOffers room_offers_;
+  Shedding shedding_;
   Collectives collectives_;
 
   bool joined_ = false, done_ = false;

@@ -83,7 +83,8 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .answers_repeat = ping.is_repeat,
                         .follows_log = follows_log,
                         .store_is_silent = !store_is_up,
-                        .stalled = pinger.stalled};
+                        .stalled = pinger.stalled,
+                        .lag_us = lag_us_};
   outbox_.send(from, pong, {});
 }
 

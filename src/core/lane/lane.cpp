@@ -117,7 +117,10 @@ void Lane::handle(NodeId from, const wire::LogRetry& retry, Payload&) {
 
 void Lane::handle(NodeId from, const wire::Probe&, Payload& payload) { trials_.on_probe(from, payload.bytes()); }
 
-void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) { trials_.on_echo(from, payload.bytes()); }
+void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) {
+  trials_.on_echo(from, payload.bytes());
+  link_meter_.on_echo(from, payload.bytes());
+}
 
 template <class Request>
 Primary* Lane::primary_for(NodeId from, const Request& request) {
@@ -148,6 +151,7 @@ void Lane::on_reset(NodeId node) {
 
 bool Lane::poll(Instant now) {
   trials_.answer_roll_call();
+  link_meter_.poll(now);
   on_timers(now);
   bool worked = drain_inbox();
   clear_exited_ranks();
@@ -236,6 +240,7 @@ void Lane::on_timers(Instant now) {
   for_each_log([&](ReplicationLog& log) { silent.insert(log.take_silent_node()); });
   for (NodeId node : silent)
     if (node != kNoNode && node != context_.self) context_.send(node, wire::Probe{});
+  link_meter_.on_round();
   trials_.on_round(std::bind_front(&Lane::survey, this));
 }
 

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "core/lane/holding.h"
+#include "core/lane/link_meter.h"
 #include "core/lane/sealed_gets.h"
 #include "core/lane/trials.h"
 
@@ -65,6 +66,7 @@ class Lane {
   std::map<NodeId, Backlog> survey(const std::function<std::uint64_t(NodeId)>& before) const;
 
   LaneContext context_;
+  LinkMeter link_meter_{context_};
   Trials trials_{context_};
   SealedGets sealed_gets_{context_, [this](const Work& get) { stream(get.shard).submit(get); }};
   std::unordered_map<ShardId, Stream> streams_;

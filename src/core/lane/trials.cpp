@@ -9,13 +9,13 @@ namespace {
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
+}  // namespace
+
 // Not zeros, which a fault that clears bits would leave intact.
-Bytes filler(std::size_t bytes) {
+Bytes probe_filler(std::size_t bytes) {
   static const std::vector<std::byte> all(kMaxPayload, std::byte{0xa5});
   return Bytes(all).first(std::min(bytes, all.size()));
 }
-
-}  // namespace
 
 void Trials::answer_roll_call() {
   const std::uint32_t call = context_.memory.header().roll_call;
@@ -87,7 +87,7 @@ void Trials::open(NodeId node, std::size_t largest_request) {
   if (node == context_.self || !context_.view->is_live(node)) return close(node);
   context_.memory.entry(node).on_trial |= bit_;
   Trial& trial = open_[node];
-  trial = {context_.round, filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
+  trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
   trial.moved_bytes = context_.outbox.bytes_moved(node);
   send_probe(node, trial);
 }
@@ -101,7 +101,7 @@ bool Trials::have_bytes_moved(NodeId node, Trial& trial) {
 
 void Trials::send_probe(NodeId node, Trial& trial) {
   trial.lost = false;
-  context_.send(node, wire::Probe{}, Payload(filler(trial.bytes)));
+  context_.send(node, wire::Probe{}, Payload(probe_filler(trial.bytes)));
 }
 
 void Trials::close(NodeId node) {

@@ -14,6 +14,9 @@
 
 namespace ferry {
 
+// A payload for a probe. It lasts for ever.
+Bytes probe_filler(std::size_t bytes);
+
 class Trials {
  public:
   // For each node, the unanswered requests that were first sent to it before round `before(node)`.

@@ -81,15 +81,21 @@ struct NodeEntry {
   std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
   std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
   std::atomic<bool> same_machine;
-  std::atomic<std::uint8_t> state;  // A NodeState, for observers.
+  std::atomic<std::uint8_t> state;      // A NodeState, for observers.
   std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.
   std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
-  std::atomic<bool> blocked;        // For observers: it answers pings, but no data moves between it and this node.
+  std::atomic<bool> blocked;            // For observers: it answers pings, but no data moves between it and this node.
   // A bit for each lane (core/lane/trials.h). The conductor and the lane both set the first, and only the lane clears
   // it. The lane sets the second, and the conductor clears it.
   std::atomic<std::uint32_t> on_trial, moved;
   // Bytes of probes: the least that the conductor wants in the trial that it asks for, and the most in an open trial.
   std::atomic<std::uint32_t> wanted_probe, largest_probe;
+};
+
+// Between the conductor and the first lane. See core/lane/link_meter.h.
+struct LinkGauge {
+  std::atomic<Instant> fill_until;  // The conductor wants the link filled with probes until then.
+  std::atomic<bool> lossy;          // The lane finds that packets are lost toward most of its peers.
 };
 
 struct NodeShape {
@@ -117,8 +123,10 @@ struct NodeHeader {
   std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
   std::atomic<Instant> member_until;     // Until then, no collective will complete without this node.
   std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
-  Counter allowance;                     // What FERRY_MEMORY still lets the node take.
-  Counter spare;                         // What the machine could still give it, when last measured.
+  LinkGauge link;
+  bool keeps_roles;   // However slow it is.
+  Counter allowance;  // What FERRY_MEMORY still lets the node take.
+  Counter spare;      // What the machine could still give it, when last measured.
   Counter failovers, shards_at_risk;
   Counter damaged_log_records;         // Between this node and the event log, either way.
   std::atomic<std::uint64_t> exposed;  // By this node's ranks. These three are the Cache's.

@@ -1,0 +1,177 @@
+#include "core/conductor/shedding.h"
+
+#include <utility>
+
+#include "core/view/sample.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::size_t kWitnesses = 3, kLeastWitnesses = 2;
+constexpr int kSuspectReadings = 4;
+// Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
+constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
+constexpr int kVerdictsToShed = 2, kVerdictsToReturn = 3;
+constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64;
+
+// Of an even number, the lower.
+template <class Value>
+Value median(std::vector<Value> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+void Shedding::poll(Instant now) {
+  test_.poll(now);
+  if (test_.is_running()) return;
+  answer_askers(now);
+  if (inquiry_ && (inquiry_->awaited.empty() || now >= inquiry_->began + 2 * lease())) end_inquiry(now);
+  if (now < traffic_.at + lease() / 4) return;
+  take_readings(now);
+  suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
+  if (suspicion_ == 0 && !is_shed()) verdicts_in_a_row_ = 0;
+  if (!inquiry_ && now >= next_inquiry_ && (is_shed() || suspicion_ == kSuspectReadings)) begin_inquiry(now);
+}
+
+// ---- Suspicion ----
+
+void Shedding::take_readings(Instant now) {
+  const NodeHeader& header = memory_.header();
+  const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
+  if (!test_.has_result_since(earlier.at)) job_rate_ = (job_rate_ + traffic_.rate_since(earlier)) / 2;
+
+  std::uint64_t samples = 0, total_ns = 0, unacknowledged = 0;
+  for (std::uint32_t lane = 0; lane < header.lanes; ++lane) {
+    const MirrorLag& lag = header.inboxes[lane].mirror_lag;
+    for (const Counter& bucket : lag.delay.buckets) samples += bucket.get();
+    total_ns += lag.delay.total_ns.get();
+    unacknowledged += lag.bytes.get();
+  }
+  const std::uint64_t new_samples = samples - std::exchange(lag_samples_, samples);
+  const Duration new_total(total_ns - std::exchange(lag_total_ns_, total_ns));
+  if (new_samples > 0)
+    lag_ = (lag_ + new_total / std::int64_t(new_samples)) / 2;
+  else if (unacknowledged == 0)
+    lag_ /= 2;
+}
+
+// A slow node lags toward all its mirrors, and each of its partners only toward that one. Repairs distort both.
+bool Shedding::is_suspect(Instant now) const {
+  const NodeHeader& header = memory_.header();
+  if (header.keeps_roles || lag_ < lease() / 200 || header.shards_at_risk.get() > 0) return false;
+  if (now < usual_until_ && !is_far_slower(job_rate_) && !is_lossy()) return false;
+  std::vector<Duration> lags;
+  for (const auto& [node, partner] : partner_lags_)
+    if (now < partner.heard_at + lease() && view_.are_apart(node, self_) && !view_.is_vacating(node))
+      lags.push_back(partner.lag);
+  return !lags.empty() && lag_ >= 2 * median(lags);
+}
+
+// ---- Inquiries ----
+
+void Shedding::begin_inquiry(Instant now) {
+  const std::vector<NodeId> witnesses = sample_of_others(view_, self_, kWitnesses);
+  if (witnesses.size() < kLeastWitnesses) {
+    if (is_shed()) propose(EventKind::reoccupy);  // So few cannot spare this one.
+    return rest(now);
+  }
+  inquiry_ = Inquiry{now, job_rate_, {witnesses.begin(), witnesses.end()}};
+  for (NodeId node : witnesses) outbox_.send(node, wire::AskSpeed{}, {});
+  begin_test(now);
+}
+
+void Shedding::begin_test(Instant now) {
+  test_.begin(now, lease());
+  checkup_.call_roll(now);
+}
+
+void Shedding::on_ask_speed(NodeId from, Instant now) {
+  askers_.insert(from);
+  if (!test_.is_running() && !test_.has_result_since(now - 4 * lease())) begin_test(now);
+}
+
+void Shedding::answer_askers(Instant now) {
+  const std::set<NodeId> askers = std::exchange(askers_, {});
+  if (!test_.has_result_since(now - 5 * lease())) return;
+  for (NodeId node : askers)
+    outbox_.send(node, wire::Speed{.rate = test_.rate(), .room = heap_.room().least(), .is_lossy = is_lossy()}, {});
+}
+
+void Shedding::on_speed(NodeId from, const wire::Speed& speed) {
+  if (inquiry_ && inquiry_->awaited.erase(from) != 0) inquiry_->witnesses.push_back(speed);
+}
+
+void Shedding::end_inquiry(Instant now) {
+  const Inquiry inquiry = *std::exchange(inquiry_, std::nullopt);
+  if (inquiry.witnesses.size() < kLeastWitnesses || !test_.has_result_since(inquiry.began)) return rest(now);
+  std::vector<std::uint64_t> rates;
+  for (const wire::Speed& witness : inquiry.witnesses) rates.push_back(witness.rate);
+  usual_rate_ = median(rates);
+  usual_until_ = now + kLongestRestInLeases * lease();
+  if (is_shed())
+    judge_while_shed(now);
+  else
+    judge_at_work(inquiry, now);
+}
+
+void Shedding::rest(Instant now) {
+  verdicts_in_a_row_ = 0;
+  rest_in_leases_ = std::min(2 * rest_in_leases_, kLongestRestInLeases);
+  next_inquiry_ = now + rest_in_leases_ * lease();
+}
+
+// ---- Verdicts ----
+
+void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
+  // A full link drops packets too, and is judged by its speed alone.
+  const bool has_room_on_link = 2 * inquiry.job_rate < test_.rate();
+  const auto is_clean = [](const wire::Speed& witness) { return !witness.is_lossy; };
+  const bool alone_is_lossy = is_lossy() && has_room_on_link && std::ranges::all_of(inquiry.witnesses, is_clean);
+  if (!(is_far_slower(test_.rate()) || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
+  if (++verdicts_in_a_row_ < kVerdictsToShed) return;
+  propose(EventKind::vacate);
+  verdicts_in_a_row_ = 0;
+  rest_in_leases_ = kLeastLeasesShed;
+  // Nodes of one machine must not test their one link at the same time.
+  next_inquiry_ = now + ((kLeastLeasesShed << std::min(times_shed_++, 8)) + raw(self_) % 8) * lease();
+}
+
+void Shedding::judge_while_shed(Instant now) {
+  if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) return rest(now);
+  next_inquiry_ = now + 2 * lease();
+  if (++verdicts_in_a_row_ < kVerdictsToReturn) return;
+  propose(EventKind::reoccupy);
+  verdicts_in_a_row_ = 0;
+  rest_in_leases_ = 1;
+}
+
+// A busy node gets only its share of its machine's link, where a witness may have had nearly all of its own.
+bool Shedding::is_far_slower(std::uint64_t rate) const {
+  std::uint64_t sharing = 0;
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+    sharing += view_.is_live(node) && !view_.are_apart(node, self_);
+  return rate * sharing * kSlowBy < usual_rate_;
+}
+
+// The witnesses stand for all. Each must have room for its share of this node's copies, and for as much again.
+bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
+  std::uint64_t staying = 0, leaving = 1;
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+    if (node != self_ && view_.is_live(node)) ++(view_.is_vacating(node) ? leaving : staying);
+  if (staying < 2 * leaving) return false;
+
+  std::uint64_t held = 0, largest = 0;
+  for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
+    const Placement shard = view_.placement(shard_of(rank, false));
+    if (shard.primary != self_ && shard.mirror != self_) continue;
+    held += memory_.entry(rank).copy_bytes;
+    largest = std::max(largest, memory_.entry(rank).copy_bytes.load());
+  }
+  const std::uint64_t needed = std::max(2 * held / staying, largest);
+  return std::ranges::all_of(inquiry.witnesses,
+                             [needed](const wire::Speed& witness) { return witness.room >= needed; });
+}
+
+}  // namespace ferry

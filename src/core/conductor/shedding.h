@@ -1,0 +1,92 @@
+// Decides whether this node holds up the others and should give up its roles, and later whether to take them back.
+//
+//            its mirrors lag far more          twice too slow            three times fast enough
+//    at work ────────────────────────► inquiry ──────────────► shed ───────────────────────────► at work
+//
+// Lag is only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest link,
+// however little slower that is. Nor does traffic tell anything, since that link sets everybody's pace. So an inquiry
+// measures what this link can carry, and what those of three witnesses can. The same test serves a node that has shed
+// its load, which cannot look healthy by being idle.
+//
+// Lag travels in the pongs that partners exchange anyway, and an inquiry involves a fixed number of nodes.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/conductor/checkup.h"
+#include "core/conductor/speed_test.h"
+#include "core/outbox.h"
+#include "memory/node/heap.h"
+
+namespace ferry {
+
+class Shedding {
+ public:
+  Shedding(const NodeMemory& memory, const Heap& heap, const View& view, Checkup& checkup, Outbox& outbox)
+      : memory_(memory), self_(memory.shape().node), heap_(heap), view_(view), checkup_(checkup), outbox_(outbox) {}
+
+  // How long this node's mirrors have lately taken to acknowledge, and the same of a partner.
+  Duration lag() const { return lag_; }
+  void on_partner_lag(NodeId from, Duration lag, Instant now) { partner_lags_[from] = {lag, now}; }
+
+  void on_ask_speed(NodeId from, Instant now);
+  void on_speed(NodeId from, const wire::Speed& speed);
+  void poll(Instant now);  // Many times in a lease.
+
+ private:
+  struct PartnerLag {
+    Duration lag;
+    Instant heard_at;
+  };
+  struct Inquiry {
+    Instant began;
+    std::uint64_t job_rate;  // What the job moved through this link before.
+    std::set<NodeId> awaited;
+    std::vector<wire::Speed> witnesses;
+  };
+
+  void answer_askers(Instant now);
+  void take_readings(Instant now);
+  bool is_suspect(Instant now) const;
+  void begin_inquiry(Instant now);
+  void begin_test(Instant now);
+  void end_inquiry(Instant now);
+  void judge_at_work(const Inquiry& inquiry, Instant now);
+  void judge_while_shed(Instant now);
+  void rest(Instant now);
+  bool is_far_slower(std::uint64_t rate) const;
+  bool others_can_take_over(const Inquiry& inquiry) const;
+  bool is_shed() const { return (view_.node(self_).vacancies & raw(Vacancy::slow)) != 0; }
+  bool is_lossy() const { return memory_.header().link.lossy; }
+  void propose(EventKind kind) { outbox_.propose({.kind = kind, .subject = self_, .status = raw(Vacancy::slow)}); }
+  Duration lease() const { return view_.rules().lease; }
+
+  NodeMemory memory_;
+  const NodeId self_;
+  const Heap& heap_;
+  const View& view_;
+  Checkup& checkup_;
+  Outbox& outbox_;
+
+  // Read four times in a lease.
+  Traffic traffic_;
+  std::uint64_t job_rate_ = 0;
+  std::uint64_t lag_samples_ = 0, lag_total_ns_ = 0;
+  Duration lag_{};
+  std::map<NodeId, PartnerLag> partner_lags_;
+  int suspicion_ = 0;
+
+  SpeedTest test_{memory_.header()};
+  std::set<NodeId> askers_;  // Those to whom this node is a witness.
+
+  std::optional<Inquiry> inquiry_;
+  Instant next_inquiry_;
+  int rest_in_leases_ = 1;        // Doubles with each inquiry that changes nothing.
+  int verdicts_in_a_row_ = 0;     // That speak for a change.
+  int times_shed_ = 0;            // Each doubles the least time for which this node stays so.
+  std::uint64_t usual_rate_ = 0;  // Of the last witnesses, and until when that is believed.
+  Instant usual_until_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,70 @@
+// Measures what this node's link can carry, by having a lane fill it for most of a lease (core/lane/link_meter.h).
+// The job's own traffic counts too, so the result is the same whether the node is busy or idle.
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "memory/node/node_memory.h"
+
+namespace ferry {
+
+// The bytes that a node's lanes had sent and received by some time.
+struct Traffic {
+  Instant at;
+  std::uint64_t sent = 0, received = 0;
+
+  static Traffic of(const NodeHeader& header, Instant now) {
+    Traffic traffic{now};
+    for (std::uint32_t lane = 0; lane < header.lanes; ++lane) {
+      traffic.sent += header.inboxes[lane].bytes_sent.get();
+      traffic.received += header.inboxes[lane].bytes_received.get();
+    }
+    return traffic;
+  }
+  // In bytes a second, the busier way.
+  std::uint64_t rate_since(const Traffic& earlier) const {
+    const std::chrono::duration<double> elapsed = std::max<Duration>(at - earlier.at, 1us);
+    return std::max(sent - earlier.sent, received - earlier.received) / elapsed.count();
+  }
+};
+
+class SpeedTest {
+ public:
+  explicit SpeedTest(NodeHeader& header) : header_(header) {}
+
+  // The first lane must be woken afterwards.
+  void begin(Instant now, Duration lease) {
+    count_from_ = now + lease / 4;  // By then, the queues are full.
+    end_at_ = now + lease * 3 / 4;
+    header_.link.fill_until = end_at_;
+  }
+
+  void poll(Instant now) {
+    if (!is_running()) return;
+    if (now < end_at_) {
+      if (now >= count_from_ && !start_) start_ = Traffic::of(header_, now);
+      return;
+    }
+    // An agent that was paused meanwhile has measured nothing.
+    if (start_ && now - end_at_ < (end_at_ - start_->at) / 2) {
+      rate_ = Traffic::of(header_, now).rate_since(*start_);
+      measured_at_ = now;
+    }
+    start_.reset();
+    end_at_ = kNever;
+  }
+
+  bool is_running() const { return end_at_ != kNever; }
+  bool has_result_since(Instant time) const { return measured_at_ && *measured_at_ >= time; }
+  std::uint64_t rate() const { return rate_; }  // In bytes a second.
+
+ private:
+  NodeHeader& header_;
+  Instant count_from_, end_at_ = kNever;
+  std::optional<Traffic> start_;
+  std::uint64_t rate_ = 0;
+  std::optional<Instant> measured_at_;
+};
+
+}  // namespace ferry

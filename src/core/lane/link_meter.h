@@ -1,0 +1,37 @@
+// The first lane's part in judging its node's link (core/conductor/shedding.h). It fills the link with probes when the
+// conductor asks, and otherwise watches how many packets are lost.
+//
+// Both use several peers, each by itself, so that a bad link at the other end is not taken for this node's own.
+#pragma once
+
+#include <map>
+
+#include "core/lane/lane_context.h"
+
+namespace ferry {
+
+class LinkMeter {
+ public:
+  explicit LinkMeter(LaneContext& context) : context_(context), gauge_(context.memory.header().link) {}
+
+  void poll(Instant now);
+  void on_echo(NodeId from, Bytes payload);
+  void on_round();  // As in Trials.
+
+ private:
+  struct Path {
+    PacketCounts counted;       // Up to the last verdict.
+    std::optional<bool> lossy;  // That verdict.
+  };
+
+  bool is_filling() const { return context_.outbox.now() < filling_until_; }
+  std::size_t probe_bytes() const { return std::min(4 * context_.limits.trial_bytes, kMaxPayload); }
+
+  LaneContext& context_;
+  LinkGauge& gauge_;
+  Instant filling_until_;
+  bool has_filled_ = false;  // Since the last round.
+  std::map<NodeId, Path> paths_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,94 @@
+// A node whose link is far slower than the others gives up its roles. The simulated network has delays and no
+// bandwidth, so a link carries what fits in a window: one with six times the delay is six times slower.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+class Shedding : public Scenario {
+ protected:
+  static constexpr std::uint32_t kNodes = 6;
+  static constexpr Duration kDelay = kLease / 128;
+
+  void start_six(std::vector<std::uint64_t> memory = {}) {
+    start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .latency = 20us, .memory = memory});
+  }
+  // The paths of n1 have the first delay, and all others the second.
+  void set_delays(Duration of_n1, Duration of_others = kDelay) {
+    for (std::uint32_t from = 0; from < kNodes; ++from)
+      for (std::uint32_t to = 0; to < kNodes; ++to)
+        job->network.slow_down(NodeId{from}, NodeId{to}, from == 1 || to == 1 ? of_n1 : of_others);
+  }
+  // Keeps every shard's log busy. Returns how often any node became or ceased to be vacating.
+  int work_for(int leases) {
+    int changes = 0;
+    for (int step = 0; step < 8 * leases; ++step) {
+      for (Process& process : job->processes)
+        if (process.is_idle())
+          for (int i = 0; i < 4; ++i) issue(process.rank, put, process.rank);
+      pass(kLease / 8);
+      for (std::uint32_t node = 0; node < kNodes; ++node) {
+        const bool is_vacating = job->view().is_vacating(NodeId{node});
+        changes += std::exchange(was_vacating_[node], is_vacating) != is_vacating;
+      }
+    }
+    return changes;
+  }
+  int roles_of(NodeId node) {
+    return std::ranges::count_if(job->processes, [&](const Process& process) {
+      return placement(process.rank).primary == node || placement(process.rank).mirror == node;
+    });
+  }
+
+ private:
+  bool was_vacating_[kNodes] = {};
+};
+INSTANTIATE_TEST_SUITE_P(, Shedding, testing::Combine(testing::Range(1, 3), testing::Values(true)));
+
+TEST_P(Shedding, ASlowNodeShedsItsRolesStaysSoWhileIdleAndReturnsOnceMended) {
+  start_six();
+  set_delays(6 * kDelay);
+  EXPECT_EQ(work_for(6), 1);
+  EXPECT_EQ(work_for(40), 0);
+  EXPECT_EQ(roles_of(n1), 0);
+  set_delays(kDelay);
+  EXPECT_EQ(work_for(50), 1);
+  EXPECT_EQ(placement(r2).primary, n1);
+  EXPECT_EQ(job->view().failovers(), 0u);
+}
+
+TEST_P(Shedding, NothingMovesWhenAllAreEquallySlow) {
+  start_six();
+  set_delays(6 * kDelay, 6 * kDelay);
+  EXPECT_EQ(work_for(20), 0);
+}
+
+// It lags enough to be suspected, and the inquiry clears it.
+TEST_P(Shedding, NothingMovesForALittleOverAFactorOfTwo) {
+  start_six();
+  set_delays(kDelay * 5 / 2);
+  EXPECT_EQ(work_for(20), 0);
+  EXPECT_NE(job->agent(n1).memory.header().link.fill_until.load(), Instant{});
+}
+
+TEST_P(Shedding, NothingMovesWhenTheOthersLackRoom) {
+  start_six(std::vector<std::uint64_t>(kNodes, 4 * kPageBytes));
+  ASSERT_EQ(job->process(r0).allocations().size(), 1u);
+  set_delays(6 * kDelay);
+  EXPECT_EQ(work_for(20), 0);
+}
+
+TEST_P(Shedding, AMomentOfSlownessMovesNothing) {
+  start_six();
+  for (int i = 0; i < 4; ++i) {
+    set_delays(6 * kDelay);
+    EXPECT_EQ(work_for(2), 0);
+    set_delays(kDelay);
+    EXPECT_EQ(work_for(4), 0);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::sim
