@@ -18,3 +18,14 @@ find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/stalled_connections.py
                                                  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(faults.stalled_connections PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
+
+# Four machines behind capped links, of which one is made worse. Each test names the changes that `ferry status` must show.
+function(add_shedding_test name expected)
+  add_test(NAME faults.shedding.${name}
+           COMMAND Python3::Interpreter ${PROJECT_SOURCE_DIR}/bench/slow-links ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --machines=4
+                   --ranks-per-node=3 --mib-per-rank=1 --mbit=240 --set=FERRY_LEASE=500ms --expect=${expected} ${ARGN})
+  set_tests_properties(faults.shedding.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
+endfunction()
+add_shedding_test(slow_and_mended slow,well --worse-mbit=40 --mend-after=6 --seconds=22)
+add_shedding_test(half_as_fast "" --worse-mbit=120 --seconds=8)
+add_shedding_test(lossy slow --worse-loss=10 --mtu=9000 --seconds=12)
