@@ -21,6 +21,12 @@ struct Ping {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
+// What a node notices of its own link in passing. See core/conductor/shedding.h.
+struct LinkSigns {
+  std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
+  Flag is_lossy;
+};
+
 struct Pong {
   static constexpr const char* kName = "pong";
   Instant ping_sent_at;
@@ -30,7 +36,8 @@ struct Pong {
   Flag follows_log;           // The sender's lanes are keeping up with the event log.
   Flag store_is_silent;       // The store does not answer the sender.
   std::uint32_t stalled = 0;  // As in Ping.
-  std::uint32_t lag_us = 0;   // How long the sender's mirrors take to acknowledge.
+  std::uint32_t unused = 0;
+  LinkSigns link;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty() && ping_sent_at >= Instant{}; }

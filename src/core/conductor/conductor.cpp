@@ -63,7 +63,7 @@ void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
 void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
   paths_.on_pong(from, pong, now);
-  shedding_.on_partner_lag(from, pong.lag_us * 1us, now);
+  shedding_.on_partner_signs(from, pong.link, now);
   const bool is_astray = strays_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
 }
@@ -88,7 +88,7 @@ void Conductor::poll(Instant now) {
     watch_progress(now);
     take_orders();
     shedding_.poll(now);
-    liveness_.set_lag(shedding_.lag());
+    liveness_.set_link_signs(shedding_.signs());
     std::set<NodeId> partners;
     failover_.add_partners(partners);
     collectives_.add_partners(partners);

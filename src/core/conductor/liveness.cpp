@@ -84,7 +84,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .follows_log = follows_log,
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
-                        .lag_us = lag_us_};
+                        .link = link_signs_};
   outbox_.send(from, pong, {});
 }
 

@@ -63,10 +63,14 @@ bool Shedding::is_suspect(Instant now) const {
   if (header.keeps_roles || lag_ < lease() / 200 || header.shards_at_risk.get() > 0) return false;
   if (now < usual_until_ && !is_far_slower(job_rate_) && !is_lossy()) return false;
   std::vector<Duration> lags;
-  for (const auto& [node, partner] : partner_lags_)
-    if (now < partner.heard_at + lease() && view_.are_apart(node, self_) && !view_.is_vacating(node))
-      lags.push_back(partner.lag);
-  return !lags.empty() && lag_ >= 2 * median(lags);
+  std::size_t lossy = 0;
+  for (const auto& [node, partner] : partners_) {
+    if (now >= partner.heard_at + lease() || !view_.are_apart(node, self_) || view_.is_vacating(node)) continue;
+    lags.push_back(partner.signs.lag_us * 1us);
+    lossy += partner.signs.is_lossy;
+  }
+  if (lags.empty()) return false;
+  return lag_ >= 2 * median(lags) || (is_lossy() && 4 * lossy <= lags.size());
 }
 
 // ---- Inquiries ----
@@ -126,7 +130,7 @@ void Shedding::rest(Instant now) {
 
 void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   // A full link drops packets too, and is judged by its speed alone.
-  const bool has_room_on_link = 2 * inquiry.job_rate < test_.rate();
+  const bool has_room_on_link = 3 * inquiry.job_rate < 2 * test_.rate();
   const auto is_clean = [](const wire::Speed& witness) { return !witness.is_lossy; };
   const bool alone_is_lossy = is_lossy() && has_room_on_link && std::ranges::all_of(inquiry.witnesses, is_clean);
   if (!(is_far_slower(test_.rate()) || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);

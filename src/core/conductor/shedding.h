@@ -1,14 +1,14 @@
 // Decides whether this node holds up the others and should give up its roles, and later whether to take them back.
 //
-//            its mirrors lag far more          twice too slow            three times fast enough
+//           it alone lags or loses packets     twice too slow            three times fast enough
 //    at work ────────────────────────► inquiry ──────────────► shed ───────────────────────────► at work
 //
-// Lag is only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest link,
-// however little slower that is. Nor does traffic tell anything, since that link sets everybody's pace. So an inquiry
-// measures what this link can carry, and what those of three witnesses can. The same test serves a node that has shed
-// its load, which cannot look healthy by being idle.
+// Those signs are only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest
+// link, however little slower that is. Nor does traffic tell anything, since that link sets everybody's pace. So an
+// inquiry measures what this link can carry, and what those of three witnesses can. The same test serves a node that
+// has shed its load, which cannot look healthy by being idle.
 //
-// Lag travels in the pongs that partners exchange anyway, and an inquiry involves a fixed number of nodes.
+// The signs travel in the pongs that partners exchange anyway, and an inquiry involves a fixed number of nodes.
 #pragma once
 
 #include <map>
@@ -26,17 +26,16 @@ class Shedding {
   Shedding(const NodeMemory& memory, const Heap& heap, const View& view, Checkup& checkup, Outbox& outbox)
       : memory_(memory), self_(memory.shape().node), heap_(heap), view_(view), checkup_(checkup), outbox_(outbox) {}
 
-  // How long this node's mirrors have lately taken to acknowledge, and the same of a partner.
-  Duration lag() const { return lag_; }
-  void on_partner_lag(NodeId from, Duration lag, Instant now) { partner_lags_[from] = {lag, now}; }
+  wire::LinkSigns signs() const { return {std::uint32_t(std::min<Duration>(lag_, 1h) / 1us), is_lossy()}; }
+  void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) { partners_[from] = {signs, now}; }
 
   void on_ask_speed(NodeId from, Instant now);
   void on_speed(NodeId from, const wire::Speed& speed);
   void poll(Instant now);  // Many times in a lease.
 
  private:
-  struct PartnerLag {
-    Duration lag;
+  struct Partner {
+    wire::LinkSigns signs;
     Instant heard_at;
   };
   struct Inquiry {
@@ -74,7 +73,7 @@ class Shedding {
   std::uint64_t job_rate_ = 0;
   std::uint64_t lag_samples_ = 0, lag_total_ns_ = 0;
   Duration lag_{};
-  std::map<NodeId, PartnerLag> partner_lags_;
+  std::map<NodeId, Partner> partners_;
   int suspicion_ = 0;
 
   SpeedTest test_{memory_.header()};
