@@ -23,7 +23,8 @@ set_tests_properties(faults.stalled_connections PROPERTIES SKIP_RETURN_CODE 77 T
 function(add_shedding_test name expected)
   add_test(NAME faults.shedding.${name}
            COMMAND Python3::Interpreter ${PROJECT_SOURCE_DIR}/bench/slow-links ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --machines=4
-                   --ranks-per-node=3 --mib-per-rank=1 --mbit=240 --set=FERRY_LEASE=500ms --expect=${expected} ${ARGN})
+                   --ranks-per-node=3 --mib-per-rank=1 --mbit=240 --queue-ms=100
+                   --set=FERRY_LEASE=500ms --expect=${expected} ${ARGN})
   set_tests_properties(faults.shedding.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
 endfunction()
 add_shedding_test(slow_and_mended slow,well --worse-mbit=40 --mend-after=6 --seconds=22)

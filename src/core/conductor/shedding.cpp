@@ -27,7 +27,7 @@ void Shedding::poll(Instant now) {
   test_.poll(now);
   if (test_.is_running()) return;
   answer_askers(now);
-  if (inquiry_ && (inquiry_->awaited.empty() || now >= inquiry_->began + 2 * lease())) end_inquiry(now);
+  if (inquiry_ && (inquiry_->awaited.empty() || now >= inquiry_->began + 4 * lease())) end_inquiry(now);
   if (now < traffic_.at + lease() / 4) return;
   take_readings(now);
   suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
@@ -57,15 +57,17 @@ void Shedding::take_readings(Instant now) {
     lag_ /= 2;
 }
 
-// A slow node lags toward all its mirrors, and each of its partners only toward that one. Repairs distort both.
+// A slow node lags toward all its mirrors, and each of its partners only toward that one.
 bool Shedding::is_suspect(Instant now) const {
   const NodeHeader& header = memory_.header();
-  if (header.keeps_roles || lag_ < lease() / 200 || header.shards_at_risk.get() > 0) return false;
+  if (header.keeps_roles || lag_ < lease() / 200) return false;
+  // Repairs make healthy nodes lag. But a link can be so slow that it keeps causing them.
+  if (header.shards_at_risk.get() > 0 && lag_ < lease() / 2) return false;
   if (now < usual_until_ && !is_far_slower(job_rate_) && !is_lossy()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
   for (const auto& [node, partner] : partners_) {
-    if (now >= partner.heard_at + lease() || !view_.are_apart(node, self_) || view_.is_vacating(node)) continue;
+    if (now >= partner.heard_at + 2 * lease() || !view_.are_apart(node, self_) || view_.is_vacating(node)) continue;
     lags.push_back(partner.signs.lag_us * 1us);
     lossy += partner.signs.is_lossy;
   }
