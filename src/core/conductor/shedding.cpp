@@ -11,8 +11,9 @@ constexpr std::size_t kWitnesses = 3, kLeastWitnesses = 2;
 constexpr int kSuspectReadings = 4;
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
-constexpr int kVerdictsToShed = 2, kVerdictsToReturn = 3;
-constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64;
+constexpr int kVerdictsToChange = 3;
+constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16;
+constexpr int kLeasesBetweenVerdicts = 8;  // At most, for them to count as in a row.
 
 // Of an even number, the lower.
 template <class Value>
@@ -31,7 +32,7 @@ void Shedding::poll(Instant now) {
   if (now < traffic_.at + lease() / 4) return;
   take_readings(now);
   suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
-  if (suspicion_ == 0 && !is_shed()) verdicts_in_a_row_ = 0;
+  if (!inquiry_ && now > next_inquiry_ + kLeasesBetweenVerdicts * lease()) verdicts_in_a_row_ = 0;
   if (!inquiry_ && now >= next_inquiry_ && (is_shed() || suspicion_ == kSuspectReadings)) begin_inquiry(now);
 }
 
@@ -60,10 +61,10 @@ void Shedding::take_readings(Instant now) {
 // A slow node lags toward all its mirrors, and each of its partners only toward that one.
 bool Shedding::is_suspect(Instant now) const {
   const NodeHeader& header = memory_.header();
-  if (header.keeps_roles || lag_ < lease() / 200) return false;
+  if (header.keeps_roles || lag_ < lease() / 200 || now < witness_until_) return false;
   // Repairs make healthy nodes lag. But a link can be so slow that it keeps causing them.
   if (header.shards_at_risk.get() > 0 && lag_ < lease() / 2) return false;
-  if (now < usual_until_ && !is_far_slower(job_rate_) && !is_lossy()) return false;
+  if (now < usual_until_ && !is_far_slower(job_rate_) && !has_new_losses()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
   for (const auto& [node, partner] : partners_) {
@@ -71,8 +72,8 @@ bool Shedding::is_suspect(Instant now) const {
     lags.push_back(partner.signs.lag_us * 1us);
     lossy += partner.signs.is_lossy;
   }
-  if (lags.empty()) return false;
-  return lag_ >= 2 * median(lags) || (is_lossy() && 4 * lossy <= lags.size());
+  if (lags.empty() || shares_its_link()) return false;
+  return lag_ >= 2 * median(lags) || (has_new_losses() && 4 * lossy <= lags.size());
 }
 
 // ---- Inquiries ----
@@ -83,7 +84,8 @@ void Shedding::begin_inquiry(Instant now) {
     if (is_shed()) propose(EventKind::reoccupy);  // So few cannot spare this one.
     return rest(now);
   }
-  inquiry_ = Inquiry{now, job_rate_, {witnesses.begin(), witnesses.end()}};
+  inquiry_ = Inquiry{now, job_rate_, has_new_losses(), {witnesses.begin(), witnesses.end()}};
+  loss_readings_used_ = memory_.header().link.loss_readings;
   for (NodeId node : witnesses) outbox_.send(node, wire::AskSpeed{}, {});
   begin_test(now);
 }
@@ -95,12 +97,14 @@ void Shedding::begin_test(Instant now) {
 
 void Shedding::on_ask_speed(NodeId from, Instant now) {
   askers_.insert(from);
-  if (!test_.is_running() && !test_.has_result_since(now - 4 * lease())) begin_test(now);
+  if (test_.is_running() || test_.has_result_since(now - lease() / 2)) return;
+  begin_test(now);
+  witness_until_ = now + 2 * lease();
 }
 
 void Shedding::answer_askers(Instant now) {
   const std::set<NodeId> askers = std::exchange(askers_, {});
-  if (!test_.has_result_since(now - 5 * lease())) return;
+  if (!test_.has_result_since(now - lease())) return;
   for (NodeId node : askers)
     outbox_.send(node, wire::Speed{.rate = test_.rate(), .room = heap_.room().least(), .is_lossy = is_lossy()}, {});
 }
@@ -115,7 +119,7 @@ void Shedding::end_inquiry(Instant now) {
   std::vector<std::uint64_t> rates;
   for (const wire::Speed& witness : inquiry.witnesses) rates.push_back(witness.rate);
   usual_rate_ = median(rates);
-  usual_until_ = now + kLongestRestInLeases * lease();
+  usual_until_ = now + 4 * rest_in_leases_ * lease();
   if (is_shed())
     judge_while_shed(now);
   else
@@ -125,7 +129,7 @@ void Shedding::end_inquiry(Instant now) {
 void Shedding::rest(Instant now) {
   verdicts_in_a_row_ = 0;
   rest_in_leases_ = std::min(2 * rest_in_leases_, kLongestRestInLeases);
-  next_inquiry_ = now + rest_in_leases_ * lease();
+  next_inquiry_ = now + (is_shed() ? rest_in_leases_ : std::min(rest_in_leases_, kLongestRestAtWork)) * lease();
 }
 
 // ---- Verdicts ----
@@ -134,31 +138,34 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   // A full link drops packets too, and is judged by its speed alone.
   const bool has_room_on_link = 3 * inquiry.job_rate < 2 * test_.rate();
   const auto is_clean = [](const wire::Speed& witness) { return !witness.is_lossy; };
-  const bool alone_is_lossy = is_lossy() && has_room_on_link && std::ranges::all_of(inquiry.witnesses, is_clean);
-  if (!(is_far_slower(test_.rate()) || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
-  if (++verdicts_in_a_row_ < kVerdictsToShed) return;
+  const bool alone_is_lossy =
+      inquiry.found_losses && has_room_on_link && std::ranges::all_of(inquiry.witnesses, is_clean);
+  const bool is_slow = is_far_slower(std::max(test_.rate(), inquiry.job_rate));
+  if (!(is_slow || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
+  next_inquiry_ = now;
+  if (++verdicts_in_a_row_ < kVerdictsToChange) return;
   propose(EventKind::vacate);
   verdicts_in_a_row_ = 0;
   rest_in_leases_ = kLeastLeasesShed;
-  // Nodes of one machine must not test their one link at the same time.
-  next_inquiry_ = now + ((kLeastLeasesShed << std::min(times_shed_++, 8)) + raw(self_) % 8) * lease();
+  next_inquiry_ = now + (kLeastLeasesShed << std::min(times_shed_++, 8)) * lease();
 }
 
 void Shedding::judge_while_shed(Instant now) {
   if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) return rest(now);
   next_inquiry_ = now + 2 * lease();
-  if (++verdicts_in_a_row_ < kVerdictsToReturn) return;
+  if (++verdicts_in_a_row_ < kVerdictsToChange) return;
   propose(EventKind::reoccupy);
   verdicts_in_a_row_ = 0;
   rest_in_leases_ = 1;
 }
 
-// A busy node gets only its share of its machine's link, where a witness may have had nearly all of its own.
-bool Shedding::is_far_slower(std::uint64_t rate) const {
-  std::uint64_t sharing = 0;
+bool Shedding::is_far_slower(std::uint64_t rate) const { return rate * kSlowBy < usual_rate_; }
+
+// Such a node could measure only its share of the link, and would blame the link for its neighbours' traffic.
+bool Shedding::shares_its_link() const {
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
-    sharing += view_.is_live(node) && !view_.are_apart(node, self_);
-  return rate * sharing * kSlowBy < usual_rate_;
+    if (node != self_ && view_.is_live(node) && !view_.are_apart(node, self_)) return true;
+  return false;
 }
 
 // The witnesses stand for all. Each must have room for its share of this node's copies, and for as much again.

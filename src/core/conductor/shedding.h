@@ -1,6 +1,6 @@
 // Decides whether this node holds up the others and should give up its roles, and later whether to take them back.
 //
-//           it alone lags or loses packets     twice too slow            three times fast enough
+//           it alone lags or loses packets     three times too slow      three times fast enough
 //    at work ────────────────────────► inquiry ──────────────► shed ───────────────────────────► at work
 //
 // Those signs are only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest
@@ -41,6 +41,7 @@ class Shedding {
   struct Inquiry {
     Instant began;
     std::uint64_t job_rate;  // What the job moved through this link before.
+    bool found_losses;
     std::set<NodeId> awaited;
     std::vector<wire::Speed> witnesses;
   };
@@ -55,9 +56,11 @@ class Shedding {
   void judge_while_shed(Instant now);
   void rest(Instant now);
   bool is_far_slower(std::uint64_t rate) const;
+  bool shares_its_link() const;
   bool others_can_take_over(const Inquiry& inquiry) const;
   bool is_shed() const { return (view_.node(self_).vacancies & raw(Vacancy::slow)) != 0; }
   bool is_lossy() const { return memory_.header().link.lossy; }
+  bool has_new_losses() const { return is_lossy() && memory_.header().link.loss_readings != loss_readings_used_; }
   void propose(EventKind kind) { outbox_.propose({.kind = kind, .subject = self_, .status = raw(Vacancy::slow)}); }
   Duration lease() const { return view_.rules().lease; }
 
@@ -78,13 +81,15 @@ class Shedding {
 
   SpeedTest test_{memory_.header()};
   std::set<NodeId> askers_;  // Those to whom this node is a witness.
+  Instant witness_until_;    // Its lag says nothing until then.
 
   std::optional<Inquiry> inquiry_;
   Instant next_inquiry_;
-  int rest_in_leases_ = 1;        // Doubles with each inquiry that changes nothing.
-  int verdicts_in_a_row_ = 0;     // That speak for a change.
-  int times_shed_ = 0;            // Each doubles the least time for which this node stays so.
-  std::uint64_t usual_rate_ = 0;  // Of the last witnesses, and until when that is believed.
+  std::uint32_t loss_readings_used_ = 0;  // No two verdicts rest on the same one.
+  int rest_in_leases_ = 1;                // Doubles with each inquiry that changes nothing.
+  int verdicts_in_a_row_ = 0;             // That speak for a change.
+  int times_shed_ = 0;                    // Each doubles the least time for which this node stays so.
+  std::uint64_t usual_rate_ = 0;          // Of the last witnesses, and until when that is believed.
   Instant usual_until_;
 };
 

@@ -240,7 +240,7 @@ void Lane::on_timers(Instant now) {
   for_each_log([&](ReplicationLog& log) { silent.insert(log.take_silent_node()); });
   for (NodeId node : silent)
     if (node != kNoNode && node != context_.self) context_.send(node, wire::Probe{});
-  link_meter_.on_round();
+  link_meter_.on_round(now);
   trials_.on_round(std::bind_front(&Lane::survey, this));
 }
 

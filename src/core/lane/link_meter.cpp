@@ -21,7 +21,7 @@ void LinkMeter::poll(Instant now) {
   filling_until_ = until;
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
   if (now >= until || peers.empty()) return;
-  has_filled_ = true;
+  was_disturbed_ = true;
   for (std::size_t i = 0; i < kProbesInFlight; ++i)
     context_.send(peers[i % peers.size()], wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
@@ -31,23 +31,27 @@ void LinkMeter::on_echo(NodeId from, Bytes payload) {
     context_.send(from, wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
 
-// A link that is being filled drops packets however good it is, so those do not count.
-void LinkMeter::on_round() {
+// A link that is being filled drops packets however good it is, and they are sent again for a while afterwards.
+void LinkMeter::on_round(Instant now) {
   if (context_.lane != 0) return;
-  const bool was_filled = std::exchange(has_filled_, is_filling());
-  std::size_t verdicts = 0, lossy = 0;
-  for (NodeId node : sample_of_others(*context_.view, context_.self, kPeers)) {
-    Path& path = paths_[node];
-    const PacketCounts counts = context_.outbox.packets(node);
-    if (was_filled || counts.sent < path.counted.sent) path.counted = counts;  // The latter is a new connection.
-    if (const std::uint64_t sent = counts.sent - path.counted.sent; sent >= kPacketsPerVerdict) {
-      path.lossy = counts.lost > path.counted.lost && (counts.lost - path.counted.lost) * kLossyFromOneIn >= sent;
-      path.counted = counts;
-    }
-    verdicts += path.lossy.has_value();
-    lossy += path.lossy.value_or(false);
+  const bool is_disturbed = now < filling_until_ + context_.view->rules().lease;
+  const bool starts_over = std::exchange(was_disturbed_, is_disturbed) || is_disturbed;
+  const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
+  std::map<NodeId, PacketCounts> counts;
+  std::size_t busy = 0, lossy = 0;
+  for (NodeId node : peers) {
+    const PacketCounts total = counts[node] = context_.outbox.packets(node);
+    PacketCounts& before = counted_[node];
+    if (starts_over || total.sent < before.sent) before = total;  // The latter is a new connection.
+    const std::uint64_t sent = total.sent - before.sent;
+    if (sent < kPacketsPerVerdict) continue;
+    ++busy;
+    lossy += total.lost > before.lost && (total.lost - before.lost) * kLossyFromOneIn >= sent;
   }
-  gauge_.lossy = lossy >= 2 && 2 * lossy > verdicts;
+  if (busy < 2 || 2 * busy < peers.size()) return;
+  counted_ = std::move(counts);
+  gauge_.lossy = lossy >= 2 && 2 * lossy > busy;
+  ++gauge_.loss_readings;
 }
 
 }  // namespace ferry

@@ -16,22 +16,17 @@ class LinkMeter {
 
   void poll(Instant now);
   void on_echo(NodeId from, Bytes payload);
-  void on_round();  // As in Trials.
+  void on_round(Instant now);  // As in Trials.
 
  private:
-  struct Path {
-    PacketCounts counted;       // Up to the last verdict.
-    std::optional<bool> lossy;  // That verdict.
-  };
-
   bool is_filling() const { return context_.outbox.now() < filling_until_; }
   std::size_t probe_bytes() const { return std::min(4 * context_.limits.trial_bytes, kMaxPayload); }
 
   LaneContext& context_;
   LinkGauge& gauge_;
   Instant filling_until_;
-  bool has_filled_ = false;  // Since the last round.
-  std::map<NodeId, Path> paths_;
+  bool was_disturbed_ = false;              // By filling, since the last round.
+  std::map<NodeId, PacketCounts> counted_;  // Up to the last reading.
 };
 
 }  // namespace ferry
