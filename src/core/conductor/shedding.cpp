@@ -11,9 +11,8 @@ constexpr std::size_t kWitnesses = 3, kLeastWitnesses = 2;
 constexpr int kSuspectReadings = 4;
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
-constexpr int kVerdictsToChange = 3;
+constexpr std::uint32_t kVerdictsToChange = 3;
 constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16;
-constexpr int kLeasesBetweenVerdicts = 8;  // At most, for them to count as in a row.
 
 // Of an even number, the lower.
 template <class Value>
@@ -32,8 +31,8 @@ void Shedding::poll(Instant now) {
   if (now < traffic_.at + lease() / 4) return;
   take_readings(now);
   suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
-  if (!inquiry_ && now > next_inquiry_ + kLeasesBetweenVerdicts * lease()) verdicts_in_a_row_ = 0;
-  if (!inquiry_ && now >= next_inquiry_ && (is_shed() || suspicion_ == kSuspectReadings)) begin_inquiry(now);
+  const bool has_grounds = is_shed() || verdicts_in_a_row_ > 0 || suspicion_ == kSuspectReadings;
+  if (has_grounds && !inquiry_ && now >= next_inquiry_) begin_inquiry(now);
 }
 
 // ---- Suspicion ----
@@ -42,6 +41,7 @@ void Shedding::take_readings(Instant now) {
   const NodeHeader& header = memory_.header();
   const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
   if (!test_.has_result_since(earlier.at)) job_rate_ = (job_rate_ + traffic_.rate_since(earlier)) / 2;
+  if (header.link.lossy_readings == 0) before_losses_ = traffic_;
 
   std::uint64_t samples = 0, total_ns = 0, unacknowledged = 0;
   for (std::uint32_t lane = 0; lane < header.lanes; ++lane) {
@@ -64,7 +64,7 @@ bool Shedding::is_suspect(Instant now) const {
   if (header.keeps_roles || lag_ < lease() / 200 || now < witness_until_) return false;
   // Repairs make healthy nodes lag. But a link can be so slow that it keeps causing them.
   if (header.shards_at_risk.get() > 0 && lag_ < lease() / 2) return false;
-  if (now < usual_until_ && !is_far_slower(job_rate_) && !has_new_losses()) return false;
+  if (now < usual_until_ && !is_far_slower(job_rate_) && !keeps_losing_packets()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
   for (const auto& [node, partner] : partners_) {
@@ -73,8 +73,10 @@ bool Shedding::is_suspect(Instant now) const {
     lossy += partner.signs.is_lossy;
   }
   if (lags.empty() || shares_its_link()) return false;
-  return lag_ >= 2 * median(lags) || (has_new_losses() && 4 * lossy <= lags.size());
+  return lag_ >= 2 * median(lags) || (keeps_losing_packets() && 4 * lossy <= lags.size());
 }
+
+bool Shedding::keeps_losing_packets() const { return memory_.header().link.lossy_readings >= kVerdictsToChange; }
 
 // ---- Inquiries ----
 
@@ -84,8 +86,8 @@ void Shedding::begin_inquiry(Instant now) {
     if (is_shed()) propose(EventKind::reoccupy);  // So few cannot spare this one.
     return rest(now);
   }
-  inquiry_ = Inquiry{now, job_rate_, has_new_losses(), {witnesses.begin(), witnesses.end()}};
-  loss_readings_used_ = memory_.header().link.loss_readings;
+  inquiry_ = Inquiry{now, job_rate_, std::nullopt, {witnesses.begin(), witnesses.end()}};
+  if (keeps_losing_packets()) inquiry_->lossy_rate = traffic_.rate_since(before_losses_);
   for (NodeId node : witnesses) outbox_.send(node, wire::AskSpeed{}, {});
   begin_test(now);
 }
@@ -136,14 +138,12 @@ void Shedding::rest(Instant now) {
 
 void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   // A full link drops packets too, and is judged by its speed alone.
-  const bool has_room_on_link = 3 * inquiry.job_rate < 2 * test_.rate();
+  const bool loses_with_room = inquiry.lossy_rate && 3 * *inquiry.lossy_rate < 2 * test_.rate();
   const auto is_clean = [](const wire::Speed& witness) { return !witness.is_lossy; };
-  const bool alone_is_lossy =
-      inquiry.found_losses && has_room_on_link && std::ranges::all_of(inquiry.witnesses, is_clean);
+  const bool alone_is_lossy = loses_with_room && std::ranges::all_of(inquiry.witnesses, is_clean);
   const bool is_slow = is_far_slower(std::max(test_.rate(), inquiry.job_rate));
   if (!(is_slow || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
-  next_inquiry_ = now;
-  if (++verdicts_in_a_row_ < kVerdictsToChange) return;
+  if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToChange) return;
   propose(EventKind::vacate);
   verdicts_in_a_row_ = 0;
   rest_in_leases_ = kLeastLeasesShed;

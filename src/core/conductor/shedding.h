@@ -1,12 +1,14 @@
 // Decides whether this node holds up the others and should give up its roles, and later whether to take them back.
 //
-//           it alone lags or loses packets     three times too slow      three times fast enough
+//           it alone lags or loses packets     lossy, or thrice too slow three times fast enough
 //    at work ────────────────────────► inquiry ──────────────► shed ───────────────────────────► at work
 //
 // Those signs are only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest
 // link, however little slower that is. Nor does traffic tell anything, since that link sets everybody's pace. So an
 // inquiry measures what this link can carry, and what those of three witnesses can. The same test serves a node that
 // has shed its load, which cannot look healthy by being idle.
+//
+// Lost packets count if they go on, only here, and while the link is far from full.
 //
 // The signs travel in the pongs that partners exchange anyway, and an inquiry involves a fixed number of nodes.
 #pragma once
@@ -40,8 +42,8 @@ class Shedding {
   };
   struct Inquiry {
     Instant began;
-    std::uint64_t job_rate;  // What the job moved through this link before.
-    bool found_losses;
+    std::uint64_t job_rate;                   // What the job moved through this link just before.
+    std::optional<std::uint64_t> lossy_rate;  // The same, over the time for which it kept losing packets.
     std::set<NodeId> awaited;
     std::vector<wire::Speed> witnesses;
   };
@@ -60,7 +62,7 @@ class Shedding {
   bool others_can_take_over(const Inquiry& inquiry) const;
   bool is_shed() const { return (view_.node(self_).vacancies & raw(Vacancy::slow)) != 0; }
   bool is_lossy() const { return memory_.header().link.lossy; }
-  bool has_new_losses() const { return is_lossy() && memory_.header().link.loss_readings != loss_readings_used_; }
+  bool keeps_losing_packets() const;
   void propose(EventKind kind) { outbox_.propose({.kind = kind, .subject = self_, .status = raw(Vacancy::slow)}); }
   Duration lease() const { return view_.rules().lease; }
 
@@ -72,7 +74,7 @@ class Shedding {
   Outbox& outbox_;
 
   // Read four times in a lease.
-  Traffic traffic_;
+  Traffic traffic_, before_losses_;
   std::uint64_t job_rate_ = 0;
   std::uint64_t lag_samples_ = 0, lag_total_ns_ = 0;
   Duration lag_{};
@@ -85,11 +87,10 @@ class Shedding {
 
   std::optional<Inquiry> inquiry_;
   Instant next_inquiry_;
-  std::uint32_t loss_readings_used_ = 0;  // No two verdicts rest on the same one.
-  int rest_in_leases_ = 1;                // Doubles with each inquiry that changes nothing.
-  int verdicts_in_a_row_ = 0;             // That speak for a change.
-  int times_shed_ = 0;                    // Each doubles the least time for which this node stays so.
-  std::uint64_t usual_rate_ = 0;          // Of the last witnesses, and until when that is believed.
+  int rest_in_leases_ = 1;               // Doubles with each inquiry that changes nothing.
+  std::uint32_t verdicts_in_a_row_ = 0;  // That speak for a change.
+  int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
+  std::uint64_t usual_rate_ = 0;         // Of the last witnesses, and until when that is believed.
   Instant usual_until_;
 };
 

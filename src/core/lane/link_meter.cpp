@@ -22,6 +22,7 @@ void LinkMeter::poll(Instant now) {
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
   if (now >= until || peers.empty()) return;
   was_disturbed_ = true;
+  gauge_.lossy_readings = 0;
   for (std::size_t i = 0; i < kProbesInFlight; ++i)
     context_.send(peers[i % peers.size()], wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
@@ -51,7 +52,7 @@ void LinkMeter::on_round(Instant now) {
   if (busy < 2 || 2 * busy < peers.size()) return;
   counted_ = std::move(counts);
   gauge_.lossy = lossy >= 2 && 2 * lossy > busy;
-  ++gauge_.loss_readings;
+  gauge_.lossy_readings = gauge_.lossy ? gauge_.lossy_readings + 1 : 0;
 }
 
 }  // namespace ferry
