@@ -61,7 +61,7 @@ void Shedding::take_readings(Instant now) {
 // A slow node lags toward all its mirrors, and each of its partners only toward that one.
 bool Shedding::is_suspect(Instant now) const {
   const NodeHeader& header = memory_.header();
-  if (header.keeps_roles || lag_ < lease() / 200 || now < witness_until_) return false;
+  if (header.keeps_roles || lag_ < lease() / 200) return false;
   // Repairs make healthy nodes lag. But a link can be so slow that it keeps causing them.
   if (header.shards_at_risk.get() > 0 && lag_ < lease() / 2) return false;
   if (now < usual_until_ && !is_far_slower(job_rate_) && !keeps_losing_packets()) return false;
@@ -99,9 +99,7 @@ void Shedding::begin_test(Instant now) {
 
 void Shedding::on_ask_speed(NodeId from, Instant now) {
   askers_.insert(from);
-  if (test_.is_running() || test_.has_result_since(now - lease() / 2)) return;
-  begin_test(now);
-  witness_until_ = now + 2 * lease();
+  if (!test_.is_running() && !test_.has_result_since(now - lease() / 2)) begin_test(now);
 }
 
 void Shedding::answer_askers(Instant now) {

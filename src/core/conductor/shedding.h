@@ -83,7 +83,6 @@ class Shedding {
 
   SpeedTest test_{memory_.header()};
   std::set<NodeId> askers_;  // Those to whom this node is a witness.
-  Instant witness_until_;    // Its lag says nothing until then.
 
   std::optional<Inquiry> inquiry_;
   Instant next_inquiry_;
