@@ -15,6 +15,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [typed-wire](typed-wire.md) | A struct for each kind of message, and what a transport may know |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
+| [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |
 | [task-pools](task-pools.md) | Tasks that count exactly once, and receipts that stay bounded |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |

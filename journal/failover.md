@@ -4,7 +4,7 @@ The design's two decisions stand: shards move quickly under leases, and ranks ar
 were replaced, each by something smaller. None of the rejected ones was built; they were argued away, and the simulator
 and the Spin model check what remains.
 
-**A shard serves nothing during its repair.** The design interleaves the repair's images with ordinary writes, yet makes
+**A shard served nothing during its repair,** [at first](background-repair.md). The design interleaves the repair's images with ordinary writes, yet makes
 every flush wait until the repair ends. Halcyon fences every 16 tasks, so interleaving would buy a few milliseconds of
 progress. Standing still makes the repair a plain copy of memory that cannot change, and removes the question of who
 grants the lease meanwhile. The cost is that gets wait too, and that a node's return stalls each of its shards twice: once
@@ -58,5 +58,5 @@ does not. To check that, we had another process free 12 GiB just before the take
 | Stopped | 3.7, 2.9 | 5.5, 4.6 |
 | Stopped, with pages just freed | 1.5, 1.1 | 3.4, 2.6 |
 
-Holding spare memory for repairs would cure that at the price of the memory. Serving during a repair would hide it. Neither
-is built, so a silent node with much data still costs more than the goal of 3 s.
+Holding spare memory for repairs would cure that at the price of the memory. Serving during a repair would hide it. That
+was [built later](background-repair.md).

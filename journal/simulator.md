@@ -84,6 +84,8 @@ It holds in 1,490,558 states with three changes of view, which is what the tests
 ten switches leaves out a safeguard and fails; one of them is bug 5. A first version let every lane lag behind its
 conductor and did not finish in 100 s, so only the lane whose reads are checked does. The model checks safety only.
 
+Those counts are from before it had a third copy. [`model/filling.pml`](background-repair.md) has what happens inside a repair.
+
 `model/last_two.pml` has the rule that mends bug 8, which needs two shards. Two nodes lose touch and meet again any number
 of times, on views and with proposals that lag by any amount, and then part for good. Whichever may expel the other must
 by then serve everything. That holds in 4,690,613 states, and fails without each of four safeguards; two of them are
