@@ -74,6 +74,10 @@ A third run of the silence before the change was cut off by our time limit. So a
 kill the repair takes about a tenth longer, presumably because it now shares the cores with ranks that work. We tried no other
 window than 4 MiB. In the test of a return, a node with 32 MiB, of which 2 had changed, must be sent less than 8.
 
+A pause was measured only roughly: 4×1 with 128 MiB, on four cores of a busy machine, with a lease of 1 s. A healthy iteration
+took 15.3 s. With one node stopped for 10 s it took 23.3 s in one run and 16.0 s in the next. We watched only the second: the
+others stood still for under 2 s and then worked on. We do not know what slowed the first.
+
 ## How it is checked
 
 `model/filling.pml` has two blocks, two writes, a tail on either side and a primary that is lost at any step. It holds in
