@@ -19,11 +19,15 @@ over loopback, for 12 s. One run each; all verified.
 So the default is 1 s. Pings still start on the connection: a repeat follows after 3/8 of a lease, which leaves ten more
 tries before a node counts as silent. Sending all of them as datagrams was not needed, and not built.
 
+**Namespaces were too kind.** On 16 real machines with four nodes each, 1 s caused no failover either. With 16 nodes each, two
+runs had 438 and 419 failovers, stalls of 13 to 14 s and a quarter of the rate, where 2 s had none. So the default stays at 2 s in
+a job on several machines with more than four nodes on one. Nothing between 4 and 16 was measured on real links.
+
 **What it costs.**
 
 - The longest stall was longer in all five pairs. We did not find out why. A connection is given up after 1.5 leases without
   an acknowledgement, which may be the reason on the fullest links.
-- A path that stands still counts as cut after 7 leases, which is now 7 s. With 16 nodes on each real machine, ranks once stalled
-  for 13.7 s ([half-failures](half-failures.md)). That case was not run again here. Such a job should set `FERRY_LEASE=2s`
-  if it sees failovers.
+- A path that stands still counts as cut after 7 leases, which is now 7 s ([half-failures](half-failures.md)).
+- A link that is far slower than the job can pass for silent. One of twelve, capped at 80 Mbit/s with a queue of 16 packets,
+  caused 2 failovers in one run of four. With 2.4 s of queue, one caused 85 and 155.
 - Twice as many pings and questions to the view store, and a store that is silent for 0.9 s turns the cache off meanwhile.

@@ -74,7 +74,7 @@ Event Agent::join_event() const {
       .machine = config_.machine,
       .kernel = kernel_id(),
       .cores = usable_cores(config_.supervised),
-      .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel, settings_.repair == "wait"}};
+      .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel, settings_.repair == "wait", !settings_.lease_was_given}};
 }
 
 int Agent::run() {

@@ -19,6 +19,7 @@ struct Settings {
   Duration timeout, lease, expel, spin, give_up;
   Size staging, cache, memory;
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
+  bool lease_was_given;
   bool shed;
   bool merge;
   Switch pack;

@@ -18,7 +18,7 @@ add_test(NAME sim.pools COMMAND ferry-sim --seeds ${seeds} -j 4 --pools)
 
 add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
                stalled_ranks_test.cpp traps_test.cpp)
-target_sources(sim_scenarios PRIVATE shedding_test.cpp)
+target_sources(sim_scenarios PRIVATE default_lease_test.cpp shedding_test.cpp)
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)

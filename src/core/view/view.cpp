@@ -235,6 +235,8 @@ void View::arrived() {
   if (--absent_ > 0) return;
   std::map<std::uint64_t, std::uint32_t> nodes_per_machine;
   for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, ++nodes_per_machine[info.machine]);
+  // A link that many nodes share is so full that it can pass for silent for over a second (journal/short-lease.md).
+  if (rules_.lease_is_default && nodes_per_machine.size() > 1 && packing_ > 4) rules_.lease *= 2;
   if (2 * packing_ > nodes_.size()) packing_ = 1;
 
   // Lanes get the cores that ranks leave, and at least a quarter. More lanes mean more connections, which cost too.
