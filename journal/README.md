@@ -43,6 +43,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [binding](binding.md) | Keeping a node on its own cores, and why that is not the default |
 | [epoll-or-io-uring](epoll-or-io-uring.md) | Why lanes stay on epoll |
 | [mirror-operations-or-bytes](mirror-operations-or-bytes.md) | Sending the mirror each accumulate, or an image of a hot block |
+| [either-copy](either-copy.md) | Gets of sealed memory from the mirror, without a lease |
+| [slow-machines](slow-machines.md) | Telling a slow link from a busy one, and shedding its roles |
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |
 | [hot-blocks-at-scale](hot-blocks-at-scale.md) | An accumulate-only phase against a merging tree |
 | [scale-one-machine](scale-one-machine.md) | What 4,096 ranks on one machine showed |

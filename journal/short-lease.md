@@ -29,5 +29,5 @@ a job on several machines with more than four nodes on one. Nothing between 4 an
   an acknowledgement, which may be the reason on the fullest links.
 - A path that stands still counts as cut after 7 leases, which is now 7 s ([half-failures](half-failures.md)).
 - A link that is far slower than the job can pass for silent. One of twelve, capped at 80 Mbit/s with a queue of 16 packets,
-  caused 2 failovers in one run of four. With 2.4 s of queue, one caused 85 and 155.
+  caused 2 failovers in one run of four. One of sixteen, with 2.4 s of queue and on overloaded cores, caused 85 and 155.
 - Twice as many pings and questions to the view store, and a store that is silent for 0.9 s turns the cache off meanwhile.

@@ -16,7 +16,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_TIMEOUT", &Settings::timeout, "10s", "1ms..1000h",
      "How long a call waits for another node or a lock, without progress, before it returns an error."},
     {"FERRY_LEASE", &Settings::lease, "1s", "20ms..1000h",
-     "How long a node may be silent before its mirrors take over its shards. Unless set, it is doubled where more than four nodes share a machine's link."},
+     "How long a node may be silent before its mirrors take over its shards. Unless set, it is doubled where more than "
+     "four nodes share a machine's link."},
     {"FERRY_EXPEL", &Settings::expel, "30s", "20ms..1000h",
      "How long a node may be silent before its ranks are declared failed."},
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",

@@ -53,7 +53,7 @@ struct JobRules {
   std::uint32_t mirror_width = 16;
   Duration lease = 1s, expel = 30s;
   std::uint32_t waits_for_repairs = 0;  // Unless 0, a shard with only one whole copy serves nothing while it is copied.
-  std::uint32_t lease_is_default = 0;  // Unless 0, the view may lengthen it before the job starts.
+  std::uint32_t lease_is_default = 0;   // Unless 0, the view may lengthen it before the job starts.
 };
 
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
