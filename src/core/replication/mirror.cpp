@@ -50,6 +50,9 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   // Bytes in gaps mean nothing before a write or after it, and are replaced by a later chunk.
   if (!is_node(write.origin) || !replica_.back_gaps(write.action, payload)) return false;
   if (role_ == Role::merger) return merge(write, payload);
+  // Only an atomic can carry what it finds in a gap to bytes outside, as a claim does.
+  if (is_atomic(write.action.verb) && !is_refusal(write.result.status) && !replica_.gaps().empty())
+    replica_.restore_words(write.action, write.result.value);
   const bool differs = !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload).status);
   if (!differs)
     replica_.record(write.origin, write.sequence, write.acked, write.result);
