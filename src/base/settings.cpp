@@ -24,8 +24,7 @@ const SettingDefinition kDefinitions[] = {
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
     {"FERRY_REPAIR", &Settings::repair, "background", "background|wait",
-     "After a crash, whether memory is served while it gets a new mirror. With wait, a fence always means two whole "
-     "copies."},
+     "Whether memory is served while it gets a new mirror. With wait, a fence always means two whole copies."},
     {"FERRY_SHED", &Settings::shed, "on", "",
      "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",

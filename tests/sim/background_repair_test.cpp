@@ -53,6 +53,16 @@ TEST_P(Background, AJobThatWaitsForRepairsConfirmsNothingUntilThereAreTwoWholeCo
   EXPECT_EQ(placement(r0).state, PlacementState::serving);
 }
 
+// Until it is expelled, a node that has lost power looks like one that is paused.
+TEST_P(Background, AJobThatWaitsForRepairsAlsoWaitsAfterACrashThatNobodyReports) {
+  start_slowly(true);
+  job->crash(seed() % 2 == 0 ? n0 : n1, false);
+  complete(r4, put);
+  job->crash(placement(r0).primary, true);
+  complete(r4, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
 TEST_P(Background, APauseAndThenACrashOfTheOtherHolderLoseNothing) {
   start_slowly();
   complete(r4, accumulate);

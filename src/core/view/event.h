@@ -52,7 +52,7 @@ struct JobRules {
   std::uint32_t lanes = 1;  // 0 leaves the choice to the view.
   std::uint32_t mirror_width = 16;
   Duration lease = 1s, expel = 30s;
-  std::uint32_t waits_for_repairs = 0;  // Unless 0, a shard with only one whole copy serves nothing while it is copied.
+  std::uint32_t waits_for_repairs = 0;  // Unless 0, a shard serves nothing while it is copied to a new mirror.
   std::uint32_t lease_is_default = 0;   // Unless 0, the view may lengthen it before the job starts.
 };
 

@@ -32,8 +32,8 @@ struct Placement {
   NodeId previous = kNoNode;  // Keeps its copy until a new mirror is whole.
   NodeId partial = kNoNode;   // Its filling broke off, and `previous` is sending it the rest.
   NodeId invited = kNoNode;   // While serving: the primary is making a third copy there, which is to replace one.
-  // The two copies have been apart for too long to be merged again, or `previous` is itself the new mirror. So this
-  // repair skips `filling`, and nothing is served until it ends.
+  // The two copies have been apart for too long to be merged again, or `previous` is itself the new mirror, or the job
+  // wants it so. This repair then skips `filling`, and nothing is served until it ends.
   bool frozen = false;
   std::uint32_t transfers = 0;  // How often `partial` or `invited` has been set. They are never set together.
 

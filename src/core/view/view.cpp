@@ -131,7 +131,8 @@ bool View::move_shard(const Event& event) {
       shard = {.epoch = shard.epoch, .state = PlacementState::serving, .primary = author, .transfers = shard.transfers};
     } else if (mirror != author && is_live(mirror)) {
       shard.set_mirror(mirror);
-      if (rules_.waits_for_repairs != 0 && shard.previous == kNoNode) shard.frozen = true;
+      // Even if there is a previous holder: it is silent, and may have crashed.
+      if (rules_.waits_for_repairs != 0) shard.frozen = true;
     }
     // Otherwise the choice has failed meanwhile, which leaves the shard waiting for another, and not unprotected.
   };
