@@ -3,14 +3,19 @@ add_library(resets MODULE resets.cpp)
 target_include_directories(resets PRIVATE ..)
 target_link_libraries(resets PRIVATE ${CMAKE_DL_LIBS})
 
+add_library(missed_outcomes MODULE missed_outcomes.cpp)
+target_include_directories(missed_outcomes PRIVATE ..)
+target_link_libraries(missed_outcomes PRIVATE ferry_wire ${CMAKE_DL_LIBS})
+
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
-list(FILTER scenarios EXCLUDE REGEX /resets.cpp$)
+list(FILTER scenarios EXCLUDE REGEX "/(resets|missed_outcomes).cpp$")
 add_executable(faults_test ${scenarios})
 target_include_directories(faults_test PRIVATE ..)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            WITHOUT_DESCRIPTORS="${without_descriptors}" RESETS_LIBRARY="$<TARGET_FILE:resets>")
 target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nlohmann_json fmt::fmt)
-add_dependencies(faults_test resets)
+target_compile_definitions(faults_test PRIVATE MISSED_OUTCOMES_LIBRARY="$<TARGET_FILE:missed_outcomes>")
+add_dependencies(faults_test resets missed_outcomes)
 gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES TIMEOUT 600 PROCESSORS 2)
 

@@ -19,6 +19,9 @@ struct Board {
   std::atomic<uint64_t> resets;
   std::atomic<uint32_t> damage_one_send_in, damage_from_bytes;  // Shorter sends are spared.
   std::atomic<uint64_t> damaged;
+  // These agents miss the outcome of that round of the whole job, until somebody fails. See missed_outcomes.cpp.
+  std::atomic<pid_t> deaf_agents[2];
+  std::atomic<uint64_t> missed_round, outcomes_missed;
   std::atomic<bool> failed_over;
   std::atomic<int> stopped_rank;             // Plus one.
   std::atomic<bool> stop;                    // Ends the ranks' loops.

@@ -218,7 +218,7 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
              plan.bytes, scratch);
   if (status != FERRY_OK) return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
   segment.partial_sums = std::make_shared<PartialSums>(client.attachment, client.rma, std::move(plan), *scratch);
-  return FERRY_OK;
+  return rounds.confirm();  // Or the survivors could take a part that holds sums for one that was never made.
 }
 
 Status end_phase(Client& client, Rounds& rounds, Segment& segment) {

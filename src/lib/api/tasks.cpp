@@ -35,6 +35,11 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
   if (const Status status = rounds.run()) return status;
   if (const Status status = create_counter(client, rounds, plan)) return status;
+  // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
+  plan.failures_before_claims = rounds.failures();
+  if (plan.outputs.empty()) {  // Otherwise the rounds of a phase confirm the counter.
+    if (const Status status = rounds.confirm()) return status;
+  }
   for (Segment* output : plan.outputs)
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;

@@ -29,6 +29,10 @@ class Rounds {
 
   // Each gives FERRY_OK, or the refusal of any rank. `values` are replaced by their combination.
   Status run(Combine combine = Combine::nothing, MutableBytes values = {}, ferry_type type = FERRY_INT64);
+  // The outcome of a round is safe from one failure only: if both nodes that hold it fail, the survivors decide it
+  // afresh. Once this has returned, every rank that survives has the same outcomes of all earlier rounds. So it must
+  // come before any write that would be wrong under another outcome. It may itself report further failures.
+  Status confirm() { return run(); }
   Status gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes);
   Status release_sizes(SegmentId segment);
 

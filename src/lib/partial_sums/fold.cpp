@@ -30,6 +30,7 @@ Status Fold::run() {
   nodes_ = hosts_by_node(attachment_, segment_.team, sums_.plan().failures);
   total_.resize(kBlockBytes);
   if (const Status status = repeat(&Fold::stage)) return status;
+  if (const Status status = rounds_.confirm()) return status;  // Nobody may stage again once a home has changed.
   return repeat(&Fold::commit);
 }
 

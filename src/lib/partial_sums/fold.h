@@ -3,7 +3,8 @@
 //   stage:   twin = home + partial sums    reads only what no rank writes, and writes only twins
 //   commit:  home = twin                   reads only twins
 //
-// Each step may therefore be repeated, and is, by the survivors, until a round reports no new failure. The sets are
+// Each step may therefore be repeated, and is, by the survivors, until a round reports no new failure. One more
+// round follows each step, so that no survivor can be behind when its inputs change (Rounds::confirm). The sets are
 // dealt out among the ranks, so a node takes in about as many blocks as it has slots, however hot any one of them is.
 #pragma once
 

@@ -42,6 +42,8 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::vector<Orphan>& s
     verdict_ = judge(survey, (rounds.flags & kSomeStopped) != 0);
     return FERRY_OK;
   }
+  // A survey that was decided afresh would still list a task that has since counted, and lost its receipts.
+  if (const Status status = rounds.confirm()) return status;
   repeated_ += survey.listed;
   for (std::size_t i = 0; i < survey.listed; ++i)
     if (volunteers[i * volunteers.size() / survey.listed] == attachment_.rank()) share.push_back(survey.orphans[i]);

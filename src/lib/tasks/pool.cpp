@@ -23,7 +23,7 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, P
       plan_(std::move(plan)),
       serial_(++last_serial),
       ledger_(attachment, rma, *plan_.hidden, plan_.host),
-      meetings_(attachment, ledger_, plan_.count, plan_.failures, !plan_.hidden->unmirrored) {}
+      meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored) {}
 
 Pool::Worker* Pool::find_worker() const {
   return membership.pool_serial == serial_ ? static_cast<Worker*>(membership.worker) : nullptr;
