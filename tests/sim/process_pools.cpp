@@ -39,6 +39,7 @@ struct Process::Pool {
 Task Process::run_pool(Order order, RankSet holders) {
   Pool pool{order, holders};
   const std::uint64_t count = order.which;
+  co_await agree(everybody_, 0, FERRY_OK);  // As Rounds::confirm, so that all survivors agree on the holders.
   while (!pool.lost) {
     co_await call(pool, pool.host(), pool.on_word(Verb::claim, kCounterOffset, offset_of_cell(raw(rank) + 1)));
     const std::uint64_t task = pool.value;
