@@ -25,6 +25,7 @@ SHORT_RUNS = {
         ["pause_in_phase", "kill_in_phase", "pause_in_phase", "kill_in_phase"],
         ["wake_holder_late", "pause_under_open_access", "kill_process_group"],
         ["crash_after_tight_pause"],
+        ["drain_and_undo", "crash_other_holder", "trouble_in_pool", "trouble_in_save"],
     ],
     "machines": [
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
@@ -33,13 +34,27 @@ SHORT_RUNS = {
     ],
 }
 
-# A planted bug counts as caught only by a rule that it should break.
+# A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
 WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
+WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save"}
 PLANTS = {
-    "no_duplicate_filter": WRONG_DATA,
-    "flush_without_mirror": WRONG_DATA,
-    "no_direct_lease_check": WRONG_DATA,
-    "repair_without_filter": WRONG_DATA,
+    "no_duplicate_filter": [],
+    "flush_without_mirror": [],
+    "no_direct_lease_check": [],
+    "repair_without_filter": [],
+    "repair_without_receipts": ["moves_under_task"],
+    "receipts_before_their_sum": ["moves_under_task"],
+    "merge_without_receipts": ["deaths_in_pool"],
+    "forget_running_tasks": ["moves_under_task"],
+    "write_before_copy": ["crash_other_holder"],
+    "join_without_tail": ["crash_other_holder"],
+    "takeover_without_merge": ["crash_other_holder"],
+    "merge_without_tail": ["crash_other_holder"],
+    "merge_overwrites_newer_bytes": ["crash_other_holder"],
+    "serve_past_a_failure": ["trouble_after_pause"],
+    "stale_bytes_kept": ["trouble_in_return"],
+    "move_without_draining": ["drain_and_undo"],
+    "reuse_lent_buffer": ["pause_under_open_access"],
 }
 
 
@@ -100,13 +115,16 @@ def short_run(options) -> bool:
 def plants(options) -> bool:
     caught = {}
     for name in options.only or PLANTS:
-        build = SOURCE / f"build-plant-{name}"
+        build = SOURCE / "build-check-plants"
         quietly = {"check": True, "stdout": subprocess.DEVNULL}
         subprocess.run(["cmake", "-S", SOURCE, "-B", build, "-G", "Ninja", f"-DFERRY_PLANT={name}"], **quietly)
         subprocess.run(["cmake", "--build", build, "--target", "ferry-check"], **quietly)
         print(f"With {name}:", flush=True)
-        broken = run_jobs(options, build, drawn(options))
-        caught[name] = Counter({rule: count for rule, count in broken.items() if rule in PLANTS[name]})
+        plans = drawn(options)
+        if PLANTS[name]:
+            plans = [{"script": PLANTS[name] * options.per_job}] * len(plans)
+        broken = run_jobs(options, build, plans)
+        caught[name] = Counter({rule: count for rule, count in broken.items() if rule in WRONG_DATA})
     for name, rules in caught.items():
         print(f"{name}: " + (f"caught by {tally(rules)}" if rules else "NOT CAUGHT"))
     return all(caught.values())

@@ -38,6 +38,7 @@ class Verdict:
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
     """Some faults need a special kind of job. A script gets the kind that it needs, and otherwise the seed says."""
     tight = "crash_after_tight_pause" in script or (not script and seed % 6 == 5)
+    bulky = any(faults.BY_NAME[name] in faults.WITH_BULK for name in script) or (not script and seed % 3 == 1)
     dice = random.Random(f"shape {seed}")
     machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
     lease = dice.choice([0.5, 1.0])
@@ -59,6 +60,9 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         long_accesses="pause_under_open_access" in script or (not script and seed % 5 < 2),
         wrapped="kill_process_group" in script or (not script and seed % 4 == 3),
         fullness=dice.choice([0.8, 0.9, 0.95]) if tight else 0,
+        bulk_mib=48 if bulky and not tight else 0,
+        pack=("auto", "on", "auto", "off", "on")[seed % 5],
+        waits_for_repairs=seed % 8 == 6,
     )
 
 

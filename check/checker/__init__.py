@@ -3,13 +3,17 @@
 from functools import partial
 from multiprocessing import get_context
 
-from . import atomics, cells, collectives, failures, groups, losses, phases, repairs, sealing, takeover, waiting
+from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
+from . import takeover, waiting
 from .history import History, Violation
 
 RULES = (
     cells.check_buffers,
     sealing.check,
+    sealing.check_prompt,
     phases.check,
+    pools.check,
+    saves.check,
     groups.check,
     groups.check_reports,
     atomics.check_counters,
@@ -27,6 +31,9 @@ RULES = (
     losses.check_whole_segment,
     repairs.check_repairs_end,
     repairs.check_warned,
+    moves.check_drains,
+    moves.check_returns,
+    moves.check_shedding,
     waiting.check_deadlines,
     waiting.check_locks,
     takeover.check,

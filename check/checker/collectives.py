@@ -4,7 +4,7 @@ from .history import DONE, Call, History, Violation, group
 
 
 def carried_out(call: Call) -> bool:
-    return call.status in DONE or call.status == "LOST"
+    return call.status in DONE or call.status in ("LOST", "TASK")
 
 
 def first_reports(history: History) -> dict[int, Call]:
@@ -51,7 +51,7 @@ def _check_failed_set(call, before):
     failed = set(call.failed)
     if not before <= failed or call.rank in failed:
         yield Violation("failed-set", f"the failed ranks were {sorted(before)} before", (call,))
-    elif call.status != "LOST" and (call.status == "RANKS_FAILED") != (failed != before):
+    elif call.status in DONE and (call.status == "RANKS_FAILED") != (failed != before):
         yield Violation("failed-set", f"the status does not fit: the failed ranks were {sorted(before)}", (call,))
 
 

@@ -27,10 +27,12 @@ def check_statuses(history: History):
         elif call.status == "UNPROTECTED":
             if history.knows_faults and has_room(history, maybe_gone(history, call)):
                 yield Violation("unprotected", "there were nodes left to mirror on", (call,))
-        elif call.status == "NO_MEMORY" and call.name in ("alloc", "accumulate_begin") and history.tight:
+        elif call.status == "NO_MEMORY" and call.name in ("alloc", "accumulate_begin", "tasks_begin") and history.tight:
             # The job fits as long as every node holds its own share.
             if not any(f.start < call.end and (f.effect in UNHEARD or history.destroys(f)) for f in history.faults):
                 yield Violation("status", "there was room for it", (call,))
+        elif call.status == "TASK" and (call.op == "tasks_next" or call.name == "tasks_end"):
+            pass  # The rule `task-error` asks for its reason.
         elif call.status not in ALWAYS_POSSIBLE:
             if not (call.status == "RANKS_FAILED" and call.op in ("collective", "group", "lock")):
                 yield Violation("status", "nothing that the client did can explain this status", (call,))
@@ -81,8 +83,8 @@ def check_failovers(history: History):
         if not (fault.datagrams_pass or fault.effect == "no_datagrams") or not history.alone(fault):
             continue
         end = min(fault.healed, fault.start + 0.8 * history.settings.expel)
-        if any(fault.start - lease < stall["t"] and stall["from"] < end for stall in history.notes["stall"]):
-            continue  # The machine was so busy that an agent may really have been silent.
+        if history.stalled(fault.start, end):
+            continue
         before = max((count for count, note in first_heard.items() if note["t"] < fault.struck + lease / 2), default=0)
         if moved := [note for count, note in first_heard.items() if count > before and note["t"] < end]:
             yield Violation("needless-failover", "the node could still be heard", (fault, moved[0]))

@@ -16,6 +16,7 @@ REFUSED = {"ARGUMENT", "BOUNDS", "STATE", "NO_MEMORY", "UNREACHABLE"}
 TIMED_OUT = {"UNREACHABLE", "TIMEOUT"}
 
 UNHEARD = {"silence", "hamper", "half"}  # The effects that cost a node its shards, and in the end its ranks.
+HARMLESS = {"no_datagrams", "drain"}  # The effects that excuse nothing.
 FACTS_OF_FAULTS = ("nodes", "ranks", "links", "datagrams_pass", "in_write", "only_copy")
 
 
@@ -74,7 +75,7 @@ class Violation(NamedTuple):
 
 @dataclass
 class Settings:
-    lease: float = 2 * SECOND
+    lease: float = 1 * SECOND
     timeout: float = 10 * SECOND
     expel: float = 30 * SECOND
     skew: float = 0  # The most that two ranks' clocks may differ.
@@ -120,6 +121,7 @@ class History:
         kept = any(note.get("records_kept") for note in self.notes["settings"])
         self.whole = self.recorded if kept else set(self.ends)
         self.tight = any(note.get("little_memory") for note in self.notes["settings"])
+        self.waits_for_repairs = any(note.get("waits_for_repairs") for note in self.notes["settings"])
 
     def _add_record(self, rank, lines):
         pending = {}
@@ -199,9 +201,13 @@ class History:
     def time_awake(self, rank: int, start: float, end: float) -> float:
         return end - start - sum(max(0, min(end, s["t"]) - max(start, s["from"])) for s in self._stalls[rank])
 
+    def stalled(self, start: float, end: float) -> bool:
+        """Whether the machine was so busy, then or a lease before, that an agent may really have been silent."""
+        return any(start - self.settings.lease < stall["t"] and stall["from"] < end for stall in self.notes["stall"])
+
     def alone(self, fault: Fault) -> bool:
-        """Whether no other fault overlaps it. Lost datagrams and dead ranks hold up nothing, and do not count."""
-        others = (f for f in self.faults if f is not fault and f.effect not in ("no_datagrams", "kill_ranks"))
+        """Whether no other fault overlaps it. Those that hold up nothing do not count."""
+        others = (f for f in self.faults if f is not fault and f.effect not in HARMLESS | {"kill_ranks"})
         return not any(f.start < fault.healed and fault.start < f.healed for f in others)
 
     def doomed(self, rank: int, by: float) -> bool:

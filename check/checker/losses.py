@@ -7,6 +7,7 @@ from .history import DONE, NEVER, Call, Fault, History, Violation, group
 from .repairs import maybe_unrepaired, repair_due
 
 COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read", "phase_probe"}
+COVER_EVERY_TARGET |= {"task_add", "pool_read"}
 
 
 def check_reasons(history: History):
@@ -17,7 +18,7 @@ def check_reasons(history: History):
     unmirrored = {rank: _first_crash(history, crashes, rank) for rank in history.ranks}
     if not history.uses_unmirrored:
         unmirrored = dict.fromkeys(history.ranks, NEVER)
-    mirrored = _when_both_copies_may_be_gone(history, crashes)
+    mirrored = _when_both_copies_may_be_gone(history, [c for c in crashes if not _held_nothing(history, c)])
 
     for call in lost:
         targets = history.ranks if call.target is None or call.op in COVER_EVERY_TARGET else [call.target]
@@ -30,6 +31,15 @@ def _crashed(history, fault) -> set[int]:
     """A long silence counts only for the nodes that were really given up, which none with a finishing rank was."""
     lasted = {history.node_of[rank] for rank, how in history.ends.items() if how == "finished"}
     return set(fault.nodes) - lasted if history.destroys(fault) else set()
+
+
+def _held_nothing(history, crash: Fault) -> bool:
+    """Whether the node had been drained, and no other fault had struck since."""
+    return any(
+        [note["node"]] == crash.nodes and not any(note["t"] < fault.start < crash.start for fault in history.faults)
+        for note in history.notes["drained"]
+        if note["t"] < crash.start
+    )
 
 
 def _first_crash(history, crashes, rank) -> float:
@@ -45,7 +55,7 @@ def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:
         if second.start > repair_due(history, first, history.settings.repair) and not _warned(history, first, second):
             continue
         for target in maybe_unrepaired(history, first, second.start):
-            if not _safe_at_home(history, target, first, second):
+            if not any(safe(history, target, first, second) for safe in (_safe_at_home, _whole_elsewhere)):
                 gone[target] = min(gone[target], second.start)
     return gone
 
@@ -67,11 +77,23 @@ def _safe_at_home(history, target: int, first: Fault, second: Fault) -> bool:
     return not any(history.node_of[target] in history.nodes_of(fault) for fault in since)
 
 
+def _whole_elsewhere(history, target: int, first: Fault, second: Fault) -> bool:
+    """Whether it was last seen, between the crashes, being copied from a node that neither struck."""
+    seen = [note for note in history.notes["shards"] if first.struck < note["from"] and note["t"] < second.start]
+    repairs = [s for s in seen[-1]["listed"] if s["rank"] == target and s["state"] == "repairing"] if seen else []
+    return any(shard["primary"] not in first.nodes + second.nodes for shard in repairs)
+
+
 def check_reported(history: History):
     """A write that is accepted after its unmirrored target has crashed is not dropped in silence."""
     proofs = None
     told = (call for call in history.calls if call.status == "LOST" and call.op not in ("read", "write", "count"))
     told = group(told, lambda call: call.rank)
+    # A pool keeps what its fences have met for its end, which the rank may not live to see.
+    no_loss = {(c.rank, c.pool) for c in history.of("collective") if c.name == "tasks_end" and c.status in DONE}
+    for call in history.of("tasks_next"):
+        if (call.rank, call.pool) not in no_loss:
+            told[call.rank].append(call)
     for target in history.ranks:
         home = history.node_of[target]
         crashed = min((f.struck for f in history.faults if f.effect == "destroy" and home in f.nodes), default=NEVER)

@@ -1,12 +1,12 @@
 """For how long memory may be without a mirror, and that the program is warned when it goes on without one."""
 
 from .cells import accepted, flushes
-from .history import NEVER, Fault, History, Violation, group
+from .history import HARMLESS, NEVER, Fault, History, Violation, group
 
 
 def hinders_until(history: History, fault: Fault) -> float:
     """When the fault can no longer hold up a repair."""
-    if fault.effect in ("no_datagrams", "kill_ranks"):
+    if fault.effect in HARMLESS | {"kill_ranks"}:
         return -NEVER
     if fault.effect == "stop_ranks":
         return min(fault.healed, fault.struck + history.settings.stopped_holder)
@@ -23,9 +23,11 @@ def repair_due(history: History, crash: Fault, allowed: float, before: float = N
 
 
 def maybe_unrepaired(history: History, crash: Fault, until: float) -> list[int]:
-    """The targets with no write since the crash that was confirmed as mirrored, unless the repairs had ended."""
-    if any(crash.struck < note["t"] < until for note in history.notes["repaired"]):
+    """The targets whose repair is not known to have ended. A confirmed write proves that only if the job waits."""
+    if any(crash.struck < note["t"] < until for note in history.notes["repaired"]) or _seen_safe(history, crash, until):
         return []
+    if not history.waits_for_repairs:
+        return list(history.ranks)
     proofs = flushes(history)
 
     def mirrored(target):
@@ -33,6 +35,16 @@ def maybe_unrepaired(history: History, crash: Fault, until: float) -> list[int]:
         return any(flush and flush.status == "OK" and flush.end + history.settings.skew < until for flush in flushed)
 
     return [target for target in history.ranks if not mirrored(target)]
+
+
+def _seen_safe(history: History, crash: Fault, until: float) -> bool:
+    """Whether some rank found no shard at risk, after it was told of ranks that only this crash can have failed."""
+    skew = history.settings.skew
+    killed = {rank for f in history.faults if f.effect == "kill_ranks" and f.start < until for rank in f.ranks}
+    alive = {rank for rank in history.ranks if not history.doomed(rank, crash.start - skew - 1)} - killed
+    victims = [{rank for rank in alive if history.node_of[rank] == node} for node in crash.nodes]
+    notes = (note for note in history.notes["safe"] if crash.start < note["t"] and note["t"] + skew < until)
+    return any(all(ranks & set(note["failed"]) for ranks in victims) for note in notes)
 
 
 def mirrored_writes(history: History, target: int, since: float):

@@ -2,7 +2,7 @@
 
 from .cells import flushes
 from .collectives import first_reports
-from .history import DONE, NEVER, SLACK, Fault, History, Violation, group
+from .history import DONE, HARMLESS, NEVER, SLACK, Fault, History, Violation, group
 from .repairs import maybe_unrepaired, mirrored_writes, repair_due
 
 HELD_BLOCKS = ("held", "held-int64")  # A rank that stops inside a write does so in one of these, on itself.
@@ -12,7 +12,7 @@ def _delay(history: History, fault: Fault) -> float:
     """For how long the fault may hold up mirrored memory."""
     times = history.settings
     delays = {"silence": times.lease, "half": times.half_failure, "stop_ranks": times.stopped_holder}
-    return (delays | {"store": 0, "no_datagrams": 0}).get(fault.effect, NEVER)
+    return (delays | {"store": 0} | dict.fromkeys(HARMLESS, 0)).get(fault.effect, NEVER)
 
 
 def check(history: History):
@@ -23,7 +23,8 @@ def check(history: History):
     # A write may have to wait for an earlier one to unmirrored memory.
     proofs = flushes(history) if faults and not history.uses_unmirrored else None
     for fault in faults:
-        spared = (rank for rank in history.ranks if history.node_of[rank] not in history.nodes_of(fault))
+        struck = set() if fault.effect == "drain" else history.nodes_of(fault)
+        spared = (rank for rank in history.ranks if history.node_of[rank] not in struck)
         others = {rank for rank in spared if not history.doomed(rank, fault.healed)}
         for target in history.ranks if others else ():
             served = [get for get in gets[target] if get.rank in others and fault.struck < get.end < fault.healed]
@@ -78,8 +79,10 @@ def _may_silence_only_copy(history, fault, target, gets) -> bool:
         return False  # Its home has a copy.
     if not _holds_it(history, fault, target):
         return False
-    # Once the crashed node's leases are over, nothing is served until there is a new mirror.
-    if any(history.before(crash.struck + lease, get) and get.end < fault.healed - SLACK for get in gets):
+    # A get shows that there is another whole copy if the silent node cannot have served it. In a job that waits for
+    # repairs, so does one that came after the crashed node's leases.
+    since = crash.struck + lease if history.waits_for_repairs else fault.struck + lease
+    if any(history.before(since, get) and get.end < fault.healed - SLACK for get in gets):
         return False
     return target in maybe_unrepaired(history, crash, fault.start)
 

@@ -1,11 +1,11 @@
 """The promises about time. A process is never blamed for time in which it did not run."""
 
 from .failures import maybe_gone
-from .history import DONE, NEVER, SECOND, SLACK, TIMED_OUT, History, Violation, group
+from .history import DONE, HARMLESS, NEVER, SECOND, SLACK, TIMED_OUT, History, Violation, group
 from .holds import KeptMutexes
 from .repairs import has_room
 
-MAY_WAIT_FOR_RANKS = {"collective", "group", "lock"}
+MAY_WAIT_FOR_RANKS = {"collective", "group", "lock", "tasks_next"}
 WAITS_TWICE = {"read", "unlock"}  # To be accepted and then to complete; for the fence and then for the mutex.
 
 
@@ -67,7 +67,7 @@ def _explains_timeout(history, call) -> bool:
 
 def _felt_until(history, fault) -> float:
     """What a node that is gone has left is released when it is expelled."""
-    if fault.effect == "no_datagrams":
+    if fault.effect in HARMLESS:
         return -NEVER
     return fault.healed + history.settings.expel if history.destroys(fault) else fault.noticed_over
 

@@ -1,6 +1,7 @@
 // The memory under test: which blocks each rank exposes, and how their cells are written and judged.
 #pragma once
 
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,10 +20,13 @@ struct Segment {
 
 enum class Update {
   put,         // Each writer has words of its own.
+  put_exact,   // The same, with multiples of the quantum, which can be packed.
+  fill,        // The same, with one repeated element: of two words if the cell has an even number, or else of one.
   direct,      // The same, through direct access. Nobody else reads them while the writer lives.
   add_int64,   // All writers add to the whole range, so that their writes can merge. Word i is writer i % ranks's,
   add_double,  //   and the others add zero to it.
   add_exact,   // The same, with a quarter of a quantum on top, which must be rounded away.
+  take_exact,  // The same, with negative terms.
 };
 
 // Between a whole number and the bits that stand for it. Bits that stand for none give -1.
@@ -40,7 +44,10 @@ struct Block {
   std::size_t offset = 0;
   std::size_t odd_offset = 0;  // On odd ranks.
 
-  bool is_sum() const { return update != Update::put && update != Update::direct; }
+  bool is_sum() const { return update >= Update::add_int64; }
+  bool is_bulk() const { return name.starts_with("bulk-"); }
+  // Which word of the pattern the i-th of a cell is.
+  std::size_t pattern_index(std::size_t i) const { return update == Update::fill ? i % (2 - row_words % 2) : i; }
   std::size_t words() const { return rows * row_words; }
   std::vector<int> writers(int target) const;
 };
@@ -68,7 +75,8 @@ enum class Slot : std::size_t { counter, swapped, mutex, guarded, count };
 inline constexpr int kTiles = 16;  // The sealed segment begins with so many blocks whose cells are 64 KiB.
 
 struct Memory {
-  Memory();
+  // The bulk is memory that is full of data and changes slowly, so that repairs last.
+  explicit Memory(std::size_t bulk_bytes);
   Memory(const Memory&) = delete;
   static ferry_address at(const Segment& segment, int rank, Slot slot) {
     return {segment.handle, rank, static_cast<std::size_t>(slot) * sizeof(Word)};
@@ -81,6 +89,7 @@ struct Memory {
   Segment exact{"exact", {.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_EXACT}};
   Segment sealed{"sealed", {.size = sizeof(ferry_alloc_options)}};
   std::vector<Block> blocks;
+  mutable std::mutex resealing;  // Held from unsealing to sealing, and by another thread that reads that segment.
 };
 
 }  // namespace check

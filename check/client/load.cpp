@@ -86,15 +86,55 @@ void read_held(Worker& worker, const Memory& memory, int target) {
   for (const char* name : {"held", "held-int64"}) worker.read({&memory.named(name), target, target});
 }
 
-// Notes each failover, and twice a second for how long some shard has been waiting for a mirror.
+// The main thread is mostly in a collective while a node is silent, so this one reads sealed memory meanwhile.
+void read_sealed(Worker& worker, const Memory& memory) {
+  const Block& tile = memory.named("tile-" + std::to_string(worker.below(kTiles)));
+  const int target = worker.any_rank();
+  give_way_to_chatter(tile);
+  const std::lock_guard lock(memory.resealing);
+  worker.read({&tile, target, pick(worker, tile.writers(target))});
+}
+
+// Writes all of this rank's cells of the bulk once, and then one at a time. It reads each first, since a put would
+// cover up what a repair had done to it.
+class BulkWriter {
+ public:
+  BulkWriter(const Memory& memory, std::uint64_t seed) : worker_(seed) {
+    for (const Block& block : memory.blocks)
+      for (int target = 0; block.is_bulk() && target < ferry_size(); ++target)
+        if (std::ranges::count(block.writers(target), ferry_rank())) cells_.push_back({&block, target, ferry_rank()});
+    for (const Range& cell : cells_) worker_.write(*cell.block, cell.target);
+  }
+
+  void step() {
+    const Range cell = pick(worker_, cells_);
+    if (done(worker_.read(cell)) && worker_.one_in(2)) worker_.write(*cell.block, cell.target);
+  }
+
+ private:
+  Worker worker_;
+  std::vector<Range> cells_;
+};
+
+// Notes each failover, and the first time after ranks have failed that no shard is at risk. Twice a second it notes
+// what the agent has received, and for how long some shard has been waiting for a mirror.
 class CounterWatch {
  public:
   void operator()(Worker&) {
+    std::vector<int> failed;
+    for (int rank = 0; rank < ferry_size(); ++rank)
+      if (ferry_rank_failed(rank)) failed.push_back(rank);
     ferry_counters counters{.size = sizeof counters};
     if (ferry_node_counters(&counters) != FERRY_OK) return;
     if (counters.failovers != failovers_) note("failovers", {{"count", failovers_ = counters.failovers}});
     const std::int64_t now = now_ns();
+    if (now - traffic_noted_at_ > 500'000'000) {
+      note("received", {{"bytes", counters.bytes_received}});
+      traffic_noted_at_ = now;
+    }
     if (counters.shards_at_risk == 0) {
+      if (failed != failed_when_safe_) note("safe", {{"failed", failed}});
+      failed_when_safe_ = failed;
       safe_at_ = noted_at_ = now;
     } else if (now - noted_at_ > 500'000'000) {
       note("at_risk", {{"from", safe_at_}, {"count", counters.shards_at_risk}});
@@ -104,7 +144,8 @@ class CounterWatch {
 
  private:
   std::uint64_t failovers_ = 0;
-  std::int64_t safe_at_ = now_ns(), noted_at_ = safe_at_;
+  std::int64_t safe_at_ = now_ns(), noted_at_ = safe_at_, traffic_noted_at_ = 0;
+  std::vector<int> failed_when_safe_;
 };
 
 }  // namespace
@@ -125,7 +166,7 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   const auto request = [&](const char* what) {
     return options.records / ("rank-" + std::to_string(ferry_rank()) + "." + what);
   };
-  const auto is_put = [](const Block& b) { return b.update == Update::put; };
+  const auto is_put = [](const Block& b) { return !b.is_sum() && b.update != Update::direct; };
   const auto is_sum = [](const Block& b) { return b.is_sum(); };
   const auto is_direct = [](const Block& b) { return b.update == Update::direct; };
   const auto is_shared = [](const Block& b) { return b.update != Update::direct; };
@@ -161,6 +202,11 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     w.read({&watched, ferry_rank(), opposite(ferry_rank())});
   });
   repeat(5, CounterWatch());
+  repeat(3, [&memory](Worker& w) { read_sealed(w, memory); });
+  if (options.bulk_mib > 0) {
+    const auto bulk = std::make_shared<BulkWriter>(memory, mix(options.seed + ferry_rank()));
+    repeat(3, [bulk](Worker&) { bulk->step(); });
+  }
   repeat(10, [&memory, hold = request("hold")](Worker& w) { stop_inside_write_if_asked(w, memory, hold); });
   repeat(8, [&memory, turn = ferry_rank()](Worker& w) mutable { read_held(w, memory, ++turn % ferry_size()); });
   if (options.long_accesses) {

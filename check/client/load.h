@@ -9,11 +9,13 @@ namespace check {
 
 struct Options {
   std::filesystem::path records;
+  std::filesystem::path saves;
   std::uint64_t seed = 1;
   double seconds = 60;
   std::size_t pace_us = 10'000;
   std::size_t keep_ms = 15'000;
   std::size_t expose_bytes = 0;
+  std::size_t bulk_mib = 0;
   bool unmirrored = true;
   bool long_accesses = false;
   bool monotonic = false;

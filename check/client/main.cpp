@@ -47,7 +47,7 @@ void run(const Options& options) {
   const std::jthread watcher(watch_for_stalls);
 
   schedule_chatter(options.seed);
-  Memory memory;
+  Memory memory(options.bulk_mib << 20);
   Rounds rounds(memory, options);
   rounds.allocate();
   std::vector<std::jthread> load = start_load(memory, options);
@@ -73,6 +73,8 @@ int main(int argc, char** argv) {
   app.add_option("--pace-us", options.pace_us, "Mean pause of the busiest threads between steps");
   app.add_option("--keep-ms", options.keep_ms, "How long one mutex is kept; make it 5 s more than FERRY_TIMEOUT");
   app.add_option("--expose-bytes", options.expose_bytes, "Add idle memory, until each rank exposes this much");
+  app.add_option("--bulk-mib", options.bulk_mib, "Add this much data to each rank, so that repairs last");
+  app.add_option("--saves", options.saves, "Save and restore too, in this folder, which all machines must reach");
   app.add_flag("--long-accesses", options.long_accesses, "Keep an access open for seconds, amid large strided writes");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");

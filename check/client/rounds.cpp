@@ -16,7 +16,9 @@ Rounds::Rounds(Memory& memory, const Options& options)
     : memory_(memory),
       options_(options),
       worker_(mix(options.seed) - ferry_rank()),
-      phases_(worker_, std::bind_front(&Rounds::collective, this)) {}
+      phases_(worker_, std::bind_front(&Rounds::collective, this)),
+      pools_(options.seed, std::bind_front(&Rounds::collective, this)),
+      saves_(options.saves, std::bind_front(&Rounds::collective, this)) {}
 
 ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {
   const std::vector<int> failed_before = failed_;
@@ -39,11 +41,14 @@ ferry_status Rounds::collective(const char* name, const std::function<ferry_stat
 }
 
 void Rounds::read_all(const std::function<bool(int)>& wanted) {
+  // The survivors share out the bulk.
+  const int survivors = ferry_size() - static_cast<int>(failed_.size());
+  const auto place = ferry_rank() - std::ranges::count_if(failed_, [](int rank) { return rank < ferry_rank(); });
   for (const Block& block : memory_.blocks) {
     for (int target = 0; target < ferry_size(); ++target) {
       std::size_t bytes = 0;
       if (block.segment->handle.id != 0) ferry_segment_size(block.segment->handle, target, &bytes);
-      if (bytes == 0) continue;
+      if (bytes == 0 || (block.is_bulk() && target % survivors != place)) continue;
       for (const int writer : block.writers(target)) {
         if (!wanted(writer)) continue;
         while (timed_out(worker_.read({&block, target, writer}))) continue;
@@ -80,6 +85,9 @@ bool Rounds::run_one(bool want_to_stop) {
   ++round_;
   reseal();
   phases_.run_one(options_.pace_us);
+  if (round_ % 2 == 1) pools_.run_one(options_.pace_us);
+  if (!options_.saves.empty() && round_ % 4 == 0) saves_.save();
+  if (!options_.saves.empty() && round_ % 4 == 2) saves_.restore();
   use_scratch_segment();
   if (round_ % 2 == 0) use_group_segment();
   if (index_ % 7 == 0) disagree();
@@ -109,17 +117,14 @@ void Rounds::issue_late_gets(std::uint64_t rewritten_in) {
   }
 }
 
-void Rounds::reseal() {
-  const Block& block = memory_.blocks.back();
+void Rounds::rewrite_sealed(const Block& block, const Block& other) {
   const ferry_segment segment = block.segment->handle;
+  const std::lock_guard lock(memory_.resealing);
   if (sealed_) {
     if (worker_.one_in(3)) late_gets_.collect(false);
     issue_late_gets(round_);
     collective("unseal", [&](Json&) { return ferry_unseal(segment); });
   }
-  // Besides that block, one more of the segment's several MiB is rewritten. Three rounds running choose the same.
-  const auto first = std::ranges::find(memory_.blocks, &memory_.sealed, &Block::segment);
-  const Block& other = first[mix(round_ / 3) % (memory_.blocks.end() - first - 1)];
   for (int target = 0; target < ferry_size(); ++target) {
     if (!std::ranges::count(block.writers(target), ferry_rank())) continue;
     for (int i = 0; i < kTilesRewritten; ++i) worker_.write(tile(round_, i), target);
@@ -128,6 +133,14 @@ void Rounds::reseal() {
   }
   collective("seal", [&](Json&) { return ferry_seal(segment); });
   sealed_ = true;
+}
+
+void Rounds::reseal() {
+  const Block& block = memory_.blocks.back();
+  // Besides that block, one more of the segment's several MiB is rewritten. Three rounds running choose the same.
+  const auto first = std::ranges::find(memory_.blocks, &memory_.sealed, &Block::segment);
+  const Block& other = first[mix(round_ / 3) % (memory_.blocks.end() - first - 1)];
+  rewrite_sealed(block, other);
   late_gets_.collect(true);
   if (worker_.one_in(4)) worker_.write(block, ferry_rank(), true);
   const int hot = static_cast<int>(round_ / 6 % ferry_size());

@@ -6,6 +6,8 @@
 #include "late_gets.h"
 #include "load.h"
 #include "phases.h"
+#include "pools.h"
+#include "saves.h"
 
 namespace check {
 
@@ -14,7 +16,8 @@ class Rounds {
   Rounds(Memory& memory, const Options& options);
 
   void allocate();
-  // Reduces, reseals, runs an accumulate-only phase, and allocates and frees. False once any rank has wanted to stop.
+  // Reduces, reseals, runs a phase and a pool, saves or restores, and allocates and frees. False once any rank has
+  // wanted to stop.
   bool run_one(bool want_to_stop);
   // After the load has stopped: reads everything, and leaves the job.
   void finish();
@@ -23,6 +26,7 @@ class Rounds {
   ferry_status collective(const char* name, const std::function<ferry_status(Json&)>& function);
   void disagree();
   void reseal();
+  void rewrite_sealed(const Block& block, const Block& other);
   const Block& tile(std::uint64_t round, int i) const;
   void issue_late_gets(std::uint64_t rewritten_in);
   void use_scratch_segment();
@@ -34,6 +38,8 @@ class Rounds {
   const Options& options_;
   Worker worker_;
   Phases phases_;
+  Pools pools_;
+  Saves saves_;
   LateGets late_gets_;
   std::int64_t index_ = 0;
   std::vector<int> failed_;

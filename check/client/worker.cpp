@@ -38,6 +38,8 @@ ferry_status Worker::transfer(const Range& range, bool writing, std::span<Word> 
   const Block& block = *range.block;
   const ferry_address at = range.address();
   Word* const local = words.data();
+  if (writing && block.update == Update::fill)
+    return ferry_fill(at, words.size_bytes(), words.size() % 2 ? FERRY_INT64 : FERRY_COMPLEX_DOUBLE, local, request);
   if (block.rows == 1 && !one_in(6)) {
     if (!writing) return ferry_get(local, at, words.size_bytes(), request);
     if (!block.is_sum()) return ferry_put(at, local, words.size_bytes(), request);

@@ -5,6 +5,7 @@ import os
 import secrets
 import signal
 import subprocess
+import tempfile
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from .network import INTERFACE, Etcd, Network
 from .processes import Process, spawn, wait_until
 
 EXPOSED = 24 << 20  # By each rank, in a job with little memory.
+LONGEST_COMMAND = 60  # Seconds.
 WRAPPER = ["sh", "-c", 'timeout 3600 "$@"; true', "wrapper"]  # timeout starts a process group of its own.
 
 
@@ -36,6 +38,9 @@ class Shape:
     long_accesses: bool = False
     wrapped: bool = False  # Ranks are started through WRAPPER.
     fullness: float = 0  # The share of FERRY_MEMORY that segments and mirrors take; 0 sets no limit.
+    bulk_mib: int = 0  # Of data on each rank, so that repairs last.
+    pack: str = "auto"
+    waits_for_repairs: bool = False
 
     @property
     def launchers(self) -> int:
@@ -56,6 +61,8 @@ class Cluster(ExitStack):
         self._name = f"check-{seed}-{os.getpid()}"
 
     def start(self) -> bool:
+        # In memory, since a save waits for its disk without limit, and other jobs' records keep that busy.
+        self._saves = self.enter_context(tempfile.TemporaryDirectory(prefix="ferry-check-", dir="/dev/shm"))
         if self.shape.machines:
             self.network = Network(self.shape.machines, self.directory / "network.log")
             self.callback(self.network.close)
@@ -93,14 +100,17 @@ class Cluster(ExitStack):
         command += ["--", *WRAPPER * shape.wrapped, self.build / "bin/ferry-check-client", self.directory]
         command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
-        command += ["--keep-ms", round(1000 * shape.timeout) + 5000]
+        command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
         settings = {
             f"FERRY_{name.upper()}": f"{round(1000 * getattr(shape, name))}ms" for name in ("lease", "timeout", "expel")
         }
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
-        if shape.fullness:
+        settings |= {"FERRY_PACK": shape.pack} | ({"FERRY_REPAIR": "wait"} if shape.waits_for_repairs else {})
+        if not shape.fullness:
+            command += ["--saves", self._saves]
+        else:
             command += ["--expose-bytes", EXPOSED]
             settings["FERRY_MEMORY"] = f"{round(2 * shape.ranks_per_node * EXPOSED / shape.fullness / 1024)}KiB"
         self.launchers[machine] = spawn(
@@ -142,10 +152,17 @@ class Cluster(ExitStack):
         with suppress(ProcessLookupError):
             os.killpg(entry["group"], signal.SIGKILL)
 
+    def ask(self, verb: str, *arguments) -> subprocess.CompletedProcess:
+        """Runs a command of `ferry` on the job."""
+        name = self._name if self.network else f"local-{self.launchers[0].pid}"
+        command = [self.build / "bin/ferry", verb, name, *map(str, arguments)]
+        if self.network and verb == "drain":
+            command = [*self.network.hub.enter, *command, "--etcd", ",".join(self.etcd.urls)]
+        return subprocess.run(["timeout", str(LONGEST_COMMAND), *command], capture_output=True)
+
     def status(self) -> dict | None:
         """What `ferry status` says of the job."""
-        name = self._name if self.network else f"local-{self.launchers[0].pid}"
-        answer = subprocess.run([self.build / "bin/ferry", "status", "--json", name], capture_output=True)
+        answer = self.ask("status", "--json")
         return json.loads(answer.stdout) if answer.returncode == 0 else None
 
     def machine_of(self, node: int) -> int:

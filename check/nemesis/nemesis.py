@@ -23,9 +23,12 @@ class Nemesis:
         self.random = random.Random(cluster.seed)
         self.count = 0
         self.failed: set[int] = set()  # Ranks.
+        self.vacating: set[int] = set()  # Nodes, when `ferry status` was last asked.
+        self.slow: list[int] = []
         self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
         times = {name: getattr(self.times, name) for name in ("lease", "timeout", "expel")}
         facts = {"records_kept": True, "little_memory": self.shape.fullness > 0}
+        facts["waits_for_repairs"] = self.shape.waits_for_repairs
         self.log(note="settings", seed=cluster.seed, shape=vars(self.shape), **facts, **times)
 
     def log(self, **fields) -> None:
@@ -88,9 +91,21 @@ class Nemesis:
         """Records the shards that `ferry status` lists: those that are not at home with a mirror."""
         asked = time.monotonic_ns()
         if status := self.cluster.status():
-            self.log(note="shards", listed=status["shards"], **{"from": asked})
+            self.vacating = {entry["node"] for entry in status["nodes"] if entry.get("vacating")}
+            self.slow = [entry["node"] for entry in status["nodes"] if "slow" in entry.get("vacating", ())]
+            self.log(note="shards", listed=status["shards"], slow=self.slow, **{"from": asked})
             return status["shards"]
         return None
+
+    def await_homecoming(self, node: int) -> None:
+        """Records which of the node's own shards are still elsewhere when they should be back."""
+
+        def away():
+            own = [shard for shard in self.note_shards() or () if shard["home"] == node and shard["state"] != "lost"]
+            return [] if node in self.slow else [shard["rank"] for shard in own if shard["primary"] != node]
+
+        wait_until(lambda: not away(), PATIENCE)
+        self.log(note="homecoming", node=node, away=away())
 
     def finish(self) -> None:
         (self.cluster.directory / "stop").touch()

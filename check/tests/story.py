@@ -1,4 +1,4 @@
-"""Hand-made histories of four ranks on four nodes. Times are in seconds."""
+"""Hand-made histories of four ranks on four nodes. Times are in seconds, and a lease is 2 s."""
 
 import copy
 import unittest
@@ -50,6 +50,9 @@ class Story(unittest.TestCase):
     def note(self, kind, time, **fields):
         self.faults.append({"note": kind, "t": time * SECOND, **fields})
 
+    def rank_notes(self, rank, kind, time, **fields):
+        self.records[rank].append({"note": kind, "t": time * SECOND, **fields})
+
     def status_shows(self, time, *shards):
         """Each is a rank, its state, its primary and its mirror."""
         listed = [dict(zip(("rank", "state", "primary", "mirror"), shard)) for shard in shards]
@@ -65,5 +68,5 @@ class Story(unittest.TestCase):
         records = copy.deepcopy(self.records)
         for rank in set(records) - self.dead:
             records[rank].append({"note": "end", "how": "finished", "t": 999 * SECOND})
-        violations = judge(History(records, self.faults, Settings(skew=self.skew * SECOND)))
+        violations = judge(History(records, self.faults, Settings(lease=2 * SECOND, skew=self.skew * SECOND)))
         self.assertEqual({violation.rule for violation in violations}, set(rules), "\n".join(map(str, violations)))

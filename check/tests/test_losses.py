@@ -54,6 +54,31 @@ class Losses(Story):
         self.status_shows(1)
         self.breaks("needless-loss")
 
+    def test_a_rank_that_knows_of_the_crash_and_finds_no_shard_at_risk_proves_the_repair(self):
+        self.crash(3, 1)
+        self.crash(2, 3)
+        self.lose(4)
+        self.rank_notes(0, "safe", 1.5, failed=[])
+        self.breaks()
+        self.rank_notes(0, "safe", 2, failed=[3])
+        self.breaks("needless-loss")
+
+    def test_the_second_crash_must_be_that_of_the_whole_copy(self):
+        self.crash(3, 1)
+        self.crash(2, 3)
+        self.lose(4)
+        self.status_shows(2, (3, "repairing", 2, 1))
+        self.breaks()
+        self.status_shows(2.5, (3, "repairing", 1, 2))
+        self.breaks("needless-loss")
+
+    def test_a_pause_and_then_a_crash_in_mid_repair_lose_nothing(self):
+        self.fault("hamper", 1, 6, nodes=[3])
+        self.status_shows(3.5, (3, "repairing", 2, 1))
+        self.crash(2, 4)
+        self.lose(7)
+        self.breaks("needless-loss")
+
     def test_a_write_to_lost_memory_is_reported(self):
         self.crash(3, 1)
         self.write(0, 2, version=1, segment="unmirrored")

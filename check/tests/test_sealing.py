@@ -46,3 +46,33 @@ class Bursts(Story):
     def test_its_gets_show_its_accumulates(self):
         self.burst(wrong=1)
         self.breaks("own-writes")
+
+
+class EitherCopy(Story):
+    def setUp(self):
+        super().setUp()
+        self.collective(1, name="seal")
+        self.note("repaired", 2)
+        self.fault("silence", 3, 7, nodes=[3])
+
+    def get(self, rank, end):
+        self.call(rank, "read", 3.1, end, segment="sealed", block="tile-1", target=3)
+
+    def test_a_sealed_get_waits_for_no_lease(self):
+        self.get(0, 3.3)
+        self.get(3, 7)
+        self.breaks()
+        self.get(1, 5)
+        self.breaks("sealed-prompt")
+
+    def test_unless_the_other_holder_may_not_have_run(self):
+        self.get(1, 5)
+        self.rank_notes(3, "stall", 7, **{"from": 3e9})
+        self.breaks("sealed-prompt")
+        self.rank_notes(2, "stall", 5, **{"from": 3.2e9})
+        self.breaks()
+
+    def test_or_was_slow_before(self):
+        self.get(1, 5)
+        self.call(2, "read", 2.5, 2.9, segment="sealed", block="tile-1", target=0)
+        self.breaks()

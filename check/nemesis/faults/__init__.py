@@ -1,7 +1,7 @@
 """The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
 
 from ..cluster import Shape
-from . import aimed, damage, deaths, half, holders, last_two, overlapping, partial, passing, tight
+from . import aimed, damage, deaths, drains, half, holders, last_two, overlapping, partial, passing, repairing, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -26,6 +26,14 @@ ANYWHERE = {
     aimed.trouble_at_unseal: 3,
     partial.reset_one_of_two: 5,
     aimed.kill_two_in_phase: 0.7,
+    aimed.trouble_in_pool: 6,
+    aimed.deaths_in_pool: 3,
+    aimed.moves_under_task: 3,
+    aimed.trouble_in_save: 3,
+    aimed.expel_in_save: 0.5,
+    drains.drain_and_undo: 2,
+    drains.trouble_in_drain: 3,
+    drains.crash_drained_and_another: 1,
     holders.wake_holder_late: 2,
     holders.never_wake_holder: 1,
     holders.crash_around_holder: 1,
@@ -59,6 +67,15 @@ ON_MACHINES = {
 }
 WITH_WRAPPED_RANKS = {deaths.kill_process_group: 10}
 WITH_LONG_ACCESSES = {passing.pause_under_open_access: 10}
+WITH_BULK = {
+    repairing.crash_other_holder: 25,
+    repairing.trouble_after_pause: 25,
+    repairing.trouble_after_crash: 10,
+    repairing.trouble_in_return: 15,
+    aimed.moves_under_task: 10,
+    repairing.quiet_return: 5,
+    drains.trouble_in_drain: 10,
+}
 # A job with little memory has only faults that pass, one at a time, and then a crash.
 WITH_LITTLE_MEMORY = {
     passing.pause_node: 4,
@@ -69,7 +86,7 @@ WITH_LITTLE_MEMORY = {
 }
 BY_NAME = {
     fault.__name__: fault
-    for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_LITTLE_MEMORY)
+    for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)
     for fault in faults
 }
 
@@ -78,4 +95,4 @@ def weights_for(shape: Shape) -> dict:
     if shape.fullness:
         return WITH_LITTLE_MEMORY
     weights = ANYWHERE | (ON_MACHINES if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
-    return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {})
+    return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {}) | (WITH_BULK if shape.bulk_mib else {})

@@ -6,10 +6,11 @@ import time
 from contextlib import ExitStack, contextmanager
 
 from ..nemesis import Nemesis
-from .deaths import await_end_of, crash, spare_nodes
+from .deaths import await_end_of, crash, kill_rank, outlast_expel, spare_nodes
 from .passing import any_length, any_node, paused, reset_connections
+from .repairing import SecondFault, pause_and_crash_other_holder, pause_and_return
 
-LONGEST_AIM = 3  # Seconds. After that the fault strikes anyway.
+LONGEST_AIM = 10  # Seconds. After that the fault strikes anyway.
 
 
 @contextmanager
@@ -65,6 +66,75 @@ def pause_in_phase(n: Nemesis):
     _aim_at_phase(n)
     with paused(n, "pause_in_phase", "silence", processes, nodes=nodes):
         time.sleep(any_length(n))
+
+
+def _trouble_in(n: Nemesis, kind: str, name: str, spread: float, crashes: int = 1) -> None:
+    """Strikes soon after all have entered that collective. Further deaths strike while the first is made up for."""
+    second, how = SecondFault(n), n.random.choice(["crash", "crash", "kill_rank", "pause"])
+    node, ranks = any_node(n), n.random.sample(n.survivors, min(crashes, len(n.survivors)))
+    _await_all_in(n, name)
+    if name == "tasks_begin":
+        _await_accumulate(n, ranks[0])
+        node = n.random.choice([node, ranks[0] // n.shape.ranks_per_node])
+    time.sleep(n.random.uniform(0, spread))
+    if how == "pause":
+        with paused(n, f"pause_{kind}", "silence", second.old[node], nodes=[node]):
+            time.sleep(any_length(n))
+    elif how == "crash":
+        second.crash(f"crash_{kind}", node)
+    else:
+        kill_rank(n, ranks[0])
+    for rank in ranks[1:]:
+        _await_accumulate(n, rank)
+        time.sleep(n.random.choice([0, n.random.uniform(0, 0.08)]))
+        if rank not in n.failed:
+            kill_rank(n, rank)
+    second.await_end()
+
+
+def trouble_in_pool(n: Nemesis):
+    name, spread = n.random.choice([("tasks_begin", 0.002), ("tasks_begin", 0.05), ("tasks_end", 0.003)])
+    _trouble_in(n, "in_pool", name, spread)
+
+
+def deaths_in_pool(n: Nemesis):
+    _trouble_in(n, "in_pool", "tasks_begin", 0.002, crashes=2)
+
+
+def moves_under_task(n: Nemesis):
+    """A rank stops in a pool and keeps it open while memory moves. Then it dies, and what it added must be known."""
+    rank = n.random.choice(n.survivors)
+    home = rank // n.shape.ranks_per_node
+    meanwhile = n.random.choice([pause_and_crash_other_holder, pause_and_return])
+    if not n.can_spare([home]):
+        return
+    _await_all_in(n, "tasks_begin")
+    _await_accumulate(n, rank)
+    with paused(n, "moves_under_task", "stop_ranks", [n.cluster.ranks[rank]], ranks=[rank]):
+        second = meanwhile(n, n.random.choice([home, any_node(n)]))
+        if rank not in n.failed:
+            kill_rank(n, rank)
+    second.await_end()
+
+
+def _await_accumulate(n: Nemesis, rank: int) -> None:
+    with following(n, [rank]) as news:
+        left, deadline = n.random.randint(2, 5), time.monotonic() + 0.3
+        while left > 0 and time.monotonic() < deadline:
+            time.sleep(0.0002)
+            left -= sum(b'"op":"task_add"' in line for _, line in news())
+
+
+def trouble_in_save(n: Nemesis):
+    _trouble_in(n, "in_save", n.random.choice(["save", "save", "restore"]), 0.01)
+
+
+def expel_in_save(n: Nemesis):
+    """Its ranks wake in the middle of a save that the others have long replaced."""
+    nodes = [any_node(n)]
+    pause = paused(n, "expel_in_save", "silence", n.cluster.processes_on(nodes), nodes=nodes)
+    _await_all_in(n, "save")
+    outlast_expel(n, nodes, pause)
 
 
 def trouble_at_unseal(n: Nemesis):

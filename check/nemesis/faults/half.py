@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
-from ..processes import thread_stopped
+from ..processes import thread_stopped, wait_until
 from .deaths import outlast_expel
 from .passing import any_length, any_node, between, cut_off, shuffled_machines
 
@@ -89,7 +89,12 @@ def expel_by_cutting_off_store(n: Nemesis):
 def fill_link(n: Nemesis):
     """The load offers far more than the link carries, for longer than FERRY_EXPEL. No rank may fail."""
     machine, mbit = shuffled_machines(n)[0], n.random.choice([30, 100])
+    n.note_shards()
+    may_shed = n.shape.nodes_per_launcher == 1 and len(n.nodes_up) >= 4 and not n.vacating and not n.shape.fullness
     with n.fault("fill_link", "slow", nodes=n.cluster.nodes_on(machine), mbit=mbit) as struck:
         with n.cluster.network.throttled(machine, mbit):
             struck()
             time.sleep(1.3 * n.shape.expel)
+            if may_shed:
+                did = wait_until(lambda: n.note_shards() is not None and machine in n.slow, n.shape.expel)
+                n.log(note="should_shed", node=machine, mbit=mbit, did=did)

@@ -1,0 +1,42 @@
+"""Moves that no failure forces: a drain and its undoing, a node's return, and a slow node that sheds its memory."""
+
+from .history import History, Violation
+
+
+def check_drains(history: History):
+    for note in history.notes["drain_refused"]:
+        if note["others"] >= 2 and not note["on_one_machine"] and not history.tight:
+            yield Violation("drain", "it was refused, though the others could hold everything", (note,))
+    for note in history.notes["drained"]:
+        if note["roles"]:
+            yield Violation("drain", "the command returned while the node still held memory", (note,))
+    for fault in history.faults:
+        if fault.effect == "drain" and history.alone(fault) and not history.stalled(fault.start, fault.healed):
+            during = (n for n in history.notes["at_risk"] if fault.start < n["from"] and n["t"] < fault.healed)
+            if note := next(during, None):
+                yield Violation("drain", "some shard did not have two whole copies throughout", (fault, note))
+
+
+def check_returns(history: History):
+    for note in history.notes["homecoming"]:
+        if note["away"]:
+            yield Violation("return", "a node did not take its memory back", (note,))
+    for note in history.notes["quiet_return"]:
+        counts = [n for n in history.notes["received"] if history.node_of[n["rank"]] == note["node"]]
+        before = max((count["bytes"] for count in counts if count["t"] < note["from"]), default=0)
+        after = max((count["bytes"] for count in counts if count["t"] < note["t"]), default=0)
+        if after - before > note["held"] / 4:
+            message = f"a node fetched {after - before:,} bytes, though next to nothing had changed"
+            yield Violation("return", message, (note,))
+
+
+def check_shedding(history: History):
+    """Only a link that is slow or loses packets makes a node shed, and one that stays very slow does."""
+    for note in history.notes["shards"]:
+        troubled = (f for f in history.faults if f.start < note["t"] and (f.links or f.effect in ("slow", "damage")))
+        if note.get("slow") and not any(troubled):
+            yield Violation("shed", "a node was called slow, though no link had been touched", (note,))
+            break
+    for note in history.notes["should_shed"]:
+        if not note["did"]:
+            yield Violation("shed", "a node on a very slow link did not shed its memory", (note,))

@@ -1,0 +1,150 @@
+"""Pools of tasks: each task counts exactly once, and is handed out again only if a run of it was left unfinished."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from .history import DONE, NEVER, Call, History, Violation, group
+
+THREADS = 2  # The most that call ferry_tasks_next in one rank.
+TRIES = 3  # So often may a task be begun in vain.
+
+
+class Run(NamedTuple):
+    claim: Call  # The ferry_tasks_next that gave the task.
+    handed_in: Call | None  # The thread's next one, unless it gave the task back first.
+    finished: Call | None  # The first of those to give OK.
+    quit: bool  # It was given back, or its rank entered the end.
+
+
+class Pool:
+    def __init__(self, history: History, begin: Call, calls: list[Call], ends: list[Call], notes: list[dict]):
+        self.begin, self.count = begin, begin.count
+        self.nexts = [call for call in calls if call.op == "tasks_next"]
+        self.stopped = any(call.op == "stop" for call in calls)
+        ends = [end for end in ends if end.status in DONE | {"LOST", "TASK"}]
+        self.end = max(ends, key=lambda end: history.last_heard[end.rank], default=None)
+        self.left = {note["rank"] for note in notes if note["note"] == "left"}
+        self.dismissals = [call for call in self.nexts if call.status == "OK" and call.task < 0]
+        dismissed = {call.rank for call in self.dismissals}
+        self.reports = [note for note in notes if note["note"] == "pool_report" and note["rank"] in dismissed]
+        threads = group((call for call in calls if call.op != "stop"), lambda call: (call.rank, call.thread))
+        self.runs = [run for thread in threads.values() for run in self._runs(thread)]
+
+    def _runs(self, calls: list[Call]):
+        calls.sort(key=lambda call: call.start)
+        for i, claim in enumerate(calls):
+            if claim.op == "tasks_next" and claim.status == "OK" and claim.task >= 0:
+                outcome = next((c for c in calls[i + 1 :] if c.op == "give_back" or c.status == "OK"), None)
+                handed_in = next((c for c in calls[i + 1 : i + 2] if c.op == "tasks_next"), None)
+                gave_back = outcome is not None and outcome.op == "give_back"
+                left = claim.rank in self.left and handed_in is None
+                yield Run(claim, handed_in, None if gave_back else outcome, gave_back or left)
+
+    @property
+    def failed(self) -> set[int]:
+        """The ranks that failed during it."""
+        return set(self.end.failed) - set(self.begin.failed)
+
+    @property
+    def claimed(self) -> int | None:
+        if not self.stopped:
+            return self.count
+        return self.reports[0]["claimed"] if self.reports else None
+
+
+def check(history: History):
+    collectives = group((c for c in history.of("collective") if c.pool), lambda call: (call.name, call.pool))
+    calls = group(history.of("tasks_next", "give_back", "stop"), lambda call: call.pool)
+    notes = group(history.notes["left"] + history.notes["pool_report"], lambda note: note["pool"])
+    reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
+    for number in calls:
+        begin = min(collectives["tasks_begin", number], key=lambda call: (call.status not in DONE, call.end))
+        pool = Pool(history, begin, calls[number], collectives["tasks_end", number], notes[number])
+        yield from _check_answers(pool)
+        if pool.end is None or pool.end.status == "LOST":
+            continue
+        yield from _check_handouts(history, pool)
+        if pool.end.status == "TASK":
+            yield from _check_error(history, pool)
+        else:
+            yield from _check_sums(pool, reads[number])
+            yield from _check_dismissals(history, pool)
+            yield from _check_reports(history, pool)
+
+
+def _check_answers(pool: Pool):
+    dismissed = {}
+    for call in sorted(pool.dismissals, key=lambda call: call.end):
+        dismissed.setdefault(call.rank, call)
+    for call in pool.nexts:
+        if call.end == NEVER:
+            continue
+        if call.status in DONE - {"OK"}:
+            yield Violation("task-handout", "ferry_tasks_next must keep warnings for the end", (call,))
+        elif not -1 <= call.task < (pool.count if call.status == "OK" else 0):
+            yield Violation("task-handout", "no such task may be given", (pool.begin, call))
+        elif call.task >= 0 and call.rank in dismissed and dismissed[call.rank].end < call.start:
+            yield Violation("task-handout", "a task was given after -1", (dismissed[call.rank], call))
+
+
+def _check_handouts(history: History, pool: Pool):
+    for task, runs in group(pool.runs, lambda run: run.claim.task).items():
+        for run in runs:
+            failed = run.claim.rank in pool.end.failed
+            if run.finished is None and (run.quit or failed):
+                continue
+            for other in runs:
+                if other is run:
+                    continue
+                # A claim may begin long before its answer, and a rank that has failed may get that late.
+                later = run.claim.end + history.settings.skew < other.claim.end
+                if (later and other.claim.rank not in pool.end.failed) or (run.finished and other.finished):
+                    message = f"task {task} was handed out again, though a run of it was not left unfinished"
+                    yield Violation("task-handout", message, (run.claim, run.finished, other.claim, pool.end))
+
+
+def _check_sums(pool: Pool, reads: list[Call]):
+    for read in reads if pool.claimed is not None else ():
+        adds = range(read.first_task, pool.claimed, read.every)
+        wanted = "".join("1" if task in adds else "0" for task in range(len(read.least)))
+        if read.invalid or not read.least == read.most == wanted:
+            wrong = [task for task, times in enumerate(zip(read.least, read.most, wanted)) if len(set(times)) > 1]
+            yield Violation("task-once", f"tasks {wrong} did not count as they should", (pool.end, read))
+
+
+def _check_dismissals(history: History, pool: Pool):
+    """Nobody is given -1 until some thread has come back from each task."""
+    if not pool.dismissals or pool.claimed is None:
+        return
+    first = min(pool.dismissals, key=lambda call: call.end)
+    if extra := [run.claim for run in pool.runs if run.claim.task >= pool.claimed]:
+        yield Violation("task-handout", "a task was given that the report does not count as claimed", (extra[0],))
+    back = {run.claim.task for run in pool.runs if run.handed_in and not history.before(first.end, run.handed_in)}
+    if _all_recorded(history, pool) and (missing := set(range(pool.claimed)) - back):
+        yield Violation("task-handout", f"-1 was given before tasks {sorted(missing)} were finished", (first,))
+
+
+def _check_reports(history: History, pool: Pool):
+    if len({(report["claimed"], report["repeated"]) for report in pool.reports}) > 1:
+        yield Violation("task-report", "the ranks' reports differ", tuple(pool.reports))
+    most = sum(run.quit for run in pool.runs) + THREADS * len(pool.failed) + len(pool.left)
+    for report in pool.reports[:1]:
+        if report["claimed"] != pool.claimed:
+            yield Violation("task-report", "not every task was claimed", (pool.begin, report))
+        elif report["repeated"] > most and _all_recorded(history, pool):
+            yield Violation("task-report", f"at most {most} tasks had to be repeated", (report, pool.end))
+
+
+def _check_error(history: History, pool: Pool):
+    """The client's runs never differ. A failed rank may have had a task that its record does not show."""
+    unfinished = [run for run in pool.runs if run.finished is None]
+    in_vain = Counter(run.claim.task for run in unfinished if run.claim.rank not in pool.failed or run.quit)
+    nobody_left = set(history.ranks) - set(pool.end.failed) <= pool.left
+    if max(in_vain.values(), default=0) + len(pool.failed) < TRIES and not nobody_left and _all_recorded(history, pool):
+        yield Violation("task-error", "no task was begun three times in vain, and ranks were left", (pool.end,))
+
+
+def _all_recorded(history: History, pool: Pool) -> bool:
+    """Whether every rank that took part has a record that is whole, or goes on past the pool."""
+    ranks = set(history.ranks) - set(pool.begin.failed) - history.whole
+    return all(history.last_heard.get(rank, 0) > pool.end.end + history.settings.skew for rank in ranks)

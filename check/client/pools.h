@@ -1,0 +1,48 @@
+// Pools of tasks. Every task adds to the whole range of a sum, so that its accumulates can merge with others', but
+// changes only one hexadecimal digit of every eighth word, by 1. What a word gained in a pool then shows how often each
+// task counted there.
+#pragma once
+
+#include "phases.h"
+
+namespace check {
+
+class Pools {
+ public:
+  Pools(std::uint64_t seed, Collective collective) : seed_(seed), collective_(std::move(collective)) {}
+  // Begins, runs tasks on two threads, ends, and reads what was gained.
+  void run_one(std::size_t pace_us);
+
+ private:
+  // Besides this, any run may be given back half done.
+  enum class Plot { plain, all_stop, one_leaves, hopeless };
+
+  struct Sum {
+    std::string name;
+    const ferry_segment* segment;
+    Update update;
+    std::size_t first_word, words;
+    int target;
+    int every = 1, from = 0;  // The tasks that add to it.
+    std::vector<Word> before{};
+
+    ferry_address address() const { return {*segment, target, first_word * sizeof(Word)}; }
+  };
+
+  bool allocate();
+  void release();
+  void work(ferry_tasks pool, int thread, bool leaves, std::size_t pace_us) const;
+  void run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const;
+  void add(const Sum& sum, std::int64_t task) const;
+  void read(Sum& sum);
+  Json describe(const Sum& sum) const;
+
+  const std::uint64_t seed_;  // The same on every rank.
+  Collective collective_;
+  ferry_segment outputs_[2]{};  // Of exact sums, and of serial ones.
+  std::vector<Sum> sums_;
+  std::int64_t pool_ = 0;
+  Plot plot_ = Plot::plain;
+};
+
+}  // namespace check

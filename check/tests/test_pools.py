@@ -1,0 +1,101 @@
+"""A pool of two tasks, which ranks 0 and 1 run."""
+
+from .story import RANKS, Story
+
+
+class Pools(Story):
+    def setUp(self):
+        super().setUp()
+        self.collective(1, name="tasks_begin", pool=1, count=2)
+        self.next(0, 2, 0)
+        self.next(1, 2, 1)
+
+    def next(self, rank, start, task, status="OK", end=None):
+        self.call(rank, "tasks_next", start, end or start + 0.1, status, pool=1, thread=0, task=task)
+
+    def end(self, status="OK", failed=(), least="11", most="11", invalid=0, claimed=2, repeated=0):
+        for rank in set(RANKS) - set(failed):
+            if status != "TASK":
+                self.next(rank, 8, -1, end=9)
+            self.rank_notes(rank, "pool_report", 9, pool=1, claimed=claimed, repeated=repeated)
+        self.collective(10, index=1, name="tasks_end", pool=1, status=status, failed=failed)
+        self.call(2, "pool_read", 11, 12, pool=1, every=1, first_task=0, least=least, most=most, invalid=invalid)
+
+    def test_each_task_counts(self):
+        self.end(least="10")
+        self.breaks("task-once")
+
+    def test_none_counts_twice_in_any_word(self):
+        self.end(most="21")
+        self.breaks("task-once")
+
+    def test_nothing_else_is_added(self):
+        self.end(invalid=1)
+        self.breaks("task-once")
+
+    def test_a_failed_rank_s_task_is_run_again_and_counts_once(self):
+        self.crash(0, 3)
+        self.next(2, 5, 0)
+        self.end("RANKS_FAILED", failed=[0], repeated=1)
+        self.breaks()
+        self.records[2][-2]["most"] = "21"
+        self.breaks("task-once")
+
+    def test_but_not_one_that_it_had_finished(self):
+        self.next(0, 2.5, 1)
+        self.records[1] = self.records[1][:-2]
+        self.crash(0, 3)
+        self.next(2, 5, 0)
+        self.next(3, 5, 1)
+        self.end("RANKS_FAILED", failed=[0], repeated=2)
+        self.breaks("task-handout")
+
+    def test_a_pause_costs_no_task(self):
+        self.fault("hamper", 3, 6, nodes=[0])
+        self.next(2, 5, 0)
+        self.end(repeated=1)
+        self.breaks("task-handout", "task-report")
+
+    def test_one_that_is_given_back_is_run_again(self):
+        self.call(0, "give_back", 3, 3.1, pool=1, thread=0)
+        self.next(2, 5, 0)
+        self.end(repeated=1)
+        self.breaks()
+
+    def test_nobody_is_dismissed_while_a_task_runs(self):
+        self.next(2, 3, -1)
+        self.end()
+        self.breaks("task-handout")
+
+    def test_a_claim_gives_no_warning(self):
+        self.faults = None
+        self.next(2, 3, -1, "UNPROTECTED")
+        self.end()
+        self.breaks("task-handout")
+
+    def test_all_tasks_are_claimed_unless_a_rank_stops(self):
+        self.records[1] = self.records[1][:-2]
+        self.end(least="10", most="10", claimed=1)
+        self.breaks("task-once", "task-report", "task-handout")
+        self.call(0, "stop", 3, 3.1, pool=1, thread=0)
+        self.breaks()
+
+    def test_the_error_needs_three_runs_in_vain(self):
+        self.crash(0, 3)
+        self.next(2, 4, 0)
+        self.call(2, "give_back", 5, 5.1, pool=1, thread=0)
+        self.end("TASK", failed=[0])
+        self.breaks("task-error")
+        self.next(3, 6, 0)
+        self.call(3, "give_back", 7, 7.1, pool=1, thread=0)
+        self.breaks()
+
+    def test_a_loss_that_its_fence_met_is_told_at_its_end(self):
+        self.crash(3, 3)
+        self.write(0, 7, version=1, segment="unmirrored")
+        self.call(0, "flush", 8.5, 8.6, target=3)
+        self.end("RANKS_FAILED", failed=[3])
+        self.breaks("silent-loss")
+        for rank in range(3):
+            next(line for line in self.records[rank] if line.get("status") == "RANKS_FAILED")["status"] = "LOST"
+        self.breaks()

@@ -1,0 +1,46 @@
+from .story import Story
+
+
+class Saves(Story):
+    def look(self, op, time, save, *versions, invalid=0):
+        for target, version in enumerate(versions):
+            holds = [10, version, version, invalid, 10 * version]
+            self.call(1, op, time, time + 0.1, segment="saved", save=save, target=target, holds=holds)
+
+    def save(self, number, status="OK"):
+        self.collective(2 * number, index=number, name="save", save=number, status=status)
+        self.look("saved_part", 2 * number + 1, number, number, number)
+
+    def setUp(self):
+        super().setUp()
+        self.faults = None
+        self.save(1)
+
+    def test_a_confirmed_save_replaces_the_earlier_one(self):
+        self.save(2)
+        self.look("restored_part", 9, 2, 1, 1)
+        self.breaks("save")
+
+    def test_one_that_gave_an_error_need_not(self):
+        self.save(2, "LOST")
+        self.look("restored_part", 9, 2, 1, 1)
+        self.breaks()
+
+    def test_but_the_two_are_never_mixed(self):
+        self.save(2, "LOST")
+        self.look("restored_part", 9, 2, 1, 2)
+        self.breaks("save")
+
+    def test_every_word_is_right(self):
+        self.look("saved_part", 4, 1, 1, invalid=1)
+        self.breaks("save")
+
+    def test_a_save_completes_earlier_writes(self):
+        self.call(0, "save_put", 3.5, 3.6, segment="saved", save=2, target=0)
+        self.collective(4, index=2, name="save", save=2)
+        self.look("saved_part", 5, 2, 1)
+        self.breaks("save")
+
+    def test_no_fault_excuses_a_bad_file(self):
+        self.collective(4, index=2, name="restore", status="DISK")
+        self.breaks("status")
