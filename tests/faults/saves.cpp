@@ -1,10 +1,13 @@
 // Saves to disk, and what becomes of them when ranks die, disks fill up and files are damaged.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <utility>
 
 #include "faults/job.h"
 #include "faults/steps.h"
@@ -17,6 +20,27 @@ extern "C" [[gnu::visibility("default")]] int sync_file_range(int fd, off64_t of
   if (disk != Disk::full) return syscall(SYS_sync_file_range, fd, offset, bytes, flags);
   errno = ENOSPC;
   return -1;
+}
+
+// Whether this rank stops just before it next takes a name off the disk.
+static bool stops_before_removing;
+
+extern "C" [[gnu::visibility("default")]] int rename(const char* from, const char* to) noexcept {
+  if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+extern "C" [[gnu::visibility("default")]] int remove(const char* path) noexcept {
+  if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
+  return unlink(path) == 0 || rmdir(path) == 0 ? 0 : -1;
+}
+
+// A folder that appears only when this rank tries to make one, as on a file system that caches its listings.
+static std::string unseen_folder;
+
+extern "C" [[gnu::visibility("default")]] int mkdir(const char* path, mode_t mode) noexcept {
+  if (!unseen_folder.empty()) rename(std::exchange(unseen_folder, "").c_str(), path);
+  return mkdirat(AT_FDCWD, path, mode);
 }
 
 namespace ferry::test {
@@ -164,6 +188,40 @@ TEST_F(Saves, LeaveTheEarlierOneWhenAFileCannotBeWritten) {
     EXPECT_THAT(ferry_last_error(), testing::ContainsRegex("rank-3: No space left"));
   });
   EXPECT_EQ(folders(), 1u);
+  expect_restored(job, 10);
+}
+
+TEST_F(Saves, AreSafeFromARankThatWakesWhileItRemovesAFailedAttempt) {
+  Job job({3, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=2s"}});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.on(2, [] { disk = Disk::full; });
+  job.on(0, [] { stops_before_removing = true; });
+  start_saving(job, segment);
+  job.await_paused(0);
+  job.pause_agent(0);
+  job.note_crash(0);
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_DISK);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+
+  job.on(2, [] { disk = Disk::works; });
+  write(job, segment, 20);
+  EXPECT_PRED1(is_done, save(job, segment));
+  job.resume(0);
+  job.finish(0);
+  expect_restored(job, 20);
+}
+
+TEST_F(Saves, LeaveOneThatTheFirstRankSeesLate) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::rename(file("save-1"), file("unseen"));
+  job.on(0, [path = path] { unseen_folder = path.text + std::string("/unseen"); });
+  job.on(3, [] { disk = Disk::full; });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
   expect_restored(job, 10);
 }
 

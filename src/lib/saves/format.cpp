@@ -14,14 +14,15 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "save-";
 
-// A folder that this makes outlasts a power cut.
-void make_folder(const fs::path& folder) {
-  if (fs::is_directory(folder)) return;
+// Gives false if it was there already. A folder that this makes outlasts a power cut.
+bool make_folder(const fs::path& folder) {
+  if (fs::is_directory(folder)) return false;
   make_folder(folder.parent_path());
   std::error_code error;
-  fs::create_directory(folder, error);
+  const bool is_new = fs::create_directory(folder, error);
   if (error) throw std::system_error(error, "cannot make the folder " + folder.string());
   sync_folder(folder.parent_path());
+  return is_new;
 }
 
 }  // namespace
@@ -50,11 +51,12 @@ std::vector<std::uint64_t> SaveFolder::attempts() const {
 
 // ---- Saving ----
 
+// A shared file system may list a new folder late, so only making one shows that its number was free.
 std::uint64_t SaveFolder::begin_attempt() const {
   make_folder(fs::absolute(path_));
   const std::vector<std::uint64_t> earlier = attempts();
-  const std::uint64_t attempt = earlier.empty() ? 1 : earlier.front() + 1;
-  make_folder(fs::absolute(folder_of(attempt)));
+  std::uint64_t attempt = earlier.empty() ? 1 : earlier.front() + 1;
+  while (!make_folder(fs::absolute(folder_of(attempt)))) ++attempt;
   return attempt;
 }
 
@@ -87,6 +89,13 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
   }
 } catch (const std::exception&) {
   // What is left takes room until the next save, and does no other harm.
+}
+
+// The empty folder stays, and keeps its number from being used again.
+void SaveFolder::abandon(std::uint64_t attempt) const noexcept try {
+  for (const fs::directory_entry& part : fs::directory_iterator(folder_of(attempt))) fs::remove(part);
+} catch (const std::exception&) {
+  // The next save removes the rest.
 }
 
 // The folder is renamed first, so that nobody can commit it, or take it for a save, while it is half removed.

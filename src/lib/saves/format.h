@@ -4,8 +4,9 @@
 //   PATH/save-7/rank-0 ...   the bytes of one part, and a checksum
 //
 // Every attempt to save has a new folder with a higher number, and ends by renaming its manifest into place. The
-// highest that has a manifest is the save; lower ones are removed only then. So nothing is ever overwritten, and a rank
-// that was given up for dead and wakes in the middle of an old attempt can touch only folders that no longer count.
+// highest that has a manifest is the save; lower ones are removed only then. The highest folder is never removed, so no
+// number is used twice and nothing is overwritten. A rank that was given up for dead and wakes in the middle of an old
+// attempt can therefore touch only folders that no longer count.
 //
 // Whatever goes wrong here throws a std::runtime_error with a message for the user.
 #pragma once
@@ -54,7 +55,7 @@ class SaveFolder {
   // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
   // two at any later time, so a round of the collective must have shown that `attempt` was the job's current one.
   void remove_obsolete(std::uint64_t attempt) const noexcept;
-  void discard(std::uint64_t attempt) const;
+  void abandon(std::uint64_t attempt) const noexcept;  // Removes the parts of one that will never be committed.
 
   std::uint64_t newest_save() const;
   Manifest read_manifest(std::uint64_t attempt) const;
@@ -62,6 +63,7 @@ class SaveFolder {
  private:
   std::filesystem::path folder_of(std::uint64_t attempt) const;
   std::vector<std::uint64_t> attempts() const;  // The highest first.
+  void discard(std::uint64_t attempt) const;
 
   std::filesystem::path path_;
 };

@@ -70,7 +70,7 @@ Status save_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, cons
     });
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK) {
-      if (steps.is_first()) folder.discard(attempt.number);
+      if (steps.is_first()) folder.abandon(attempt.number);
       return status;
     }
     if (steps.must_deal_again()) continue;
