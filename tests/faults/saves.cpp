@@ -187,7 +187,8 @@ TEST_F(Saves, LeaveTheEarlierOneWhenAFileCannotBeWritten) {
     EXPECT_STATUS(ferry_save(segment, path.text), FERRY_ERR_DISK);
     EXPECT_THAT(ferry_last_error(), testing::ContainsRegex("rank-3: No space left"));
   });
-  EXPECT_EQ(folders(), 1u);
+  EXPECT_EQ(folders(), 2u);
+  EXPECT_TRUE(fs::is_empty(file("save-2")));
   expect_restored(job, 10);
 }
 
