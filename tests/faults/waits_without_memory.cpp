@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <cstdlib>
+#include <thread>
 #include <utility>
 
 #include "faults/job.h"
@@ -61,6 +62,38 @@ TEST_F(ARankWithoutMemory, IsNotToldThatAnAtomicUnderWayDidNothing) {
   job.on(0, [=] { EXPECT_EQ(without_heap(add), FERRY_ERR_TIMEOUT); });
   job.resume(1);
   job.on(0, [word = word] { EXPECT_EQ(get(word), 2u); });
+}
+
+TEST_F(ARankWithoutMemory, IsGivenItsFirstWarning) {
+  const ferry_address sum = {job.allocate(8, {.sums = FERRY_SUMS_EXACT}), 1, 0};
+  job.on(0, [=] {
+    const double too_large = 1e30;
+    EXPECT_OK(ferry_accumulate(sum, &too_large, sizeof too_large, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_EQ(without_heap([] { return ferry_flush(0); }), FERRY_OK);
+    EXPECT_EQ(without_heap([] { return ferry_flush(1); }), FERRY_ERR_INEXACT);
+    EXPECT_OK(ferry_fence());
+  });
+}
+
+TEST_F(ARankWithoutMemory, LetsAThreadMakeItsFirstCall) {
+  job.on(0, [] { std::jthread([] { EXPECT_EQ(without_heap(ferry_fence), FERRY_OK); }); });
+}
+
+// Each of these gets takes an op, and then finds no room to note its rows.
+TEST_F(ARankWithoutMemory, KeepsItsOpsThroughManyRefusals) {
+  job.on(0, [word = word] {
+    EXPECT_EQ(get(word), 0u);
+    uint64_t words[2];
+    const ferry_piece pieces[] = {{&words[0], 0, 8}, {&words[1], 24, 4}};
+    const auto get_pieces = [&] { return ferry_get_vector(word, pieces, 2, nullptr); };
+    const ferry_status last = without_heap([&] {
+      ferry_status status = FERRY_ERR_NO_MEMORY;
+      for (int call = 0; call < 5000 && status == FERRY_ERR_NO_MEMORY; ++call) status = get_pieces();
+      return status;
+    });
+    EXPECT_EQ(last, FERRY_ERR_NO_MEMORY);
+    EXPECT_OK(get_pieces());
+  });
 }
 
 // The library has room to record the first piece, from the get before, and not the second.

@@ -20,10 +20,10 @@ InFlight::InFlight(const Attachment& attachment)
 Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending) {
   // A buffer that has just come back is still in the processor's cache, which is worth a look at a short list.
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
-  std::optional<OpSlot> slot = pool_.take(shard, bytes);
+  std::optional<OpSlot> slot = take_slot(shard, bytes);
   while (!slot) {
     poll();
-    slot = pool_.take(shard, bytes);
+    slot = take_slot(shard, bytes);
     if (slot) break;
     const Status status = timeout.check(attachment_);
     if (status == FERRY_ERR_TIMEOUT)
@@ -56,7 +56,15 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   return FERRY_OK;
 }
 
+// The lock is held from here until the op is tracked. So one that is still untracked was left by a call that threw.
+std::optional<OpSlot> InFlight::take_slot(ShardId shard, std::size_t bytes) {
+  if (const auto left = std::exchange(untracked_, {})) pool_.give_back(*left);
+  untracked_ = pool_.take(shard, bytes);
+  return untracked_;
+}
+
 void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request) {
+  untracked_.reset();
   pending.kind = kind;
   pending.request = request;
   pending.serial = ++last_serial_;
@@ -158,8 +166,7 @@ bool InFlight::has_relayed_writes(ShardId shard) {
 bool InFlight::last_write_is(ShardId shard, const Action& action) const {
   if (tracked_.empty()) return false;
   const PendingOp& last = *tracked_.back();
-  return last.is_write() && last.slot.shard == shard && last.op->action == action &&
-         !last.op->is_done();
+  return last.is_write() && last.slot.shard == shard && last.op->action == action && !last.op->is_done();
 }
 
 }  // namespace ferry

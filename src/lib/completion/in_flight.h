@@ -21,6 +21,7 @@ class InFlight {
   // ---- Issuing ----
 
   // Waits for an op with a buffer of that size. Gives FERRY_ERR_UNREACHABLE if none becomes free.
+  // The caller keeps the lock until it has tracked the op.
   Status reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending);
   void track(PendingOp& pending, PendingOp::Kind kind, RequestId request);
 
@@ -54,6 +55,7 @@ class InFlight {
   WriteErrors& write_errors() { return write_errors_; }
 
  private:
+  std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes);
   void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
@@ -65,6 +67,7 @@ class InFlight {
   OpPool pool_;
   std::deque<PendingOp> records_;  // By the index of their op. It grows only as far as ops are used.
   std::vector<PendingOp*> tracked_;
+  std::optional<OpSlot> untracked_;
   std::uint64_t last_serial_ = 0;
   std::size_t gets_ = 0;
   std::vector<Transport*> transports_;

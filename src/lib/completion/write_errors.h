@@ -10,30 +10,46 @@ namespace ferry {
 
 class WriteErrors {
  public:
-  // The write has happened, so a failure here could be reported by no true status. It ends the process instead.
+  // The write has happened, so a failure here could be reported by no true status.
   void add(ShardId shard, Status status) noexcept {
-    if (status != FERRY_OK) worst_[shard] = std::max(worst_[shard], status);
+    if (status == FERRY_OK) return;
+    try {
+      worst_[shard] = std::max(worst_[shard], status);
+    } catch (const std::bad_alloc&) {
+      overflow_ = {std::min(overflow_.first, owner_of(shard)), std::max(overflow_.last, owner_of(shard)),
+                   std::max(overflow_.worst, status)};
+    }
   }
 
-  // Gives the worst for one target, or for all, and forgets them.
+  // Gives the worst for one target, or for all, and forgets them. An inexact sum stays until it is the worst.
   Status take(std::optional<Rank> target, const Attachment& attachment) {
-    Status worst = FERRY_OK;
-    for (auto entry = worst_.begin(); entry != worst_.end();) {
-      const ShardId shard = entry->first;
-      const Status status = entry->second;
-      if (target && owner_of(shard) != *target) {
-        ++entry;
-        continue;
-      }
-      if (status > worst)
-        worst = explain_if_possible(status, [&] { return "a write to " + attachment.describe(shard); });
-      entry = worst_.erase(entry);
-    }
+    const auto is_covered = [target](ShardId shard) { return !target || owner_of(shard) == *target; };
+    Status worst = take_overflow(target);
+    for (const auto& entry : worst_)
+      if (is_covered(entry.first) && entry.second > worst)
+        worst = explain_if_possible(entry.second, [&] { return "a write to " + attachment.describe(entry.first); });
+    std::erase_if(worst_, [&](const auto& entry) {
+      return is_covered(entry.first) && (entry.second != FERRY_ERR_INEXACT || worst == FERRY_ERR_INEXACT);
+    });
     return worst;
   }
 
  private:
+  // What there was no memory to note. It counts for every target from `first` to `last`, until a flush covers them all.
+  struct Overflow {
+    Rank first{UINT32_MAX}, last{0};
+    Status worst = FERRY_OK;
+  };
+
+  Status take_overflow(std::optional<Rank> target) {
+    if (target && (*target < overflow_.first || *target > overflow_.last)) return FERRY_OK;
+    const Status worst = overflow_.worst;
+    if (!target || overflow_.first == overflow_.last) overflow_ = {};
+    return worst;
+  }
+
   std::map<ShardId, Status> worst_;
+  Overflow overflow_;
 };
 
 }  // namespace ferry

@@ -1,5 +1,6 @@
 #include "lib/node/meters.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <bitset>
@@ -28,13 +29,19 @@ struct ThreadState {
   std::uint32_t thread_stats = 0;
   Instant sampled[kCallKinds];
   Instant timed_out_at, timed_out_since;
-
-  ~ThreadState() {
-    const std::lock_guard lock(stats_mutex);
-    if (book == rank_stats) taken.reset(thread_stats);
-  }
 };
 thread_local ThreadState this_thread;
+
+// Not a destructor, since glibc ends the process if it has no memory to note one. If this fails, the desk stays taken.
+void release_desk_at_thread_exit() {
+  constexpr auto release = [](void*) {
+    const std::lock_guard lock(stats_mutex);
+    if (this_thread.book == rank_stats) taken.reset(this_thread.thread_stats);
+  };
+  static pthread_key_t key;
+  static const bool has_key = pthread_key_create(&key, release) == 0;
+  if (has_key) pthread_setspecific(key, &this_thread);
+}
 
 }  // namespace
 
@@ -59,6 +66,7 @@ ThreadStats& Meters::take_thread_stats() {
   while (index < RankStats::kThreads - 1 && taken[index]) ++index;
   taken.set(index);
   rank_stats->threads_used = std::max(rank_stats->threads_used.load(), index + 1);
+  release_desk_at_thread_exit();
   this_thread.book = rank_stats;
   this_thread.thread_stats = index;
   thread_.generation = generation_;

@@ -62,11 +62,18 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes) {
               .node = memory_.entry(owner_of(shard)).home};
   const std::size_t need = weight(slot), of_node = held_by(by_node_, slot.node), of_shard = held_by(by_shard_, shard);
   if (of_node + of_shard + need > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+  try {
+    by_node_.try_emplace(slot.node);
+    by_shard_[shard] += need;
+  } catch (const std::bad_alloc&) {
+    if (of_node == 0) by_node_.erase(slot.node);
+    give_back_pages(slot);
+    throw;
+  }
+  by_node_[slot.node] += need;
   slot.index = free_ops_.back();
   free_ops_.pop_back();
   free_weight_ -= need;
-  by_node_[slot.node] += need;
-  by_shard_[shard] += need;
   return slot;
 }
 
@@ -86,8 +93,12 @@ bool OpPool::take_pages(OpSlot& slot) {
   return false;
 }
 
-void OpPool::give_back(const OpSlot& slot) {
+void OpPool::give_back_pages(const OpSlot& slot) {
   if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
+}
+
+void OpPool::give_back(const OpSlot& slot) {
+  give_back_pages(slot);
   free_ops_.push_back(slot.index);
   free_weight_ += weight(slot);
   deduct(by_node_, slot.node, weight(slot));

@@ -38,6 +38,7 @@ class OpPool {
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const OpSlot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
   bool take_pages(OpSlot& slot);
+  void give_back_pages(const OpSlot& slot);
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
 
