@@ -39,7 +39,8 @@ typedef enum ferry_status {
   /* Accepted but not confirmed in time. The library still owns it and applies it at most once.
    * Do not issue it again: wait or flush again, and FERRY_OK then means exactly once. */
   FERRY_ERR_TIMEOUT,
-  /* Done, and results are valid, but with a warning. A later one in this list outranks an earlier one. */
+  /* Done, and results are valid, but with a warning. A later one in this list outranks an earlier one, but an inexact
+   * sum is never forgotten: if it is outranked, the next fence or collective reports it. */
   FERRY_ERR_UNPROTECTED,  /* no second node is left to mirror on, or none has room */
   FERRY_ERR_INEXACT,      /* an exact sum left its range */
   FERRY_ERR_RANKS_FAILED, /* a collective completed among the survivors; ranks have failed since the previous one */
@@ -283,7 +284,8 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
  * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all
- * the same. After FERRY_ERR_TASK or FERRY_ERR_LOST they are not.
+ * the same. After FERRY_ERR_TASK or FERRY_ERR_LOST they are not. Here, as in ferry_finalize, FERRY_ERR_INEXACT comes
+ * first. The next collective then reports the failed ranks.
  * A rank may come here without having been given -1. Its unfinished tasks are then run again by the ranks that are
  * still in the loop. If none is, and tasks remain, the end gives FERRY_ERR_TASK. */
 ferry_status ferry_tasks_end(ferry_tasks pool);

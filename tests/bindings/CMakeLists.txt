@@ -27,7 +27,9 @@ add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOUR
 add_test(NAME Bindings.PythonArrays COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LikeNumPy)
 add_test(NAME Bindings.PythonArraysSurvive COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3
   --ranks-per-node 1 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py Survival)
-set_tests_properties(Example.Python Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
+add_test(NAME Bindings.PythonInexactSums COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 1
+  --ranks-per-node 3 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py InexactSums)
+set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 

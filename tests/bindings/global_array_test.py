@@ -1,9 +1,11 @@
 """Global arrays against NumPy. Every rank runs the same tests in the same order. Name one class on the command line."""
+import contextlib
 import copy
 import os
 import random
 import shutil
 import signal
+import time
 import unittest
 
 import ferry
@@ -112,6 +114,21 @@ class LikeNumPy(unittest.TestCase):
                 break
             self.assertRaises(ferry.TaskError, ferry.barrier)
 
+    def test_a_task_that_raised_is_not_finished_by_the_next_loop(self):
+        with ferry.zeros(40, np.int64) as a:
+            pool = ferry.tasks(40, outputs=[a])
+            with contextlib.suppress(KeyError):
+                for task in pool:
+                    a.accumulate(task, 1)
+                    if ferry.rank() == 1:
+                        raise KeyError
+                    a.accumulate(task, 10)
+                    time.sleep(0.01)
+            for task in pool:
+                a.accumulate(task, 1)
+                a.accumulate(task, 10)
+            assert_array_equal(a, np.full(40, 11))
+
     def test_what_it_cannot_do_raises(self):
         with ferry.zeros((4, 4), np.int64) as a:
             for index in [0, 1], np.array([0]), np.ones((4, 4), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
@@ -151,6 +168,18 @@ class Survival(unittest.TestCase):
                     os.kill(os.getpid(), signal.SIGKILL)
                 after.accumulate(task, 10)
             assert_array_equal(after, 2 * model + 11)
+
+
+class InexactSums(unittest.TestCase):
+    """On one node of three ranks."""
+
+    def test_failed_ranks_hide_none(self):
+        with ferry.session():
+            a = ferry.zeros(8, sums="exact")
+            if ferry.rank() == 1:
+                os.kill(os.getpid(), signal.SIGKILL)
+            a.accumulate(0, 1e30)
+            self.assertRaises(ferry.Inexact, a.seal)
 
 
 if __name__ == "__main__":

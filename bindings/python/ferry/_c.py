@@ -92,6 +92,7 @@ _PARAMETERS = {
     "restore": [c_char_p, _handle],
     "tasks_begin": [c_int64, _handle, c_int, _handle],
     "tasks_next": [Handle, POINTER(c_int64)],
+    "tasks_give_back": [Handle],
     "tasks_end": [Handle],
     "seal": [Handle],
     "unseal": [Handle],

@@ -39,6 +39,9 @@ class Pool:
         _c.open_pools.append(self)
 
     def __iter__(self) -> Pool:
+        """A new loop. If an earlier one was left, its task is unfinished, and must not count as the others do."""
+        if self._handle.id:
+            check(persist(lib.ferry_tasks_give_back, self._handle))
         return self
 
     def __next__(self) -> int:

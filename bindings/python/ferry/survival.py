@@ -5,7 +5,8 @@ repeating, and the news that ranks have failed matters only to work that was sha
 """
 
 from . import job
-from .errors import RanksFailed, Timeout, Unreachable
+from ._c import lib
+from .errors import RanksFailed, Timeout, Unreachable, check, persist
 
 
 def survivors():
@@ -22,7 +23,9 @@ def collective(call, *arguments, **options):
         except Timeout:
             continue
         except RanksFailed as failure:
-            return failure.result
+            result = failure.result
+            break
+    return check(persist(lib.ferry_fence), result)  # A collective that reports failed ranks leaves Inexact to this.
 
 
 def started(operation, *arguments):

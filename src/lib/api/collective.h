@@ -20,9 +20,7 @@ Status collective(Client& client, const Team& team, std::uint64_t signature, Bod
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;
   client.accesses.release_lingering_holds();
-  const Status status = body(rounds);
-  if (status != FERRY_OK) client.history.unreported_warning = rounds.warning();
-  return status != FERRY_OK ? status : rounds.warning();
+  return rounds.conclude(body(rounds));
 }
 
 }  // namespace ferry

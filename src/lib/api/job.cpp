@@ -79,6 +79,7 @@ ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
 ferry_status ferry_finalize() {
   const Status status = in_job(__func__, [](Client& client) {
     return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
+      rounds.put_inexact_first();
       const Status status = rounds.run();
       if (status == FERRY_OK) client.attachment.memory().local_rank(client.attachment.local_rank()).finalised = true;
       return status;

@@ -60,7 +60,9 @@ void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
 Status end_pool(Client& client, Rounds& rounds) {
   const Pool::Plan plan = client.pool->plan();
   const Meetings::Verdict verdict = client.pool->verdict();
+  rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
+  if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);
   for (Segment* output : plan.outputs) output->in_pool = false;
   client.pool.reset();
   for (Segment* output : plan.outputs)

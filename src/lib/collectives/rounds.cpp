@@ -3,12 +3,35 @@
 #include "base/check.h"
 
 namespace ferry {
+namespace {
+
+constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63;  // A flag of every round.
+
+}  // namespace
 
 Status Rounds::begin() {
   const Status status = rma_.flusher.flush_and_check_mirrors(std::nullopt);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
-  warning_ = std::max(status, std::exchange(history_.unreported_warning, FERRY_OK));
+  warn(status);
+  warn(std::exchange(history_.unreported_warning, FERRY_OK));
   return FERRY_OK;
+}
+
+void Rounds::warn(Status status) {
+  warning_ = std::max(warning_, status);
+  inexact_ |= status == FERRY_ERR_INEXACT;
+}
+
+Status Rounds::conclude(Status status) {
+  if (status == FERRY_OK && inexact_first_ && inexact_ && warning_ == FERRY_ERR_RANKS_FAILED) {
+    history_.unreported_warning = warning_;
+    return FERRY_ERR_INEXACT;
+  }
+  if (inexact_ && warning_ != FERRY_ERR_INEXACT)
+    rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
+  if (status == FERRY_OK) return warning_;
+  history_.unreported_warning = warning_;
+  return status;
 }
 
 Status Rounds::fence() {
@@ -59,7 +82,7 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   call.tally.signature = signature_;
   call.tally.refusal = refusal_;
   call.tally.warning = warning_;
-  call.tally.flags = flags;
+  call.tally.flags = flags | (inexact_ ? kSomeInexact : 0);
   call.team = team_.id;
   call.runs = team_.runs.size();
 
@@ -72,7 +95,8 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   if (const Status status = rma_.requests.wait(request, Timeout::never())) return status;
 
   last_ = call;
-  flags = call.tally.flags;
+  flags = call.tally.flags & ~kSomeInexact;
+  inexact_ = (call.tally.flags & kSomeInexact) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
   history_.failures = call.tally.failures;
   if (runs.size() == 1 && runs[0].count == attachment_.ranks()) history_.world_round = call.round;

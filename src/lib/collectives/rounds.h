@@ -9,7 +9,7 @@ namespace ferry {
 struct CollectiveHistory {
   std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
   std::uint64_t world_round = 0;
-  // A warning of a collective that was refused, which the next one gives instead.
+  // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
 };
 
@@ -23,9 +23,14 @@ class Rounds {
   Status begin();
   // A fence between rounds, which waits for as long as it takes.
   Status fence();
-  void warn(Status status) { warning_ = std::max(warning_, status); }  // Every rank hears of it in the next round.
+  void warn(Status status);  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.
   void refuse(Status status) { refusal_ = std::max(refusal_, status); }
+
+  // For a call after which an inexact sum matters more than failed ranks do: the end of a pool, or of the job.
+  void put_inexact_first() { inexact_first_ = true; }
+  // The status of the whole call, given that of its rounds. A warning that this leaves out is kept for a later call.
+  Status conclude(Status status);
 
   // Each gives FERRY_OK, or the refusal of any rank. `values` are replaced by their combination.
   Status run(Combine combine = Combine::nothing, MutableBytes values = {}, ferry_type type = FERRY_INT64);
@@ -36,13 +41,14 @@ class Rounds {
   Status gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes);
   Status release_sizes(SegmentId segment);
 
-  std::uint64_t flags = 0;  // Or-ed among the ranks in each round.
+  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. The highest bit is taken.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
   std::uint32_t survivors() const { return last_.tally.survivors; }
   std::uint32_t failures() const { return last_.tally.failures; }
   std::uint64_t number() const { return last_.round; }
   Seal seal() const { return last_.tally.seal(); }
   Status warning() const { return warning_; }
+  bool is_inexact() const { return inexact_; }  // Even if another warning outranks that.
 
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
@@ -55,6 +61,7 @@ class Rounds {
   const Team& team_;
   const std::uint64_t signature_;
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
+  bool inexact_ = false, inexact_first_ = false;
   CollectiveCall last_{};
 };
 

@@ -27,6 +27,7 @@ Receipt receipt_after(const Receipt& last, const Write& write, const Piece& piec
 Attempt::Attempt(std::uint32_t pool, std::uint64_t task, std::vector<Receipt> counted)
     : counted_(std::move(counted)), last_{.task = task, .pool = pool} {
   std::ranges::sort(counted_);
+  if (!counted_.empty()) zero_rows_.reserve(kMaxPayload / sizeof(Run));
 }
 
 // A call that is refused for now will be made again, and must then get the same numbers. One that is refused for good
@@ -57,13 +58,27 @@ Status Attempt::accumulate_by_pieces(Writer& writer, PartialSums* sums, Write& w
   const auto add = [&](const Write& part, const Piece& piece) {
     if (going) going = sums != nullptr ? add_in_phase(whole, *sums, part, piece) : whole.add(part, piece);
   };
+  const auto skip = [&](const Write& part, const Piece& piece) { going = going && check_range(whole, part, piece); };
   patch.cut([&](const Piece& piece) {
     write.model.receipt = receipt_after(write.model.receipt, write, piece);
     differs_ = differs_ || differs_at(write.model.receipt);
-    if (!differs_) add_uncounted(write, piece, add);
+    if (!differs_) split_by_receipts(write, piece, add, skip);
     return !differs_;
   });
   return whole.status();
+}
+
+// If a counted piece took an exact sum out of its range, the warning went to the run that failed. Adding zeros changes
+// no sum, and gives the warning again. They have no receipt, so they must not be merged with terms that have one.
+bool Attempt::check_range(PiecewiseWrite& out, Write write, const Piece& piece) {
+  static std::byte zeros[kMaxPayload];
+  if (!write.model.has(Action::exact) || write.model.type < FERRY_FLOAT) return true;
+  write.model.receipt = {};
+  write.model.flags &= ~Action::mergeable;
+  write.scale.reset();
+  zero_rows_.clear();
+  for (const Rows& some : piece.rows) zero_rows_.push_back({some.remote, zeros, 0});
+  return out.add(write, {zero_rows_, piece.bytes});
 }
 
 std::span<const Receipt> Attempt::counted_among(const Receipt& parts) const {
@@ -78,33 +93,34 @@ bool Attempt::differs_at(const Receipt& piece) const {
   });
 }
 
-// Calls add(const Write&, const Piece&) for each stretch of the piece that has no receipt.
-template <class Add>
-void Attempt::add_uncounted(const Write& write, const Piece& piece, Add add) const {
+// Calls add(const Write&, const Piece&) for each stretch of the piece that has no receipt, and skip for the others.
+template <class Add, class Skip>
+void Attempt::split_by_receipts(const Write& write, const Piece& piece, Add add, Skip skip) const {
   const Receipt& all = write.model.receipt;
   const std::span<const Receipt> counted = counted_among(all);
   if (counted.empty()) return add(write, piece);
-  if (!piece.is_contiguous()) return;
+  if (!piece.is_contiguous()) return skip(write, piece);
 
   const Rows& row = piece.rows[0];
   const std::uint64_t start = row.remote.offset, end = start + piece.bytes;
   const auto offset_of = [&](std::uint32_t part) {
     return std::clamp((start / kBlockBytes + (part - all.first)) * kBlockBytes, start, end);
   };
-  const auto add_parts = [&](std::uint32_t first, std::uint32_t last) {
+  const auto visit_parts = [&](std::uint32_t first, std::uint32_t last, auto& visit) {
     if (first >= last) return;
     const std::uint64_t from = offset_of(first), to = offset_of(last);
     Write some = write;
     some.model.receipt = all.of_blocks(start, from, to);
     const Rows stretch{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
-    add(some, Piece(stretch));
+    visit(some, Piece(stretch));
   };
   std::uint32_t next = all.first;
   for (const Receipt& earlier : counted) {
-    add_parts(next, earlier.first);
+    visit_parts(next, earlier.first, add);
+    visit_parts(std::max(earlier.first, all.first), std::min(earlier.end, all.end), skip);
     next = earlier.end;
   }
-  add_parts(next, all.end);
+  visit_parts(next, all.end, add);
 }
 
 }  // namespace ferry

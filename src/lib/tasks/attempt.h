@@ -24,12 +24,14 @@ class Attempt {
  private:
   std::span<const Receipt> counted_among(const Receipt& parts) const;
   bool differs_at(const Receipt& piece) const;
-  template <class Add>
-  void add_uncounted(const Write& write, const Piece& piece, Add add) const;
+  template <class Add, class Skip>
+  void split_by_receipts(const Write& write, const Piece& piece, Add add, Skip skip) const;
+  bool check_range(PiecewiseWrite& out, Write write, const Piece& piece);
   Status accumulate_by_pieces(Writer& writer, PartialSums* sums, Write& write, const Patch& patch);
 
   std::vector<Receipt> counted_;  // Sorted. No part has two.
   Receipt last_;                  // Of the latest piece.
+  std::vector<Rows> zero_rows_;   // For check_range, which must take no memory in the middle of a write.
   bool differs_ = false;
 };
 

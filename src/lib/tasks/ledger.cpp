@@ -48,10 +48,16 @@ Status Ledger::store(std::uint64_t cell, Cell value, Pending& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
+Status Ledger::record_inexact_sum() {
+  const std::uint64_t yes = 1;
+  return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
+}
+
 Status Ledger::read(Table& table) {
-  std::uint64_t head[2];
+  std::uint64_t head[3];
   if (const Status status = rma_.reader.get(host_, Patch(head, kCounterOffset, sizeof head), nullptr)) return status;
   table.counter = head[0];
+  table.inexact = head[2] != 0;
   table.cells.resize(attachment_.ranks() + std::min(head[1], extra_cells(attachment_.ranks())));
   const Patch cells(table.cells.data(), offset_of_cell(0), table.cells.size() * sizeof(Cell));
   return rma_.reader.get(host_, cells, nullptr);

@@ -17,6 +17,7 @@ class Ledger {
   };
   struct Table {
     std::uint64_t counter = 0;
+    bool inexact = false;
     std::vector<Cell> cells;
   };
 
@@ -30,7 +31,8 @@ class Ledger {
   Status claim(std::uint64_t cell, Pending& pending);
   Status store(std::uint64_t cell, Cell value, Pending& pending);
 
-  // These three may be called again after FERRY_ERR_UNREACHABLE.
+  // These four may be called again after FERRY_ERR_UNREACHABLE.
+  Status record_inexact_sum();  // It applies before this rank's next claim or store.
   Status read(Table& table);
   // Only once nothing more can arrive from the task's earlier runs.
   Status gather_receipts(std::uint64_t task, std::vector<Receipt>& receipts);

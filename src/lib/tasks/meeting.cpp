@@ -13,6 +13,7 @@ struct Meetings::Survey {
   std::uint64_t taken = false;  // Not if that rank has failed.
   std::uint64_t counter_lost = false;
   std::uint64_t counter = 0;
+  std::uint64_t inexact = false;
   Cell hopeless;  // A task that will not be run again, if there is one.
   std::uint64_t listed = 0;
   Orphan orphans[kOrphansAtOnce] = {};
@@ -37,6 +38,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::vector<Orphan>& s
     while (!survey.taken)
       if (const Status status = take_survey(rounds, mine.willing, survey, volunteers)) return status;
   }
+  if (survey.inexact) rounds.warn(FERRY_ERR_INEXACT);
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
   if (survey.listed == 0 || volunteers.empty()) {
     verdict_ = judge(survey, (rounds.flags & kSomeStopped) != 0);
@@ -81,6 +83,7 @@ Status Meetings::read_orphans(Survey& survey) {
   if (survey.counter_lost) return FERRY_OK;
 
   survey.counter = table.counter;
+  survey.inexact = table.inexact;
   for (std::size_t cell = 0; cell < table.cells.size(); ++cell) {
     const Cell value = table.cells[cell];
     if (!value.holds_task(count_)) continue;

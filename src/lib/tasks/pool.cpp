@@ -97,11 +97,24 @@ Status Pool::finish(Worker& me) {
   {
     const std::lock_guard lock(mutex_);
     warning_ = std::max(warning_, fenced);
+    inexact_ |= fenced == FERRY_ERR_INEXACT;
   }
+  if (const Status status = record_inexact_sum()) return status;
   if (const Status status = ledger_.sweep(me.attempt->task())) return status;
   ledger_.count_receipts(me.attempt->parts());
   const std::lock_guard lock(mutex_);
   me.step = !me.orphan && may_claim() ? Worker::claiming : Worker::releasing;
+  return FERRY_OK;
+}
+
+// Once a task has left its cell nobody runs it again, so its warning must no longer depend on this rank's survival.
+Status Pool::record_inexact_sum() {
+  std::unique_lock lock(mutex_);
+  if (!inexact_ || inexact_is_recorded_) return FERRY_OK;
+  lock.unlock();
+  if (const Status status = ledger_.record_inexact_sum()) return status;
+  lock.lock();
+  inexact_is_recorded_ = true;
   return FERRY_OK;
 }
 
@@ -230,6 +243,7 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock, bool willing) {
   changed_.notify_all();
   waited_ += waited;
   warning_ = std::max(warning_, rounds.warning());
+  inexact_ |= rounds.is_inexact();
   share_ = std::move(share);
   claimed_ = std::max(claimed_, meetings_.claimed());
   repeated_ = meetings_.repeated();

@@ -42,9 +42,10 @@ class Pool {
 
   // Collective, and alone. Gives back the tasks of all threads, and attends meetings until the pool is done.
   Status leave();
-  // These two need leave to have succeeded.
+  // These three need leave to have succeeded.
   const Meetings::Verdict& verdict() const { return *meetings_.verdict(); }
   Status warning() const { return warning_; }  // The worst that this rank's fences and meetings have met.
+  bool is_inexact() const { return inexact_; }
 
  private:
   // One thread's progress. Any step may time out, and the next call takes it up again.
@@ -69,6 +70,7 @@ class Pool {
   Worker& worker();
   Status advance(Worker& me);
   Status finish(Worker& me);
+  Status record_inexact_sum();
   Status claim(Worker& me);
   Status gather(Worker& me);
   Status release(Worker& me);
@@ -97,6 +99,7 @@ class Pool {
   std::uint64_t repeated_ = 0;
   Duration waited_{};
   Status warning_ = FERRY_OK;
+  bool inexact_ = false, inexact_is_recorded_ = false;
 };
 
 }  // namespace ferry

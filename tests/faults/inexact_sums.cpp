@@ -1,0 +1,91 @@
+// An exact sum that has left its range is reported, even if ranks fail meanwhile.
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+constexpr ferry_alloc_options kWholeNumbers{.sums = FERRY_SUMS_EXACT, .quantum = 1};
+constexpr double kTooLarge = 0x1p60;
+
+ferry_tasks pool;
+int64_t task;
+
+void add(ferry_address to, double term) {
+  EXPECT_OK(ferry_accumulate(to, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr));
+}
+
+bool next() {
+  EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+  return task >= 0;
+}
+
+// Rank 1 is the one that fails.
+class InexactSums : public testing::TestWithParam<int> {
+ protected:
+  void begin_pool() {
+    job.on_all([output = output] { EXPECT_OK(ferry_tasks_begin(4, &output, 1, &pool)); });
+  }
+  // Only task 0 leaves the range.
+  static void run_task(ferry_segment output) { add({output, 0, 8 * size_t(task)}, task == 0 ? kTooLarge : 1); }
+  void expect_both_reported() {
+    job.on_all([output = output] {
+      while (next()) run_task(output);
+      EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_INEXACT);
+      double sums[4];
+      EXPECT_OK(ferry_get(sums, {output, 0, 0}, sizeof sums, nullptr));
+      EXPECT_EQ(std::vector(sums, sums + 4), (std::vector<double>{kTooLarge, 1, 1, 1}));
+      EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+      EXPECT_OK(patiently(ferry_barrier));
+    });
+  }
+
+  Job job{{GetParam(), 3 / GetParam()}};
+  const ferry_segment output = job.allocate(KiB, kWholeNumbers);
+};
+INSTANTIATE_TEST_SUITE_P(OnNodes, InexactSums, testing::Values(1, 3), testing::PrintToStringParamName());
+
+TEST_P(InexactSums, AreLeftToTheNextFenceByACollectiveThatReportsAFailure) {
+  job.on(2, [output = output] { add({output, 0, 0}, kTooLarge); });
+  job.crash_rank(1);
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+    EXPECT_OK(patiently(ferry_barrier));
+  });
+}
+
+TEST_P(InexactSums, OfASurvivorAreReportedByItsPool) {
+  begin_pool();
+  job.on(2, [output = output] {
+    next();
+    run_task(output);
+  });
+  job.crash_rank(1);
+  expect_both_reported();
+}
+
+TEST_P(InexactSums, OfATaskThatAFailedRankHadFinishedAreReported) {
+  begin_pool();
+  job.on(1, [output = output] {
+    next();
+    run_task(output);
+    next();
+  });
+  job.crash_rank(1);
+  expect_both_reported();
+}
+
+TEST_P(InexactSums, OfATaskThatAFailedRankLeftUnfinishedAreReported) {
+  begin_pool();
+  job.on(1, [output = output] {
+    next();
+    run_task(output);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+  });
+  job.crash_rank(1);
+  expect_both_reported();
+}
+
+}  // namespace
+}  // namespace ferry::test
