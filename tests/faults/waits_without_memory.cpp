@@ -82,17 +82,17 @@ TEST_F(ARankWithoutMemory, LetsAThreadMakeItsFirstCall) {
 // Each of these gets takes an op, and then finds no room to note its rows.
 TEST_F(ARankWithoutMemory, KeepsItsOpsThroughManyRefusals) {
   job.on(0, [word = word] {
-    EXPECT_EQ(get(word), 0u);
-    uint64_t words[2];
-    const ferry_piece pieces[] = {{&words[0], 0, 8}, {&words[1], 24, 4}};
-    const auto get_pieces = [&] { return ferry_get_vector(word, pieces, 2, nullptr); };
+    put(word, 1);
+    flush(1);
+    uint64_t value;
+    const auto get_value = [&] { return ferry_get(&value, word, sizeof value, nullptr); };
     const ferry_status last = without_heap([&] {
       ferry_status status = FERRY_ERR_NO_MEMORY;
-      for (int call = 0; call < 5000 && status == FERRY_ERR_NO_MEMORY; ++call) status = get_pieces();
+      for (int call = 0; call < 5000 && status == FERRY_ERR_NO_MEMORY; ++call) status = get_value();
       return status;
     });
     EXPECT_EQ(last, FERRY_ERR_NO_MEMORY);
-    EXPECT_OK(get_pieces());
+    EXPECT_OK(get_value());
   });
 }
 
