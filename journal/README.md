@@ -2,6 +2,7 @@
 
 One page for each decision: the problem, the options with their figures, the choice, and what went wrong on the way.
 A page tells what was known when it was written. [The architecture](../docs/architecture.md) tells how things are now.
+"The design" is the plan that was drawn up before the first line of code, and a "goal" is a figure that was set before the work began.
 
 | Design | |
 |---|---|
@@ -32,7 +33,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 
 | Speed | |
 |---|---|
-| [baseline](baseline.md) | The first version that ran, for comparison |
+| [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [cache](cache.md) | The cache of sealed segments |
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [lending](lending.md) | Sending payloads without copying them |
@@ -56,4 +57,4 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [real-process-tests](real-process-tests.md) | Stopping and killing real processes at the right moment |
 | [simulator](simulator.md) | The simulator, the Spin models and the fuzzers |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
-| [reviews](reviews.md) | What people found in code that they had not written |
+| [reviews](reviews.md) | What separate reviews of the code and the tests found |

@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `ab4fde207fc07cf3410394f4dc55ab750f4fe73c`: the first that ran Halcyon from start to finish.
+Commit `ab4fde2` (`ab4fde207fc07cf3410394f4dc55ab750f4fe73c`) was the first that ran Halcyon from start to finish.
 
 It is not a naive version. Failover, merging, lanes, polling and gets that land in place were written with the first
 core, because they shape it. It lacks the cache, huge pages, lending and direct gets.

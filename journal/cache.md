@@ -10,7 +10,7 @@
 | How it is shared | A version on each line, checked after the copy | Locks or reference counts | A reader may be stopped or killed at any point, and holds nothing |
 
 LRU was not built. The cache and huge pages came in one commit (`4144b7d`), so these figures are for both. They are
-thousands of operations/s on a quiet 32-core EPYC, run alternately with the baseline:
+thousands of operations/s on a quiet 32-core EPYC, run alternately with the baseline, `ab4fde2`:
 
 | | Baseline | With them | Hit rate |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Clusters as they are
 
-Someone who tried ferry as a new user got right answers under Slurm, but first had to run an etcd and make a secret.
+A separate review tried ferry as a new user would. It got right answers under Slurm, but first had to run an etcd and make a secret.
 Most users of a cluster can run no service. What they do have is a home folder on every machine.
 
 ## Where the machines meet

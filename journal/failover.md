@@ -30,7 +30,7 @@ lease after an expulsion. While the store is down, the cache misses and nothing 
 **A crash need not cost a lease.** When a launcher has reaped a node's agent and all its ranks, nobody is left to use the
 lease, and it says so. Mirrors then take over at once.
 
-**A previous holder does not take a shard back on old silence.** During a repair the previous holder is the heir, in case
+**A previous holder does not take a shard back on old silence.** During a repair the previous holder is the successor, in case
 the new primary stops too. If the two had only lost touch with each other, each found the other silent at once, and they
 took the shard back and forth as fast as the log allowed. A repair that took longer than one append never ended. Now a
 previous holder that has not heard the primary since the repair began leaves the judgement to the new mirror, which

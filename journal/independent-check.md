@@ -155,7 +155,7 @@ was machine 0, etcd's leader. The clocks' offsets spanned 20 ms. Blocking one pr
 
 ## Checked under the narrower `carry-on`, at 86507f0
 
-By someone who wrote neither ferry nor the check. The library is that of 2f9f073. Each set of seeds ran once.
+By a separate review, which had no part in writing ferry or the check. The library is that of 2f9f073. Each set of seeds ran once.
 
 | Mode, seeds | Faults | Calls | Result |
 |---|---|---|---|
@@ -174,7 +174,7 @@ served no get since the crashed node's leases ended, and has had no write confir
 
 ## Checked at 6414a48
 
-By someone who wrote neither ferry nor the check. No rule changed, and each run was made once.
+By a separate review, which had no part in writing ferry or the check. No rule changed, and each run was made once.
 
 | Mode, seeds | Faults | Calls | Result |
 |---|---|---|---|
@@ -215,7 +215,7 @@ waits for another thread of its own rank. That affects only the display, and a s
 ## What the check had missed, at 220ad1f
 
 An attack from outside found a dozen defects that about 4,500 random faults had not. Each lay where no fault went, or where
-the checker excused the result. The check was then extended by someone who did not read the implementation.
+the checker excused the result. The check was then extended in a separate review, which did not read the implementation.
 
 **The excuses** are now all in `check/EXCUSES.md`, and these were narrowed:
 

@@ -23,7 +23,7 @@ otherwise. In thousands of operations/s, with only writes from the origin and se
 | 4×4 Zipf | 197, 215, 202 | 228, 233, 229 | 95 → 84 µs |
 | 16×16 Zipf, 32 MiB a rank | 180, 173, 189 | 219, 227, 223 | 121 → 99 µs |
 
-The hop to the mirror is now lent too, from a spool in the same file. The copying version is `a8a5b34^`, and still carries
+The hop to the mirror is now lent too, from the lane's own buffers in the same file. The copying version is `a8a5b34^`, and still carries
 whatever cannot be lent.
 
 **What makes it safe.** Lent bytes may be read at any later time, even by a node that was paused for seconds.

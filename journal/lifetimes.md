@@ -41,7 +41,7 @@ Nobody misses a process that has never been seen. So an agent now answers the ra
 joined, and ranks greet their agent before the bootstrap's last exchange. A death before then fails the bootstrap, and
 one after it is noticed like any other.
 
-One orphan also spun a core. The conductor marks a rank's seat and then counts it; a lane that cleared the seat in
+One orphan also spun a core. The conductor marks a rank as exited and then counts it; a lane that cleared the rank in
 between never noted the new count, and took it for work for ever.
 
 ## A group

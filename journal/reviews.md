@@ -1,6 +1,6 @@
 # Reviews
 
-What people found in code and tests that they had not written.
+What separate reviews found in the code and the tests. No review had a part in writing what it read.
 
 ## Lending, and two changed tests
 
@@ -89,7 +89,7 @@ clock, which the failover of the second set back. Each shard of a wait now has i
 only every 50 ms, so a short wait does no more work than before. Time spent on the rest of a large write hid another
 shard's silence in the same way, so a flush now waits for what is under way before it turns to that.
 
-**Two replaced tests,** checked by someone who had not written them. Both are as strict.
+**Two replaced tests,** checked in a separate review. Both are as strict.
 
 - fccf8cf, `OutcomeOfANodeThatLeftTheTreeIsIgnored`. With its remedy taken out it fails on all 10 seeds, with the wrong
   outcome that it was written for. With the root's holding back taken out, it and the new scenario both fail on all 10.
@@ -103,7 +103,7 @@ line. So it was most likely a stale object file, from sources that changed durin
 
 ## Two more changed tests, and the fix to lending
 
-All three were checked by reading, by someone who had not written them. No remedy was taken out to see a test fail.
+All three were checked by reading, in a separate review. No remedy was taken out to see a test fail.
 
 - **6e6fd0e,** `StoppedRank.ACollectiveWaitsForItAndALockSaysToCallAgain`, is as strict. The old test demanded an endless
   wait, which the contract no longer allows. The barrier is still seen waiting for twice the timeout, with the same
@@ -172,7 +172,7 @@ same test as the failed get's, and was not seen to fail by itself.
 
 ## Riding replies, lending to direct gets, datagrams and failover (`32a5577..45921e2`)
 
-Read against the five promises by someone who wrote none of it. No way to a wrong answer or a hang was found.
+Read against the five promises in a separate review. No way to a wrong answer or a hang was found.
 
 **Fixed.** While the view store was down, a direct get of sealed memory still asked for a loan, which its rank then had to
 refuse. Each such block was fetched twice. A rank now asks for one only while its node is a member, as a lane does.
@@ -207,12 +207,12 @@ refuse. Each such block was fetched twice. A rank now asks for one only while it
   datagrams makes a lease longer. A replayed ping can put off a takeover only while its sender still answers.
 - A get that another thread issues during `ferry_unseal` could outlive the seal, but `ferry.h` forbids that overlap.
 
-**Those changes, read by someone else.** `57ad97f` is right, and in `a94f05a` the `links` oracle and Halcyon's tests are
+**Those changes, read in a separate review.** `57ad97f` is right, and in `a94f05a` the `links` oracle and Halcyon's tests are
 stricter. But a third of the seeds had lost their datagrams, and since `32a5577` the other seeds, the fixed scenarios and
 `tests/halcyon` with its 13 crashes had lost their runs without datagrams or partial sums. All now run both ways. The
 fuzzers run for 20 s instead of 10, since new targets and attacks share that time. No assertion or limit was loosened.
 
-## The last rule of the check and the last two fixes, read by someone else
+## The last rule of the check and the last two fixes, read in a separate review
 
 **`7e11e48`: the check was wrong, and the new rule was too wide.** In the record node 3 was killed, and node 5, the mirror
 of its rank 6, was paused 0.448 s later. The lease of 0.5 s had not run out: rank 7, mirrored elsewhere, was served again
@@ -239,7 +239,7 @@ agent's program had gone, because that sanitizer turns `vfork` into `fork`, so t
 
 ## Stalled ranks, loans, mapping and lifetimes: a separate review
 
-The reviewer wrote none of this code, and read it for places where two fixes meet. Each finding has a test that failed
+A separate review read this code for places where two fixes meet. Each finding has a test that failed
 before its fix.
 
 | Finding | Why | Fix | Test |

@@ -26,7 +26,7 @@ later cannot cost a right answer.
 Found by reading, while working out a repair at full size. A shard that lost its mirror took the next node after it.
 All 16 shards that a node mirrors have that node as their first choice, so all had the same second: 8 GiB into one
 machine, which is 19 s at 450 MB/s, and half as much memory again. Now the second choice also depends on the rank's
-seat, and the 32 repairs after a loss go to 32 nodes.
+position in its node, and the 32 repairs after a loss go to 32 nodes.
 
 ## What a node keeps
 

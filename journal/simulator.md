@@ -95,7 +95,7 @@ bugs 13 and 14. It assumes that both nodes reach the log long before an expulsio
 
 `tests/fuzz` runs the shipped code under AddressSanitizer and UBSan. The first three targets feed a real lane and conductor.
 The others run the shell on Unix sockets in place of TCP, and check besides that nothing passes without an intact
-signature, that a guest can only get, that a seat is given out once, and that a link delivers exactly what was sent.
+signature, that a rank's own socket can only get, that a rank is let in only once, and that a link delivers exactly what was sent.
 The table is all that an agent reads from a socket or a rank. It never speaks to etcd; its launcher does.
 
 | Target | What it attacks |
@@ -104,7 +104,7 @@ The table is all that an agent reads from a socket or a rank. It never speaks to
 | `ops` | Ops and collective calls in shared memory |
 | `events` | Events, into a view and a running agent; the time in a confirmation |
 | `handshake` | The acceptor, the dialler and datagrams |
-| `guests` | A rank's own connection to a lane |
+| `own_sockets` | A rank's own connection to a lane |
 | `reception` | A rank's greeting and later requests |
 | `log` | The event log's server and client |
 | `links` | The links' own loop, in both directions: handshakes, messages cut anywhere, resets, full sockets, loans |
@@ -120,7 +120,7 @@ polls its ranks' socket without rest while a rank waits to be let in. That is no
 
 The first version found nothing in 30 s with the bounds check removed, because hardly any input was well formed. Now
 most fields take a usual value three times in four, and the first three targets find that within 20 s. The other four
-found each of seven removed checks within 7 s: four of signatures, one of a guest's requests and two of greetings.
+found each of seven removed checks within 7 s: four of signatures, one of the requests on a rank's own socket and two of greetings.
 
 The last two targets and the confirmations came later, and found four faults within seconds. A configuration without
 ranks, or for a node that had none, was read out of bounds. A fraction on the lifeline was converted with undefined
