@@ -36,7 +36,7 @@ file(GLOB shell CONFIGURE_DEPENDS ${root}/src/net/*.cpp ${root}/src/agent/*.cpp 
 list(FILTER shell EXCLUDE REGEX "/(socket|main).cpp$")
 add_library(shell OBJECT ${shell} caller.cpp)
 target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
-foreach(target handshake guests reception log)
+foreach(target handshake own_sockets reception log)
   add_executable(${target} ${target}.cpp)
   target_link_libraries(${target} PRIVATE core victim shell)
 endforeach()

@@ -30,7 +30,7 @@ TEST(Counters, AreExactAcrossThreadsAndSamplesStandForAllCalls) {
   EXPECT_EQ(gets.count, 80'000);
   EXPECT_EQ(gets.bytes, 640'000);
   EXPECT_LE(gets.latency.count(), gets.count);
-  EXPECT_GE(gets.latency.count(), gets.count - 4 * 1024);  // Each desk may be in the middle of a gap.
+  EXPECT_GE(gets.latency.count(), gets.count - 4 * 1024);  // Each thread may be in the middle of a gap.
   stage.finish();
 }
 

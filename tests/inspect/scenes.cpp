@@ -63,7 +63,7 @@ void stop_rank_0_inside_a_put() {
   while (!is_over());
 }
 
-// Far more threads than there are desks, four at a time.
+// Far more threads than a rank has ThreadStats, four at a time.
 void make_80000_gets() {
   for (int round = 0; round < 20; ++round) {
     std::vector<std::jthread> threads;

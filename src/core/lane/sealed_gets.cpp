@@ -32,7 +32,7 @@ bool SealedGets::share_fetch(const Work& get) {
   int budget = kLookBack;
   for (auto fetch = found->second.rbegin(); fetch != found->second.rend() && budget-- > 0; ++fetch) {
     if (!context_.can_share(fetch->work, get)) continue;
-    fetch->riders.push_back(get);
+    fetch->sharers.push_back(get);
     if (!fetch->is_waiting()) return true;
     window_.wait({get.local_rank, get.shard, fetch->tag});  // It goes at the turn of whichever rank comes first.
     begin_waiting();
@@ -178,10 +178,10 @@ void SealedGets::finish(Fetches::iterator at, NodeId from, Bytes payload) {
     window_.on_answer(*at->counted_for, at->weight(), is_late);
   }
   const Fetch fetch = remove(at);
-  for (const Work& rider : fetch.riders) std::memcpy(rider.landing.data(), payload.data(), payload.size());
+  for (const Work& sharer : fetch.sharers) std::memcpy(sharer.landing.data(), payload.data(), payload.size());
   if (payload.data() != fetch.work.landing.data())
     std::memcpy(fetch.work.landing.data(), payload.data(), payload.size());
-  for (const Work& rider : fetch.riders) context_.finish(rider, {});
+  for (const Work& sharer : fetch.sharers) context_.finish(sharer, {});
   context_.finish(fetch.work, {});
 }
 
@@ -227,7 +227,7 @@ void SealedGets::on_failed_request(ShardId shard, std::uint64_t tag) {
 void SealedGets::give_up(Fetches::iterator at) {
   const Fetch fetch = remove(at);
   pass_to_stream_(fetch.work);
-  for (const Work& rider : fetch.riders) pass_to_stream_(rider);
+  for (const Work& sharer : fetch.sharers) pass_to_stream_(sharer);
 }
 
 // ---- Tables ----

@@ -39,7 +39,7 @@ class SealedGets {
  private:
   struct Fetch {
     Work work;
-    std::vector<Work> riders;                  // Gets of the same range.
+    std::vector<Work> sharers;                  // Gets of the same range.
     std::uint64_t tag = 0;                     // Once the fetch is over, a late reply matches nothing.
     Instant began;                             // When the first holder was asked.
     NodeId first = kNoNode, second = kNoNode;  // Who has been asked.

@@ -1,4 +1,4 @@
-// The job's history. Events are appended to one totally ordered log, and everybody folds that log into the same View.
+// The job's history. Events are appended to one totally ordered log, and everybody replays it into the same View.
 // An event states its own precondition and is void if that no longer holds, which makes appending a compare-and-swap.
 // Appending an event twice is harmless.
 #pragma once

@@ -38,7 +38,7 @@ class View {
 
   const Layout& layout() const { return *layout_; }
   const JobRules& rules() const { return rules_; }
-  std::uint64_t version() const { return version_; }  // Events that changed a member or a shard.
+  std::uint64_t version() const { return version_; }  // Events that changed a node or a shard.
   bool started() const { return absent_ == 0; }       // Shards have placements from here on.
   bool over() const { return started() && busy_ == 0; }
 

@@ -7,7 +7,7 @@
 
 namespace ferry {
 
-// While it lives, this process's threads write into the logbook of its local rank. There is one at a time.
+// While it lives, this process's threads write into its RankStats. There is one at a time.
 class Meters {
  public:
   Meters(const NodeMemory& memory, std::uint32_t local_rank);
@@ -30,7 +30,7 @@ class Meters {
   friend class Metered;
   struct Thread {
     ThreadStats* thread_stats;
-    std::uint64_t generation;  // The desk is good while this is the current one.
+    std::uint64_t generation;  // The pointer is good while this is the current one.
     const char* call;
     bool waiting;
   };

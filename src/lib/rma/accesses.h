@@ -1,6 +1,6 @@
 // Direct loads and stores, between ferry_access_begin and ferry_access_end. Thread-safe.
 //
-// An access in place holds no lock. It only names its gate in the rank's local rank, which keeps that copy's memory
+// An access in place holds no lock. It only names its gate in the rank's LocalRank record, which keeps that copy's memory
 // from being reused, and tells the agent what is damaged if the rank dies.
 #pragma once
 

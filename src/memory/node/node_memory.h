@@ -65,7 +65,7 @@ struct RankEntry {
   std::atomic<std::uint32_t> failed_at;  // As View::failed_at, once every lane has cut the rank off.
   std::atomic<NodeId> primary, mirror;   // Of its mirrored shard: for messages and estimates, never for safety.
   std::atomic<NodeId> standby;           // Likewise, as Placement::standby.
-  std::atomic<std::uint8_t> state;       // A Phase, for observers.
+  std::atomic<std::uint8_t> state;       // A PlacementState, for observers.
   std::atomic<bool> unprotected;         // That shard was last served with no mirror, in a job of several nodes.
   std::atomic<bool> lost[2];             // These three are indexed by is_unmirrored.
   std::atomic<std::uint32_t> epoch[2];
