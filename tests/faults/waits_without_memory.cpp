@@ -79,21 +79,22 @@ TEST_F(ARankWithoutMemory, LetsAThreadMakeItsFirstCall) {
   job.on(0, [] { std::jthread([] { EXPECT_EQ(without_heap(ferry_fence), FERRY_OK); }); });
 }
 
-// Each of these gets takes an op, and then finds no room to note its rows.
+// The puts hold the ops that have been used before. So each get takes a new one, and finds no room to note its row.
 TEST_F(ARankWithoutMemory, KeepsItsOpsThroughManyRefusals) {
+  job.pause_node(1);
   job.on(0, [word = word] {
-    put(word, 1);
-    flush(1);
-    uint64_t value;
-    const auto get_value = [&] { return ferry_get(&value, word, sizeof value, nullptr); };
+    for (uint64_t value = 1; value <= 8; ++value) EXPECT_OK(ferry_put(word, &value, sizeof value, nullptr));
     const ferry_status last = without_heap([&] {
+      uint64_t value;
       ferry_status status = FERRY_ERR_NO_MEMORY;
-      for (int call = 0; call < 5000 && status == FERRY_ERR_NO_MEMORY; ++call) status = get_value();
+      for (int call = 0; call < 5000 && status == FERRY_ERR_NO_MEMORY; ++call)
+        status = ferry_get(&value, word, sizeof value, nullptr);
       return status;
     });
     EXPECT_EQ(last, FERRY_ERR_NO_MEMORY);
-    EXPECT_OK(get_value());
   });
+  job.resume(1);
+  job.on(0, [word = word] { EXPECT_EQ(get(word), 8u); });
 }
 
 // The library has room to record the first piece, from the get before, and not the second.
