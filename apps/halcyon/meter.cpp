@@ -72,6 +72,7 @@ std::string Meter::summarise(double operations) {
                          once};
   std::int64_t maxima[] = {totals_.wall_ns,
                            longest_stall_.count(),
+                           longest_get_.count(),
                            expulsion_wait_.count(),
                            longest_repair_.count(),
                            static_cast<std::int64_t>(patient::node_counters().failovers),
@@ -83,13 +84,14 @@ std::string Meter::summarise(double operations) {
   add_up(fences_);
 
   const auto [cpu_ns, hits, misses, merges, sent, nodes] = sums;
-  const auto [wall_ns, stall_ns, expulsion_ns, repair_ns, failovers, most_sent, most_received] = maxima;
+  const auto [wall_ns, stall_ns, get_ns, expulsion_ns, repair_ns, failovers, most_sent, most_received] = maxima;
   std::string line = fmt::format(
       "ops_per_s={:.0f} seconds={:.3f} cpu_us_per_op={:.1f} get_p99_us={:.1f} fence_p99_us={:.1f} "
       "longest_stall_ms={:.1f} expulsion_wait_ms={:.0f} cache_hit_rate={:.3f} merged={} failovers={} repair_ms={:.0f}",
       operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, (gets_[0] + gets_[1]).percentile_us(99),
       (fences_[0] + fences_[1]).percentile_us(99), stall_ns / 1e6, expulsion_ns / 1e6,
       hits / std::max<double>(hits + misses, 1), merges, failovers, repair_ns / 1e6);
+  line += fmt::format(" longest_get_ms={:.1f}", get_ns / 1e6);
   const double mean = std::max<double>(sent, 1) / nodes;  // The busiest nodes' bytes are given as multiples of it.
   line += fmt::format(" wire_kib_per_op={:.1f} busiest_in={:.2f} busiest_out={:.2f}", sent / 1024.0 / operations,
                       most_received / mean, most_sent / mean);

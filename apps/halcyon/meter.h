@@ -29,6 +29,7 @@ class Meter {
   void record(Wait kind, apps::Duration wait) {
     if (!disturbed_ && (kind == Wait::fence || wait > kSuspicious)) look_for_failover();
     if (kind != Wait::other) (kind == Wait::get ? gets_ : fences_)[disturbed_].record(wait);
+    if (kind == Wait::get) longest_get_ = std::max(longest_get_, wait);
     longest_stall_ = std::max(longest_stall_, wait);
   }
 
@@ -51,7 +52,7 @@ class Meter {
   Totals totals_{};
   bool disturbed_ = false;               // This rank has heard of a failover.
   apps::Histogram gets_[2], fences_[2];  // Before that, and after.
-  apps::Duration longest_stall_{}, expulsion_wait_{};
+  apps::Duration longest_stall_{}, longest_get_{}, expulsion_wait_{};
   apps::Duration longest_repair_{};  // The watcher's, until it has been joined.
   std::jthread watcher_;
 };
