@@ -166,15 +166,15 @@ class NodeReader {
     waiter.state = PlacementState{entry.state.load()};
   }
 
-  // Only stripes with a claim, since the agent passes the holder of any other.
+  // Only stripes with an announced range, since the agent passes the holder of any other.
   StripeSet held_by(std::uint32_t local_rank, ShardId shard) const {
     const Place place = memory_.gate_of(shard);
     const bool valid = place >= memory_.heap() && memory_.keep(place, sizeof(Gate));
     if (!valid || memory_.at<Gate>(place)->shard != shard) return 0;
     const Gate& gate = *memory_.at<Gate>(place);
-    StripeSet claimed = 0;
-    for (int i = 0; i < 64; ++i) claimed |= StripeSet{gate.stripes[i].claim.end != 0} << i;
-    return gate.held_by(holder_in(local_rank)) & claimed;
+    StripeSet announced = 0;
+    for (int i = 0; i < 64; ++i) announced |= StripeSet{gate.stripes[i].announced.end != 0} << i;
+    return gate.held_by(holder_in(local_rank)) & announced;
   }
 
   void find_held_stripes(std::uint32_t local_rank) {

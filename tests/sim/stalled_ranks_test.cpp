@@ -140,7 +140,7 @@ TEST_P(StalledRank, BlockedWritesOnASlowLinkDoNotStarveTheRest) {
   // As if it were writing the whole of its part.
   const NodeMemory& memory = job->agent(n0).memory;
   Gate& gate = *memory.at<Gate>(memory.gate_of(segment.part(r0).shard));
-  gate.claim(gate.held_by(holder_in(0)), {segment.id, 0, segment.bytes()});
+  gate.announce(gate.held_by(holder_in(0)), {segment.id, 0, segment.bytes()});
 
   job->network.slow_down(n1, n0, kDelay);
   issue(r2, accumulate);

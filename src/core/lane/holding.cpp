@@ -124,13 +124,12 @@ bool Holding::on_invalid_entry(NodeId from, const wire::LogPosition& at) {
   return follower != nullptr;
 }
 
-void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t claimed_bytes) {
+void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes) {
   const bool as_mirror = epoch == placement_.epoch;
   if (step == Mirror::Step::failed) {
     fresh_.reset();
-    // Only a claim that was refused tells what would fit. After any other failure nothing is known to.
-    propose(EventKind::decline, epoch,
-            claimed_bytes > 0 ? std::min(claimed_bytes, context_.heap.room().least() + 1) : 0);
+    // Only room that was refused tells what would fit. After any other failure nothing is known to.
+    propose(EventKind::decline, epoch, wanted_bytes > 0 ? std::min(wanted_bytes, context_.heap.room().least() + 1) : 0);
   } else if (step == Mirror::Step::joined && as_mirror && !placement_.frozen) {
     install_fresh_copy();
     propose(EventKind::joined, epoch);

@@ -42,7 +42,7 @@ class Holding {
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   Replica& begin_fresh_copy();
   Mirror* follower_of(NodeId from, std::uint32_t epoch) const;
-  void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t claimed_bytes);
+  void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes);
   void install_fresh_copy();
   void give_up(std::unique_ptr<Replica>& copy);
   void propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large = 0);

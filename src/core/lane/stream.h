@@ -5,7 +5,7 @@
 // A write keeps its number and its bytes until it is durable. After a reset, a refusal or a failover everything
 // unconfirmed is sent again, and the shard's filter drops what it has seen. So every write is applied exactly once.
 //
-// A primary puts off a request for bytes that a stalled rank has claimed. That uses up a write's number, and the write
+// A primary puts off a request for bytes that a stalled rank is writing. That uses up a write's number, and the write
 // is set aside with all later ones of its rank, to be numbered anew. So other ranks of this node pass it.
 #pragma once
 

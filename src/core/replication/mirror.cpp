@@ -101,7 +101,7 @@ bool Mirror::apply(const wire::LogDigest& digest, Bytes) {
 bool Mirror::apply(const wire::LogEnd&, Bytes) {
   while (const auto gap = replica_.gaps().first())
     if (role_ != Role::merger || !replica_.fill(*gap, {})) return false;
-  replica_.end_claim();
+  replica_.return_room();
   return has_begun_ || role_ == Role::merger;
 }
 

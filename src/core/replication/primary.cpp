@@ -169,7 +169,7 @@ void Primary::drain() {
 
 // ---- The ranks of this node ----
 
-// From here on a rank can begin no write. Those that it has begun are logged and shadowed, or have a claim.
+// From here on a rank can begin no write. Those that it has begun are logged and shadowed, or announced.
 void Primary::bar_gate() {
   barred_ = true;
   if (gate_.opening != 0) gate_.opening |= Gate::kBarred;
@@ -251,12 +251,12 @@ StripeSet Primary::stripes_to_lock(const Action& action, Bytes payload) const {
 }
 
 // Writes keep their order, so once one is put off, so is all that its origin sent without knowing of that.
-// Only shards that never have a mirror have claims, so what was put off need not outlast this primary.
+// Only shards that never have a mirror have announced ranges, so what was put off need not outlast this primary.
 std::int64_t Primary::reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
                                         Bytes payload) {
   if (ranks_log_writes()) return FERRY_OK;
   if (sequence > 0 && acked < replica_.filter()[from].put_off) return kBehind;
-  if (barred_ && gate_.is_claimed(range_of(action, payload))) return kBlocked;
+  if (barred_ && gate_.is_announced(range_of(action, payload))) return kBlocked;
   return FERRY_OK;
 }
 

@@ -7,7 +7,7 @@
 //
 // It never waits. A request that meets a locked stripe is parked, with all that follow it to this shard. If the holder
 // stalls, the primary bars the gate and serves on without locks. The holder's write is then either logged, and complete
-// in a shadow (core/replication/shadow.h), or else it has claimed its bytes, and requests for just those are put off.
+// in a shadow (core/replication/shadow.h), or else it has announced its bytes, and requests for just those are put off.
 #pragma once
 
 #include <deque>

@@ -54,7 +54,7 @@ void Repair::begin(const Tail& tail) {
     });
 }
 
-// Until the claim is acknowledged, the receiver may decline, or not know of this epoch and drop all that comes. So
+// Until LogBegin is acknowledged, the receiver may decline, or not know of this epoch and drop all that comes. So
 // only a little follows it, which is enough for a small shard to be copied in one go.
 std::size_t Repair::window() const {
   return log_.durable() == 0 ? std::min(kSmallChunk, limits_.repair_window) : limits_.repair_window;

@@ -13,7 +13,7 @@ Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
 
 Replica::~Replica() {
   close_mirror();
-  end_claim();
+  return_room();
   if (abandoned_) return;
   while (!segments_.empty()) drop(segments_.begin()->first);
   for (const MutableBytes pages : remnants_) heap_.release(memory_.place_of(pages.data()), pages.size());
@@ -62,7 +62,7 @@ Result Replica::execute(const Action& action, Bytes payload) {
 
 ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes) {
   const std::uint64_t end = start + bytes;
-  if (!heap_.reserve(memory_.place_of(find(segment, end) + start), bytes, claimed_)) return FERRY_ERR_NO_MEMORY;
+  if (!heap_.reserve(memory_.place_of(find(segment, end) + start), bytes, earmarked_)) return FERRY_ERR_NO_MEMORY;
   note_backed({segment, start, end});
   return FERRY_OK;
 }
@@ -87,7 +87,7 @@ wire::Quantum Replica::quantum_of(SegmentId segment) const {
 
 ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
   if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
-  const Place place = heap_.allocate(bytes, claimed_);
+  const Place place = heap_.allocate(bytes, earmarked_);
   if (place == Place{}) return FERRY_ERR_NO_MEMORY;
   install(segment, bytes, place);
   return FERRY_OK;

@@ -62,9 +62,9 @@ class Replica {
 
   std::vector<wire::TableRow> table() const;
   // Gives an empty replica those segments, with all their bytes as gaps. It takes what it can from the leftovers, if
-  // any, and claims room for all the rest, until the claim is ended. After a failure it is of no use.
+  // any, and earmarks room for all the rest, until return_room. After a failure it is of no use.
   [[nodiscard]] bool lay_out(std::span<const wire::TableRow> table, Leftovers* leftovers);
-  void end_claim() { heap_.give_back(claimed_); }
+  void return_room() { heap_.give_back(earmarked_); }
   // The bytes whose true value has yet to arrive. They may hold anything, and may have no memory behind them.
   const ByteSet& gaps() const { return gaps_; }
   bool has_old_bytes() const { return has_old_bytes_; }  // In its gaps, from leftovers.
@@ -140,7 +140,7 @@ class Replica {
   std::map<SegmentId, Ranges> backed_;
   std::map<SegmentId, wire::Quantum> quanta_;
   std::uint64_t bytes_ = 0;
-  Room claimed_;
+  Room earmarked_;
   ByteSet gaps_;
   bool has_old_bytes_ = false;
   std::uint32_t cut_off_ = 0;

@@ -24,7 +24,7 @@ bool Replica::lay_out(std::span<const wire::TableRow> table, Leftovers* leftover
   std::uint64_t missing = 0;
   for (const auto& [segment, size] : sizes)
     if (leftovers == nullptr || !adopt(segment, size, *leftovers)) missing += round_up(size, kPageBytes);
-  if (!heap_.claim(missing, claimed_)) return false;
+  if (!heap_.earmark(missing, earmarked_)) return false;
   for (const auto& [segment, size] : sizes)
     if (!segments_.contains(segment) && define(segment, size) != FERRY_OK) return false;
   for (const wire::TableRow& row : table) quanta_[row.segment] = row.quantum;
@@ -72,7 +72,7 @@ bool Replica::back_gaps(const ByteRange& range) {
   for (std::optional<ByteRange> gap; (gap = gaps_.first_in(rest)); rest.begin = gap->end) {
     const ByteRange pages = widened(*gap, kPageBytes);
     if (is_backed(*gap)) continue;
-    if (!heap_.reserve(memory_.place_of(find(gap->segment, 0) + pages.begin), pages.end - pages.begin, claimed_))
+    if (!heap_.reserve(memory_.place_of(find(gap->segment, 0) + pages.begin), pages.end - pages.begin, earmarked_))
       return false;
     note_backed(*gap);
   }

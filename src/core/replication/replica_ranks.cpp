@@ -133,7 +133,7 @@ void Replica::shrink() {
   }
 }
 
-// The dead rank still holds the stripes of its unfinished write, and has claimed its bytes, so nobody has seen them.
+// The dead rank still holds the stripes of its unfinished write, and has announced its bytes, so nobody has seen them.
 // The shards of one node share their fate, so any of them can keep the receipts. The one that undoes the write does.
 void Replica::take_over_tasks(DirectTasks& tasks) {
   if (tasks.shard != gate_.shard) return;

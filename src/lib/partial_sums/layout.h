@@ -6,7 +6,7 @@
 //   a rank's part:  the keys of its sets | set | set | ...
 //   a set:          kWays slots, each a partial sum and its twin, in which the fold stages a total
 //
-// A slot gets its memory when it is claimed, so a phase without hot blocks takes none.
+// A slot gets its memory when it is taken, so a phase without hot blocks takes none.
 #pragma once
 
 #include <array>
@@ -19,9 +19,9 @@ namespace ferry {
 inline constexpr std::uint32_t kWays = 4;
 inline constexpr std::uint64_t kMostSets = 1024;
 
-// Says what a slot holds. It goes from `free` to `claimed` to `ready`, and never changes again.
+// Says what a slot holds. It goes from `free` to `taken` to `ready`, and never changes again.
 struct SlotKey {
-  enum State { free, claimed, ready };
+  enum State { free, taken, ready };
   std::uint64_t state : 2, type : 2, block : 39, rank : 21;  // The type is never complex: it is that of a component.
 
   std::uint64_t word() const { return std::bit_cast<std::uint64_t>(*this); }

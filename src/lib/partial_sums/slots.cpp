@@ -52,7 +52,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_.id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
-    const Status status = look_or_claim(set, key);
+    const Status status = look_or_take(set, key);
     timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
     if (timed_out) stalled_ = true;
   }
@@ -90,8 +90,8 @@ bool PartialSums::is_full(std::uint32_t set) const {
 }
 
 // Whatever goes wrong here, the block simply goes on without a slot.
-Status PartialSums::look_or_claim(std::uint32_t set, SlotKey key) {
-  const std::unique_lock only_thread(claiming_, std::try_to_lock);
+Status PartialSums::look_or_take(std::uint32_t set, SlotKey key) {
+  const std::unique_lock only_thread(taking_, std::try_to_lock);
   const SetPlace place = place_of(scratch_, plan_.hosts, set);
   SetKeys keys;
   if (!only_thread || !place.exists()) return FERRY_OK;
@@ -103,7 +103,7 @@ Status PartialSums::look_or_claim(std::uint32_t set, SlotKey key) {
     if (keys[way].state != SlotKey::free && keys[way].address() == key.address() && keys[way].type == key.type) break;
     if (keys[way].state != SlotKey::free) continue;
     bool won = false;
-    if (const Status status = claim(place, way, key, won); !won) return status;
+    if (const Status status = take(place, way, key, won); !won) return status;
     if (const Status status = prepare(place, way, key)) return status;
     known_[set][way] = key.word();
     break;
@@ -111,9 +111,9 @@ Status PartialSums::look_or_claim(std::uint32_t set, SlotKey key) {
   return FERRY_OK;
 }
 
-// A claim that times out, or whose rank dies, wastes its slot and does no other harm.
-Status PartialSums::claim(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
-  key.state = SlotKey::claimed;
+// An attempt that times out, or whose rank dies, wastes its slot and does no other harm.
+Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
+  key.state = SlotKey::taken;
   const Action reserve{
       .segment = scratch_.id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
   const Action swap{.segment = scratch_.id,

@@ -6,7 +6,7 @@ namespace ferry {
 
 Status Mutexes::lock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
-  Claim& mine = claim(key);
+  Locker& mine = locker(key);
   if (mine.held) return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
   std::int64_t expected = 0, holder = 0;
   Instant held_since{};
@@ -39,7 +39,7 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
   const Status fenced = rma_.flusher.flush_and_check_mirrors(std::nullopt);
-  Claim& mine = claim(key);
+  Locker& mine = locker(key);
   const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
   if (fenced == FERRY_ERR_TIMEOUT && !under_way)
     return explain(FERRY_ERR_UNREACHABLE, "the fence that unlocking begins with timed out");
@@ -58,35 +58,35 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
   return status;
 }
 
-Status Mutexes::swap(const Target& target, std::size_t offset, Claim& claim, AtomicOperands operands) {
-  if (claim.request == RequestId::none) {
-    claim.swap = operands;
+Status Mutexes::swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands) {
+  if (locker.request == RequestId::none) {
+    locker.swap = operands;
     const Action action{
         .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
-    const Status status = rma_.writer.atomic(target, action, operands, &claim.old, claim.request);
-    if (claim.request == RequestId::none) return status;
+    const Status status = rma_.writer.atomic(target, action, operands, &locker.old, locker.request);
+    if (locker.request == RequestId::none) return status;
   }
-  const Status status = rma_.requests.wait(claim.request, Timeout::usual(attachment_));
-  if (status != FERRY_ERR_TIMEOUT) claim.request = RequestId::none;
+  const Status status = rma_.requests.wait(locker.request, Timeout::usual(attachment_));
+  if (status != FERRY_ERR_TIMEOUT) locker.request = RequestId::none;
   return status;
 }
 
-Mutexes::Claim& Mutexes::claim(const Key& key) {
+Mutexes::Locker& Mutexes::locker(const Key& key) {
   const std::lock_guard lock(mutex_);
-  return claims_[key];
+  return lockers_[key];
 }
 
 void Mutexes::forget(const Key& key) {
   const std::lock_guard lock(mutex_);
-  claims_.erase(key);
+  lockers_.erase(key);
 }
 
 // Any thread of the owner may unlock.
 void Mutexes::let_go(const Key& key) {
   const std::lock_guard lock(mutex_);
   const auto& [segment, shard, offset, thread] = key;
-  const auto end = claims_.lower_bound({segment, shard, offset + 1, {}});
-  for (auto at = claims_.lower_bound({segment, shard, offset, {}}); at != end; ++at) at->second.held = false;
+  const auto end = lockers_.lower_bound({segment, shard, offset + 1, {}});
+  for (auto at = lockers_.lower_bound({segment, shard, offset, {}}); at != end; ++at) at->second.held = false;
 }
 
 }  // namespace ferry

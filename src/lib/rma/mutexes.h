@@ -17,7 +17,7 @@ class Mutexes {
 
  private:
   // One thread's dealings with one mutex. A swap that timed out is kept here, to be resumed rather than repeated.
-  struct Claim {
+  struct Locker {
     RequestId request{};
     AtomicOperands swap{};
     std::int64_t old = 0;
@@ -25,16 +25,16 @@ class Mutexes {
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::thread::id>;
 
-  Claim& claim(const Key& key);
+  Locker& locker(const Key& key);
   void let_go(const Key& key);
   void forget(const Key& key);
-  Status swap(const Target& target, std::size_t offset, Claim& claim, AtomicOperands operands);
+  Status swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands);
   std::int64_t me() const { return raw(attachment_.rank()) + 1; }
 
   const Attachment& attachment_;
   Rma& rma_;
   std::mutex mutex_;
-  std::map<Key, Claim> claims_;
+  std::map<Key, Locker> lockers_;
 };
 
 }  // namespace ferry

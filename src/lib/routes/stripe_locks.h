@@ -21,7 +21,7 @@ inline bool try_lock_briefly(LocalPath& path, StripeSet stripes) {
   return false;
 }
 
-// Until the timeout, if a holder has claimed bytes of `range`. After a while even a waiting lane is passed, since it
+// Until the timeout, if a holder has announced bytes of `range`. After a while even a waiting lane is passed, since it
 // may have been stopped. If a stalled holder only shares a stripe, this succeeds with `locked` false: the agent can
 // pass it.
 inline Status lock_or_wait(const Attachment& attachment, LocalPath& path, ShardId shard, StripeSet stripes,
@@ -29,7 +29,7 @@ inline Status lock_or_wait(const Attachment& attachment, LocalPath& path, ShardI
   locked = false;
   Timeout timeout = Timeout::usual(attachment);
   for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
-    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_claimed(range)) return FERRY_OK;
+    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_announced(range)) return FERRY_OK;
     const Status status = timeout.check(attachment);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)

@@ -29,11 +29,11 @@ Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
   allowance_.set(limit);
 }
 
-Place Heap::allocate(std::uint64_t bytes, Room& claimed) {
+Place Heap::allocate(std::uint64_t bytes, Room& earmarked) {
   bytes = round_up(bytes, kPageBytes);
   std::unique_lock lock(mutex_);
-  const std::uint64_t prepaid = std::min(bytes, claimed.allowance);
-  claimed.allowance -= prepaid;
+  const std::uint64_t prepaid = std::min(bytes, earmarked.allowance);
+  earmarked.allowance -= prepaid;
   allowance_ += prepaid;
   if (bytes > allowance_.get()) return {};
   use_allowance(bytes);
@@ -66,9 +66,9 @@ Place Heap::take(std::uint64_t bytes) {
   return {};
 }
 
-bool Heap::reserve(Place place, std::uint64_t bytes, Room& claimed) {
-  const std::uint64_t prepaid = std::min(bytes, claimed.spare);
-  claimed.spare -= prepaid;
+bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
+  const std::uint64_t prepaid = std::min(bytes, earmarked.spare);
+  earmarked.spare -= prepaid;
   promised_ -= prepaid;
   const std::uint64_t unchecked = unchecked_.fetch_add(bytes) + bytes;
   if (unchecked >= kCheckEvery) {
@@ -126,24 +126,24 @@ void Heap::clear_shelf() {
   shelved_ = 0;
 }
 
-bool Heap::claim(std::uint64_t bytes, Room& claimed) {
+bool Heap::earmark(std::uint64_t bytes, Room& earmarked) {
   const std::uint64_t spare = spare_memory();
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
   if (bytes > unpromised(spare, promised_)) clear_shelf();
   use_allowance(bytes);
   promised_ += bytes;
-  claimed.allowance += bytes;
-  claimed.spare += bytes;
+  earmarked.allowance += bytes;
+  earmarked.spare += bytes;
   return true;
 }
 
-void Heap::give_back(Room& claimed) {
+void Heap::give_back(Room& earmarked) {
   const std::lock_guard lock(mutex_);
-  allowance_ += claimed.allowance;
-  FERRY_CHECK(promised_ >= claimed.spare);
-  promised_ -= claimed.spare;
-  claimed = {};
+  allowance_ += earmarked.allowance;
+  FERRY_CHECK(promised_ >= earmarked.spare);
+  promised_ -= earmarked.spare;
+  earmarked = {};
 }
 
 Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory() + shelved_, promised_)}; }

@@ -25,9 +25,9 @@ class Heap {
   Heap(const NodeMemory& memory, std::uint64_t limit);
 
   // Zeroed address space, or nowhere. Memory is taken by `reserve`.
-  // Both draw first on what the caller has `claimed`.
-  Place allocate(std::uint64_t bytes, Room& claimed);
-  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& claimed);
+  // Both draw first on what the caller has `earmarked`.
+  Place allocate(std::uint64_t bytes, Room& earmarked);
+  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& earmarked);
   void release(Place place, std::uint64_t bytes);
 
   // As release, except that the bytes stay until their room is needed. Until then `unshelve` can take them back.
@@ -36,9 +36,9 @@ class Heap {
   void discard(std::uint64_t ticket);
 
   // Sets room aside, all or none, so that two copies which do not both fit cannot each get a half and fail.
-  [[nodiscard]] bool claim(std::uint64_t bytes, Room& claimed);
-  void give_back(Room& claimed);
-  Room room() const;  // What nobody has claimed. It asks the kernel.
+  [[nodiscard]] bool earmark(std::uint64_t bytes, Room& earmarked);
+  void give_back(Room& earmarked);
+  Room room() const;  // What nobody has earmarked. It asks the kernel.
 
   // The same for the agent's own small tables, which do not count against the limit and cannot be refused.
   Place allocate_metadata(std::uint64_t bytes);
@@ -66,7 +66,7 @@ class Heap {
 
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
-  std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all claims.
+  std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all that is earmarked.
   std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;

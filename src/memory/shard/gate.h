@@ -38,7 +38,7 @@ struct alignas(64) Stripe {
   std::atomic<Holder> author;          // Of all writes that are not yet durable; `lane` if several, or remote.
   std::atomic<std::uint64_t> version;  // Twice the writes made, plus one during a write.
   std::atomic<std::uint64_t> settled;  // Twice the writes that are durable, while the copy has a mirror.
-  SharedRange claim;                   // The bytes that its holder is changing without a log, if any.
+  SharedRange announced;               // The bytes that its holder is changing without a log, if any.
 };
 
 // Written by the lane. The segment is set last and cleared first.
@@ -87,7 +87,7 @@ struct Gate {
   }
   void unlock(StripeSet set) {
     each(set, [](Stripe& stripe) {
-      stripe.claim.end.store(0, std::memory_order_release);
+      stripe.announced.end.store(0, std::memory_order_release);
       stripe.holder.store(Holder::nobody, std::memory_order_release);
     });
   }
@@ -98,17 +98,17 @@ struct Gate {
   }
   bool is_unlocked() const { return held_by(Holder::nobody) == ~StripeSet{0}; }
 
-  // A rank claims and then checks the opening; the lane bars the gate and then reads the claims. So either the lane
-  // sees the claim, or the rank writes nothing.
-  void claim(StripeSet set, const ByteRange& range) {
-    each(set, [&](Stripe& stripe) { stripe.claim.store(range); });
+  // A rank announces its range and then checks the opening; the lane bars the gate and then reads the ranges. So either
+  // the lane sees the range, or the rank writes nothing.
+  void announce(StripeSet set, const ByteRange& range) {
+    each(set, [&](Stripe& stripe) { stripe.announced.store(range); });
     std::atomic_thread_fence(std::memory_order_seq_cst);
   }
-  bool is_claimed(const ByteRange& range) {
-    bool claimed = false;
+  bool is_announced(const ByteRange& range) {
+    bool overlaps = false;
     each(stripes_of(range.segment, range.begin, range.end - range.begin),
-         [&](Stripe& stripe) { claimed |= range.overlaps(stripe.claim.load()); });
-    return claimed;
+         [&](Stripe& stripe) { overlaps |= range.overlaps(stripe.announced.load()); });
+    return overlaps;
   }
 
   // These two bracket a change to locked stripes, for the sake of readers that take no lock.

@@ -97,7 +97,7 @@ class LocalPath {
   }
   // Nobody else can complete this one, so all that touches `range` waits for it.
   [[nodiscard]] bool begin_unlogged_write(const ByteRange& range) {
-    gate_->claim(locked_, range);
+    gate_->announce(locked_, range);
     if (!is_open()) {
       unlock();
       return false;
