@@ -32,7 +32,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     // A move never costs a shard its service or its mirror, whether it ends well or not.
     const Placement was = before.placement(shard);
     const bool is_about_a_move =
-        event.kind == EventKind::invite || event.kind == EventKind::drained ||
+        event.kind == EventKind::invite || event.kind == EventKind::quiesced ||
         (was.invited != kNoNode && (event.author == was.invited || event.subject == was.invited) &&
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),

@@ -54,7 +54,7 @@ std::string describe(const Message& message) {
 
 std::string describe(const Event& event) {
   constexpr const char* kKinds[] = {"join",     "expel",     "rank_failed",  "node_done", "promote",
-                                    "remirror", "hand_over", "invite",       "drained",   "repaired",
+                                    "remirror", "hand_over", "invite",       "quiesced",  "repaired",
                                     "decline",  "offer",     "agent_exited", "node_gone", "abort",
                                     "deserted", "joined",    "merged",       "vacate",    "reoccupy"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),

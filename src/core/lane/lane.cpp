@@ -153,14 +153,14 @@ bool Lane::poll(Instant now) {
   trials_.answer_roll_call();
   link_meter_.poll(now);
   on_timers(now);
-  bool worked = drain_inbox();
+  bool worked = read_inbox();
   clear_exited_ranks();
-  worked |= drain_loopback();
+  worked |= deliver_loopback();
   for (auto& [shard, holding] : holdings_) {
     worked |= holding.poll();
     if (holding.replica() && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica()->bytes());
   }
-  worked |= drain_loopback();
+  worked |= deliver_loopback();
   worked |= context_.heap.sweep();
   if (next_round_ == kNever && (awaits_peers() || trials_.any_open() || !old_copies_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;
@@ -173,7 +173,7 @@ void Lane::publish_size(Rank rank, std::uint64_t bytes) {
   if (published.load(std::memory_order_relaxed) != bytes) published = bytes;
 }
 
-bool Lane::drain_inbox() {
+bool Lane::read_inbox() {
   const Place newest = context_.inbox.ops.take();
   context_.memory.for_each_op(newest, [this](Op& op) { submit(op); });
   return newest != Place{};
@@ -185,14 +185,14 @@ void Lane::submit(Op& op) {
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
   if (Holding* mine = holding(work->shard); mine && mine->primary()) {
     if (work->action.verb == Verb::get)
-      mine->primary()->drain_local_log();
+      mine->primary()->take_local_log();
     else
       mine->primary()->close_local_log();
   }
   stream(work->shard).submit(*work);
 }
 
-bool Lane::drain_loopback() {
+bool Lane::deliver_loopback() {
   const std::size_t count = context_.loopback.size();
   for (std::size_t i = 0; i < count; ++i) {
     Envelope envelope = std::move(context_.loopback.front());
@@ -211,7 +211,7 @@ void Lane::clear_exited_ranks() {
   for (std::uint32_t local_rank = 0; local_rank < exits_.size(); ++local_rank) {
     if (exits_[local_rank] == Exit::none && context_.memory.local_rank(local_rank).exited) {
       exits_[local_rank] = Exit::delivering;
-      drain_inbox();
+      read_inbox();
       old_copies_.evict(local_rank);
       for (auto& [shard, holding] : holdings_) holding.evict(local_rank);
     }

@@ -56,8 +56,8 @@ class Lane {
   Holding* holding(ShardId shard);
   void submit(Op& op);
   void publish_size(Rank rank, std::uint64_t bytes);
-  bool drain_inbox();
-  bool drain_loopback();
+  bool read_inbox();
+  bool deliver_loopback();
   void clear_exited_ranks();
   void on_timers(Instant now);
   template <class Visit>

@@ -25,7 +25,7 @@ bool Primary::poll() {
   if (state_ != State::serving) return false;
 
   bool worked = has_local_writes();
-  drain_local_log();
+  take_local_log();
   mark_cut_off();
   if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
   for (; !parked_.empty(); parked_.pop_front(), worked = true) {
@@ -43,11 +43,11 @@ bool Primary::poll() {
   if (repair_) repair_->advance();
   if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
-  retry_drain_at_ = kNever;
+  retry_quiesce_at_ = kNever;
   if (should_move()) {
-    drain();
+    quiesce();
   } else {
-    draining_ = false;
+    quiescing_ = false;
     open_to_ranks();
   }
   return worked;
@@ -103,7 +103,7 @@ void Primary::stop() {
         tail_.push_back({*write, Payload(entry.payload.bytes()).keep()});
   gate_.opening = 0;
   gate_.wanted = 0;
-  retry_lock_at_ = retry_drain_at_ = kNever;
+  retry_lock_at_ = retry_quiesce_at_ = kNever;
   bar_gate();
 }
 
@@ -152,19 +152,19 @@ bool Primary::should_move() const {
 
 // Makes all copies equal. The move is optional, so requests are served for as long as a local rank has a
 // write access open. The gate is closed first: once no writer has been seen, none can come.
-void Primary::drain() {
+void Primary::quiesce() {
   gate_.opening = 0;
-  if (!draining_ && replica_.has_writer()) {
-    retry_drain_at_ = drain_backoff_.after(context_.outbox.now());
+  if (!quiescing_ && replica_.has_writer()) {
+    retry_quiesce_at_ = quiesce_backoff_.after(context_.outbox.now());
     return;
   }
-  draining_ = true;
+  quiescing_ = true;
   bar_gate();
   if (!parked_.empty() || log_.weight() > 0) return;
   if (!has_third_copy())
-    stop_and_propose(EventKind::drained);
+    stop_and_propose(EventKind::quiesced);
   else if (third_copy_->log.weight() == 0 || planted(Bug::move_without_draining))
-    stop_and_propose(EventKind::drained, third_copy_->name);
+    stop_and_propose(EventKind::quiesced, third_copy_->name);
 }
 
 // ---- The ranks of this node ----
@@ -214,7 +214,7 @@ void Primary::take_local_writes(Place newest) {
 void Primary::on_request(Request request) {
   const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
   const bool adds_weight = std::holds_alternative<wire::Write>(request.message) || !parked_.empty() || !held_.empty();
-  if (state_ != State::serving || draining_ || must_withhold() || (full && adds_weight)) return refuse(request);
+  if (state_ != State::serving || quiescing_ || must_withhold() || (full && adds_weight)) return refuse(request);
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
@@ -242,7 +242,7 @@ bool Primary::lock(StripeSet stripes) {
   }
   lock_backoff_.reset();
   bar_at_ = kNever;
-  drain_local_log();
+  take_local_log();
   return true;
 }
 

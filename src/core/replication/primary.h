@@ -1,6 +1,6 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (drained, damaged or deposed)
+//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (quiesced, damaged or deposed)
 //
 // While it serves, it may be filling its mirror, or making a third copy (core/replication/repair.h). Local ranks then
 // write through the lane, like remote ones.
@@ -44,14 +44,14 @@ class Primary {
 
   // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
   void close_local_log() { take_local_writes(gate_.log.close()); }
-  void drain_local_log() { take_local_writes(gate_.log.take()); }
+  void take_local_log() { take_local_writes(gate_.log.take()); }
   // Makes the lane the only user of the copy, until no rank holds a stripe.
   void bar_gate();
 
   // Does what has become possible, and returns whether there was anything.
   bool poll();
   bool has_local_writes() const { return gate_.log.has_ops(); }
-  Instant next_poll() const { return std::min(retry_lock_at_, retry_drain_at_); }
+  Instant next_poll() const { return std::min(retry_lock_at_, retry_quiesce_at_); }
 
  private:
   enum class State { starting, waiting, serving, stopped };
@@ -72,7 +72,7 @@ class Primary {
   void abandon_third_copy();
   bool has_third_copy() const { return third_copy_ && third_copy_->repair.is_complete(); }
   bool should_move() const;
-  void drain();
+  void quiesce();
   void stop_and_propose(EventKind kind, std::uint32_t transfer = 0);
   void unbar_gate();
   void open_to_ranks();
@@ -127,9 +127,9 @@ class Primary {
   Instant retry_lock_at_ = kNever;
   Backoff lock_backoff_{2us, 2ms};
 
-  bool draining_ = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
-  Instant retry_drain_at_ = kNever;
-  Backoff drain_backoff_{20us, 20ms};
+  bool quiescing_ = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
+  Instant retry_quiesce_at_ = kNever;
+  Backoff quiesce_backoff_{20us, 20ms};
 };
 
 }  // namespace ferry

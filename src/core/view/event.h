@@ -22,7 +22,7 @@ enum class EventKind : std::uint32_t {
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
   hand_over,    // The author, its primary, has stopped serving and gives way to the mirror, which copies it back.
   invite,       // The author, its primary, wants a third copy on `subject`. The shard goes on serving.
-  drained,      // The author, its primary, has stopped serving, and the mirror's copy equals its own. So does the
+  quiesced,     // The author, its primary, has stopped serving, and the mirror's copy equals its own. So does the
                 // third one, if `status` names its transfer. The best two of them become the holders.
   repaired,     // The author, its mirror, now holds a whole copy.
   decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.

@@ -48,7 +48,7 @@ bool View::apply(const Event& event) {
     case EventKind::remirror:
     case EventKind::hand_over:
     case EventKind::invite:
-    case EventKind::drained:
+    case EventKind::quiesced:
     case EventKind::repaired:
     case EventKind::joined:
     case EventKind::merged:
@@ -160,7 +160,7 @@ bool View::move_shard(const Event& event) {
       shard.invited = mirror;
       ++shard.transfers;
       return true;
-    case EventKind::drained:
+    case EventKind::quiesced:
       if (!serves_with_mirror) return false;
       choose_holders(event.rank, std::uint32_t(event.status) == shard.transfer() ? shard.invited : kNoNode);
       return true;

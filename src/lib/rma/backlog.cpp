@@ -81,7 +81,7 @@ Status Backlog::issue_next(Entry& entry) try {
 }
 
 // Only the oldest piece for a target is ever taken, which keeps their order.
-Status Backlog::drain(std::optional<Rank> target) {
+Status Backlog::issue(std::optional<Rank> target) {
   const auto is_covered = [&](const Entry& entry) { return !target || owner_of(entry.destination) == *target; };
   std::unique_lock lock(mutex_);
   std::uint64_t seen_issued = pieces_issued_;

@@ -39,10 +39,10 @@ class Backlog {
   // Every get and write begins with this, since none may pass a deferred write to the same target.
   Status admit(ShardId shard) {
     if (attachment_.is_lost(shard)) return explain(FERRY_ERR_LOST, attachment_.describe(shard));
-    return is_empty() ? FERRY_OK : drain(owner_of(shard));
+    return is_empty() ? FERRY_OK : issue(owner_of(shard));
   }
   // Issues what was deferred for one target, or for all. Gives FERRY_ERR_UNREACHABLE if that is still stuck.
-  Status drain(std::optional<Rank> target);
+  Status issue(std::optional<Rank> target);
 
  private:
   struct Entry {
