@@ -244,15 +244,15 @@ void Lane::on_timers(Instant now) {
   trials_.on_round(std::bind_front(&Lane::survey, this));
 }
 
-std::map<NodeId, Backlog> Lane::survey(const std::function<std::uint64_t(NodeId)>& before) const {
-  std::map<NodeId, Backlog> backlogs;
+std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(NodeId)>& before) const {
+  std::map<NodeId, Unanswered> by_node;
   const auto add = [&](const auto& sender) {
     const NodeId node = sender.awaited_node();
-    if (node != kNoNode && node != context_.self) sender.add_backlog(before(node), backlogs[node]);
+    if (node != kNoNode && node != context_.self) sender.add_unanswered(before(node), by_node[node]);
   };
   for (const auto& [shard, stream] : streams_) add(stream);
   for_each_log(add);
-  return backlogs;
+  return by_node;
 }
 
 bool Lane::awaits_peers() const {

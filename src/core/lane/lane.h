@@ -63,7 +63,7 @@ class Lane {
   template <class Visit>
   void for_each_log(Visit visit) const;
   bool awaits_peers() const;
-  std::map<NodeId, Backlog> survey(const std::function<std::uint64_t(NodeId)>& before) const;
+  std::map<NodeId, Unanswered> survey(const std::function<std::uint64_t(NodeId)>& before) const;
 
   LaneContext context_;
   LinkMeter link_meter_{context_};

@@ -52,7 +52,7 @@ struct Envelope {
 };
 
 // Some of the requests that one node has yet to answer.
-struct Backlog {
+struct Unanswered {
   std::size_t requests = 0, largest = 0;
 
   void add(std::size_t bytes) {

@@ -230,11 +230,11 @@ NodeId Stream::take_silent_node() {
   return silent ? placement_.primary : kNoNode;
 }
 
-void Stream::add_backlog(std::uint64_t before, Backlog& backlog) const {
+void Stream::add_unanswered(std::uint64_t before, Unanswered& unanswered) const {
   for (const Requests* sent : {&writes_, &gets_})
     for (const Request& request : *sent)
       if (request.round != 0 && request.round < before)
-        backlog.add(std::max(request.work.payload.size(), request.work.landing.size()));
+        unanswered.add(std::max(request.work.payload.size(), request.work.landing.size()));
 }
 
 void Stream::on_retry(NodeId from, const wire::Retry& retry) {

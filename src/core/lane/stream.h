@@ -47,7 +47,7 @@ class Stream {
   NodeId take_silent_node();
   // The node that must answer what has been sent, if any; and those requests that were first sent before a round.
   NodeId awaited_node() const { return placement_.serves() ? placement_.primary : kNoNode; }
-  void add_backlog(std::uint64_t before, Backlog& backlog) const;
+  void add_unanswered(std::uint64_t before, Unanswered& unanswered) const;
 
  private:
   // One request on the wire, and the ops that share it: accumulates merged into it, or gets of the same range.

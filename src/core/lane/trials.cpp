@@ -30,12 +30,12 @@ void Trials::answer_roll_call() {
 void Trials::on_round(const Survey& survey) {
   const std::uint64_t round = ++context_.round;
   std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second; });
-  auto backlogs = survey([&](NodeId node) {
+  auto by_node = survey([&](NodeId node) {
     const auto found = open_.find(node);
     return found != open_.end() ? found->second.round + 1 : round - std::min(round, kLateAfter - 1);
   });
   for (auto& [node, trial] : open_) {
-    const std::size_t ahead = backlogs[node].requests;
+    const std::size_t ahead = by_node[node].requests;
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
@@ -46,8 +46,8 @@ void Trials::on_round(const Survey& survey) {
     else
       context_.send(node, wire::Probe{});
   }
-  for (const auto& [node, backlog] : backlogs)
-    if (backlog.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, backlog.largest);
+  for (const auto& [node, unanswered] : by_node)
+    if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, unanswered.largest);
 }
 
 // Requests that now go to another node were not answered by this one.

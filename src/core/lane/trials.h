@@ -20,7 +20,7 @@ Bytes probe_filler(std::size_t bytes);
 class Trials {
  public:
   // For each node, the unanswered requests that were first sent to it before round `before(node)`.
-  using Survey = std::function<std::map<NodeId, Backlog>(const std::function<std::uint64_t(NodeId)>& before)>;
+  using Survey = std::function<std::map<NodeId, Unanswered>(const std::function<std::uint64_t(NodeId)>& before)>;
 
   explicit Trials(LaneContext& context) : context_(context), bit_(1u << context.lane) {}
 

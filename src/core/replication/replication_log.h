@@ -81,9 +81,9 @@ class ReplicationLog {
     return !std::exchange(heard_, entries_.empty()) && !entries_.empty() ? mirror_ : kNoNode;
   }
   NodeId awaited_node() const { return mirror_; }
-  void add_backlog(std::uint64_t before, Backlog& backlog) const {
+  void add_unanswered(std::uint64_t before, Unanswered& unanswered) const {
     for (auto entry = entries_.begin(); entry != entries_.end() && entry->round < before; ++entry)
-      backlog.add(entry->payload.bytes().size());
+      unanswered.add(entry->payload.bytes().size());
   }
 
  private:

@@ -103,7 +103,7 @@ bool Accesses::is_writing(SegmentId segment) {
 
 void Accesses::release_lingering_holds() {
   const std::lock_guard lock(mutex_);
-  if (!rma_.backlog.is_empty()) return;
+  if (!rma_.deferred.is_empty()) return;
   for (Hold* hold : std::exchange(lingering_, {})) *hold = 0;
 }
 

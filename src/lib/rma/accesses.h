@@ -41,7 +41,7 @@ class Accesses {
   std::mutex mutex_;
   std::multimap<void*, Access> open_;
   std::atomic<std::uint32_t> holds_ = 0;  // Open accesses that have a hold.
-  std::vector<Hold*> lingering_;          // Of ended accesses whose put is still in the backlog.
+  std::vector<Hold*> lingering_;          // Of ended accesses whose put is still deferred.
 };
 
 }  // namespace ferry

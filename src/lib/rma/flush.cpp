@@ -4,11 +4,11 @@ namespace ferry {
 
 Status Flusher::flush(std::optional<Rank> target) {
   Lock lock = in_flight_.lock();
-  if (!backlog_.is_empty()) {
-    // What is in flight comes first, or the time spent on one shard's backlog would not count for another's silence.
+  if (!deferred_.is_empty()) {
+    // What is in flight comes first, or the time spent on one shard's deferred would not count for another's silence.
     if (const Status status = wait_for_writes(lock, target)) return status;
     lock.unlock();
-    const Status status = backlog_.issue(target);
+    const Status status = deferred_.issue(target);
     if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
     if (status != FERRY_OK) return status;
     lock.lock();

@@ -9,8 +9,8 @@ namespace ferry {
 
 class Flusher {
  public:
-  Flusher(const Attachment& attachment, InFlight& in_flight, Backlog& backlog, const Writer& writer)
-      : attachment_(attachment), in_flight_(in_flight), backlog_(backlog), writer_(writer) {}
+  Flusher(const Attachment& attachment, InFlight& in_flight, DeferredWrites& deferred, const Writer& writer)
+      : attachment_(attachment), in_flight_(in_flight), deferred_(deferred), writer_(writer) {}
 
   // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
   Status flush(std::optional<Rank> target);
@@ -24,7 +24,7 @@ class Flusher {
 
   const Attachment& attachment_;
   InFlight& in_flight_;
-  Backlog& backlog_;
+  DeferredWrites& deferred_;
   const Writer& writer_;
 };
 

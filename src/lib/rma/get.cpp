@@ -3,7 +3,7 @@
 namespace ferry {
 
 Status Reader::get(const Target& target, const Patch& patch, RequestId* request) {
-  Status status = backlog_.admit(target.shard);
+  Status status = deferred_.admit(target.shard);
   if (status != FERRY_OK) return status;
   RequestId id = RequestId::none;
   try {
@@ -38,7 +38,7 @@ GetFacts Reader::local_facts(const Target& target, const LocalPath& path) {
                  .behind_unapplied_write = may_have_unapplied_writes()};
   if (facts.served_here && !facts.sealed && facts.behind_unapplied_write) {
     const Lock lock = in_flight_.lock();
-    facts.behind_unapplied_write = !backlog_.is_empty() || in_flight_.has_relayed_writes(target.shard);
+    facts.behind_unapplied_write = !deferred_.is_empty() || in_flight_.has_relayed_writes(target.shard);
   }
   return facts;
 }
@@ -112,7 +112,7 @@ void Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) {
   const Action& get = pending.op->action;
   GetFacts facts{.sealed = get.has(Action::sealed), .socket_pays = routes_.own_socket.pays(get)};
   if (facts.socket_pays && !facts.sealed)
-    facts.behind_unfinished_write = !backlog_.is_empty() || in_flight_.has_writes(pending.slot.shard);
+    facts.behind_unfinished_write = !deferred_.is_empty() || in_flight_.has_writes(pending.slot.shard);
   if (route_of_get(facts) == GetRoute::own_socket && routes_.own_socket.send(pending, kind, request)) return;
   routes_.via_agent.send(pending, kind, request);
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "lib/completion/requests.h"
-#include "lib/rma/backlog.h"
+#include "lib/rma/deferred_writes.h"
 #include "lib/rma/route.h"
 #include "lib/routes/routes.h"
 
@@ -12,13 +12,13 @@ namespace ferry {
 class Reader {
  public:
   Reader(const Attachment& attachment, Buffers& buffers, InFlight& in_flight, Requests& requests, Routes& routes,
-         Backlog& backlog)
+         DeferredWrites& deferred)
       : attachment_(attachment),
         buffers_(buffers),
         in_flight_(in_flight),
         requests_(requests),
         routes_(routes),
-        backlog_(backlog) {}
+        deferred_(deferred) {}
 
   // The commonest case, in a few dozen instructions and without a lock: one run, which is in this node's memory.
   // If this returns false, `get` starts from the beginning.
@@ -38,7 +38,7 @@ class Reader {
   std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);
 
  private:
-  bool may_have_unapplied_writes() const { return !backlog_.is_empty() || in_flight_.may_have_relayed_writes(); }
+  bool may_have_unapplied_writes() const { return !deferred_.is_empty() || in_flight_.may_have_relayed_writes(); }
   GetFacts local_facts(const Target& target, const LocalPath& path);
 
   // These open `request` when they first leave something in flight.
@@ -54,7 +54,7 @@ class Reader {
   InFlight& in_flight_;
   Requests& requests_;
   Routes& routes_;
-  Backlog& backlog_;
+  DeferredWrites& deferred_;
 };
 
 }  // namespace ferry

@@ -14,16 +14,16 @@ struct Rma {
         requests(in_flight, buffers),
         routes(attachment, segments, in_flight),
         pieces(attachment, in_flight, routes),
-        backlog(attachment, pieces),
-        reader(attachment, buffers, in_flight, requests, routes, backlog),
-        writer(attachment, pieces, backlog),
-        flusher(attachment, in_flight, backlog, writer) {}
+        deferred(attachment, pieces),
+        reader(attachment, buffers, in_flight, requests, routes, deferred),
+        writer(attachment, pieces, deferred),
+        flusher(attachment, in_flight, deferred, writer) {}
 
   InFlight in_flight;
   Requests requests;
   Routes routes;
   PieceWriter pieces;
-  Backlog backlog;
+  DeferredWrites deferred;
   Reader reader;
   Writer writer;
   Flusher flusher;

@@ -20,7 +20,7 @@ struct GetFacts {
   bool cacheable = false;      // It can be cut into parts that each lie within one line of the cache.
   bool socket_pays = false;    // The job is small, and this is not one of a window of small gets.
   // About this rank's own earlier writes to the shard, which the get must see.
-  bool behind_unapplied_write = true;   // One is with the agent, or in the backlog.
+  bool behind_unapplied_write = true;   // One is with the agent, or deferred.
   bool behind_unfinished_write = true;  // That, or one is applied and waits for the mirror.
 };
 

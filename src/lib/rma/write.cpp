@@ -36,7 +36,7 @@ Write describe_accumulate(const Target& target, ferry_type type, const void* sca
 
 Status Writer::admit(ShardId shard) {
   if (!is_unmirrored(shard) && !has_written_mirrored_memory()) has_written_mirrored_memory_ = true;
-  return backlog_.admit(shard);
+  return deferred_.admit(shard);
 }
 
 Status Writer::write(const Write& write, const Patch& patch) {
@@ -53,7 +53,7 @@ Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t by
   Write write{target.shard, {.segment = target.segment->id, .verb = Verb::put, .flags = Action::fill}};
   for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[i % element.size()];
 
-  PiecewiseWrite whole(*this, write.shard, Backlog::room_for_fill(bytes));
+  PiecewiseWrite whole(*this, write.shard, DeferredWrites::room_for_fill(bytes));
   for (std::uint64_t done = 0; done < bytes; done += kMaxFill) {
     const Rows row{{offset + done, 0, std::uint32_t(std::min(bytes - done, kMaxFill)), 1}, nullptr, 0};
     if (!whole.add(write, Piece(row))) break;
@@ -69,9 +69,9 @@ Status Writer::atomic(const Target& target, const Action& action, AtomicOperands
 
 // ---- PiecewiseWrite ----
 
-PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t backlog_room)
+PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer)
     : writer_(writer), destination_(destination), status_(writer.admit(destination)) {
-  if (status_ == FERRY_OK) reservation_.emplace(writer.backlog_, backlog_room);
+  if (status_ == FERRY_OK) reservation_.emplace(writer.deferred_, room_to_defer);
 }
 
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {

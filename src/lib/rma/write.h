@@ -1,7 +1,7 @@
 // Puts, accumulates and atomics, as whole calls. Thread-safe. Arguments have been checked.
 #pragma once
 
-#include "lib/rma/backlog.h"
+#include "lib/rma/deferred_writes.h"
 #include "lib/rma/piece_writer.h"
 
 namespace ferry {
@@ -11,10 +11,10 @@ Write describe_accumulate(const Target& target, ferry_type type, const void* sca
 
 class Writer {
  public:
-  Writer(const Attachment& attachment, PieceWriter& pieces, Backlog& backlog)
-      : attachment_(attachment), pieces_(pieces), backlog_(backlog) {}
+  Writer(const Attachment& attachment, PieceWriter& pieces, DeferredWrites& deferred)
+      : attachment_(attachment), pieces_(pieces), deferred_(deferred) {}
 
-  // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is in the backlog.
+  // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is deferred.
   Status write(const Write& write, const Patch& patch);
   Status put(const Target& target, const Patch& patch) { return write(describe_put(target), patch); }
   // The size of the element divides that of a Pattern.
@@ -31,18 +31,18 @@ class Writer {
 
   const Attachment& attachment_;
   PieceWriter& pieces_;
-  Backlog& backlog_;
+  DeferredWrites& deferred_;
   std::atomic<bool> has_written_mirrored_memory_ = false;
 };
 
-// Makes one write out of many pieces: once the first is accepted all are, if need be into the backlog.
+// Makes one write out of many pieces: once the first is accepted all are, if need be by deferring them.
 // A stage above may cut the patch's pieces further, and change where each goes.
 class PiecewiseWrite {
  public:
   // Both throw std::bad_alloc.
-  PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t backlog_room);
+  PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer);
   PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch)
-      : PiecewiseWrite(writer, destination, Backlog::room_for(patch)) {}
+      : PiecewiseWrite(writer, destination, DeferredWrites::room_for(patch)) {}
 
   // Returns false once the write is refused or has failed. Further pieces are then of no use.
   bool add(const Write& write, const Piece& piece);
@@ -57,7 +57,7 @@ class PiecewiseWrite {
   const ShardId destination_;
   Status status_;  // Of the first piece that could not be issued. No later one is tried.
   bool any_accepted_ = false, any_deferred_ = false;
-  std::optional<Backlog::Reservation> reservation_;
+  std::optional<DeferredWrites::Reservation> reservation_;
 };
 
 }  // namespace ferry

@@ -1,4 +1,4 @@
-#include "lib/rma/backlog.h"
+#include "lib/rma/deferred_writes.h"
 
 namespace ferry {
 namespace {
@@ -18,39 +18,39 @@ constexpr std::uint64_t kSpareBytes = 2 * MiB;
 
 // Cutting adds at most one Rows to each piece. Long rows and partial sums make the smallest pieces, and even those
 // average far more than 8 KiB.
-std::uint64_t Backlog::room_for(const Patch& patch) {
+std::uint64_t DeferredWrites::room_for(const Patch& patch) {
   const std::uint64_t body = patch.bytes() + std::min(patch.runs(), kMaxSegmentBytes) * sizeof(Rows);
   const std::uint64_t pieces = 8 + body / (8 * KiB);
   return body + pieces * (sizeof(Header) + sizeof(Rows) + 8);
 }
 
-std::uint64_t Backlog::room_for_fill(std::uint64_t bytes) {
+std::uint64_t DeferredWrites::room_for_fill(std::uint64_t bytes) {
   return (bytes / kMaxFill + 1) * (sizeof(Header) + sizeof(Rows));
 }
 
-Backlog::Entry::Entry(std::uint64_t capacity) : copy(capacity, kLongestBody) {}
+DeferredWrites::Entry::Entry(std::uint64_t capacity) : copy(capacity, kLongestBody) {}
 
-Backlog::Reservation::Reservation(Backlog& backlog, std::uint64_t room) : backlog_(backlog) {
+DeferredWrites::Reservation::Reservation(DeferredWrites& deferred, std::uint64_t room) : deferred_(deferred) {
   room = std::max(room, kSpareBytes);
   if (room == kSpareBytes) {
-    const std::lock_guard lock(backlog_.mutex_);
-    if (!backlog_.spares_.empty()) entry_.splice(entry_.end(), backlog_.spares_, backlog_.spares_.begin());
+    const std::lock_guard lock(deferred_.mutex_);
+    if (!deferred_.spares_.empty()) entry_.splice(entry_.end(), deferred_.spares_, deferred_.spares_.begin());
   }
   if (entry_.empty()) entry_.emplace_back(room);
 }
 
-Backlog::Reservation::~Reservation() {
+DeferredWrites::Reservation::~Reservation() {
   const Spill& copy = entry_.front().copy;
-  const std::lock_guard lock(backlog_.mutex_);
+  const std::lock_guard lock(deferred_.mutex_);
   if (copy.size() > 0) {
-    backlog_.entries_.splice(backlog_.entries_.end(), entry_);
-    ++backlog_.size_;
+    deferred_.entries_.splice(deferred_.entries_.end(), entry_);
+    ++deferred_.size_;
   } else if (copy.capacity() == kSpareBytes) {
-    backlog_.spares_.splice(backlog_.spares_.begin(), entry_);
+    deferred_.spares_.splice(deferred_.spares_.begin(), entry_);
   }
 }
 
-void Backlog::Reservation::defer(const Write& write, const Piece& piece) {
+void DeferredWrites::Reservation::defer(const Write& write, const Piece& piece) {
   Entry& entry = entry_.front();
   entry.destination = write.destination;
   entry.copy.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
@@ -63,7 +63,7 @@ void Backlog::Reservation::defer(const Write& write, const Piece& piece) {
   entry.copy.append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
 }
 
-Status Backlog::issue_next(Entry& entry) try {
+Status DeferredWrites::issue_next(Entry& entry) try {
   const auto header = load<Header>(entry.copy.read(entry.issued, sizeof(Header)).data());
   std::byte* body = entry.copy.read(entry.issued + sizeof header, header.body_bytes()).data();
   const std::span rows(reinterpret_cast<Rows*>(body), header.rows);
@@ -77,11 +77,11 @@ Status Backlog::issue_next(Entry& entry) try {
   if (status == FERRY_OK) entry.issued += sizeof header + header.body_bytes();
   return status;
 } catch (const std::bad_alloc&) {
-  return FERRY_ERR_UNREACHABLE;  // It stays in the backlog.
+  return FERRY_ERR_UNREACHABLE;  // It stays deferred.
 }
 
 // Only the oldest piece for a target is ever taken, which keeps their order.
-Status Backlog::issue(std::optional<Rank> target) {
+Status DeferredWrites::issue(std::optional<Rank> target) {
   const auto is_covered = [&](const Entry& entry) { return !target || owner_of(entry.destination) == *target; };
   std::unique_lock lock(mutex_);
   std::uint64_t seen_issued = pieces_issued_;

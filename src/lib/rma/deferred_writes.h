@@ -13,26 +13,26 @@
 
 namespace ferry {
 
-class Backlog {
+class DeferredWrites {
   struct Entry;
 
  public:
-  Backlog(const Attachment& attachment, PieceWriter& pieces) : attachment_(attachment), pieces_(pieces) {}
+  DeferredWrites(const Attachment& attachment, PieceWriter& pieces) : attachment_(attachment), pieces_(pieces) {}
 
   static std::uint64_t room_for(const Patch& patch);
   static std::uint64_t room_for_fill(std::uint64_t bytes);
 
-  // Room for all of one write. What has been deferred joins the backlog when this is destroyed.
+  // Room for all of one write. What has been deferred joins the queue when this is destroyed.
   class Reservation {
    public:
-    Reservation(Backlog& backlog, std::uint64_t room);  // Throws std::bad_alloc.
+    Reservation(DeferredWrites& deferred, std::uint64_t room);  // Throws std::bad_alloc.
     Reservation(const Reservation&) = delete;
     ~Reservation();
     void defer(const Write& write, const Piece& piece);  // Cannot fail.
 
    private:
-    Backlog& backlog_;
-    std::list<Entry> entry_;  // One, in a list so that moving it to the backlog allocates nothing.
+    DeferredWrites& deferred_;
+    std::list<Entry> entry_;  // One, in a list so that moving it to the queue allocates nothing.
   };
 
   bool is_empty() const { return size_ == 0; }
