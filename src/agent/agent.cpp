@@ -96,7 +96,7 @@ int Agent::run() {
     }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : vigil_.next_poll();
     const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), look_at});
-    sleep_until(due, [this] { return conductor_.is_member() && inbox_.ops.has_ops(); });
+    sleep_until(due, [this] { return conductor_.is_in_job() && inbox_.ops.has_ops(); });
   }
 }
 
@@ -115,7 +115,7 @@ void Agent::on_events(const std::vector<Event>& events) {
     told_of_joining_ = true;
     lifeline_.write({{"store", config_.store}});
   }
-  if (!conductor_.is_member() || shown_version_ == view.version()) return;
+  if (!conductor_.is_in_job() || shown_version_ == view.version()) return;
   shown_version_ = view.version();
   spdlog::debug("view {}: {} failures, {} shards at risk", view.version(), view.failures(),
                 file_.memory().header().shards_at_risk.get());

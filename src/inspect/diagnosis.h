@@ -7,7 +7,7 @@
 
 namespace ferry::inspect {
 
-// Unseen: a member of the job, but on a machine that was not asked or did not answer.
+// Unseen: in the job, but on a machine that was not asked or did not answer.
 enum class Health { up, unseen, joining, half_failed, stopped, stalled, failed };
 inline constexpr std::array kHealthNames{"up", "unseen", "joining", "half-failed", "stopped", "stalled", "failed"};
 Health health_of(const Snapshot& job, std::uint32_t node);

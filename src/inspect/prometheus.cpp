@@ -110,7 +110,8 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
                 fmt::format(R"({},state="{}")", of_job, state), bytes);
     for (const auto& [id, node] : job.nodes) {
       const std::string of_node = fmt::format(R"({},node="{}")", of_job, id);
-      out.gauge("node_up", "Whether the node is a member whose agent runs.", of_node, health_of(job, id) == Health::up);
+      out.gauge("node_up", "Whether the node is in the job and its agent runs.", of_node,
+                health_of(job, id) == Health::up);
       expose_node(out, of_node, node);
     }
   }

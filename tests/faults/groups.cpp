@@ -16,14 +16,14 @@ TEST_P(AMalformedGroup, FailsForTheOthersOnceItsMemberGoesOn) {
   job.on_all([culprit = GetParam()] {
     int group[] = {0, 1, 2, 3, 4};
     ferry_segment segment;
-    const bool is_member = ferry_rank() < 5;
+    const bool is_in_job = ferry_rank() < 5;
     if (ferry_rank() == culprit) group[0] = -1;
-    if (is_member) {
+    if (is_in_job) {
       EXPECT_STATUS(ferry_alloc_group(group, 5, 8, nullptr, &segment), FERRY_ERR_ARGUMENT);
     }
     EXPECT_OK(ferry_barrier());
     group[0] = 0;
-    if (is_member) {
+    if (is_in_job) {
       EXPECT_OK(ferry_alloc_group(group, 5, 8, nullptr, &segment));
     }
   });

@@ -83,13 +83,13 @@ void Victim::deliver(NodeId from, const Message& message, Payload payload) {
 
 void Victim::apply(const Event& event) {
   conductor_->on_events({&event, 1});
-  if (!conductor_->is_member() || (shown_ && shown_->version() == conductor_->view().version())) return;
+  if (!conductor_->is_in_job() || (shown_ && shown_->version() == conductor_->view().version())) return;
   lane->on_view(shown_ = std::make_shared<const View>(conductor_->view()));
 }
 
 void Victim::confirm_at(Instant asked) {
   conductor_->on_confirmed(asked);
-  FERRY_CHECK(memory.header().member_until.load() <= now_ + view().rules().lease);
+  FERRY_CHECK(memory.header().in_job_until.load() <= now_ + view().rules().lease);
 }
 
 Op* Victim::take_op() {

@@ -166,7 +166,7 @@ void ConductorThread::step() {
   conductor_->poll(now());
   if (conductor_->take_roll_call())
     for (LaneThread& lane : agent_.lanes) lane.ring();
-  if (conductor_->is_member() && std::exchange(offered_version_, view().version()) != view().version()) {
+  if (conductor_->is_in_job() && std::exchange(offered_version_, view().version()) != view().version()) {
     const auto copy = std::make_shared<const View>(view());
     for (LaneThread& lane : agent_.lanes) lane.offer(copy);
   }

@@ -169,7 +169,7 @@ TEST_P(Regression, ConfirmationFromTheFutureExtendsNoMembership) {
   conductor.log.confirmed = conductor.now() + kLong;
   conductor.ring();
   pass(kLease / 4);
-  EXPECT_LT(job->agent(n0).memory.header().member_until.load(), conductor.now() + kLease);
+  EXPECT_LT(job->agent(n0).memory.header().in_job_until.load(), conductor.now() + kLease);
 }
 
 TEST_P(Regression, ShardIsNotSentHomeToANodeThatCannotReachTheLog) {

@@ -33,22 +33,22 @@ void Conductor::on_events(std::span<const Event> events) {
     joined_ |= view_.node(self_).incarnation == join_.incarnation;
   }
   if (joined_ && !view_.is_live(self_, join_.incarnation)) memory_.header().expelled = true;
-  if (is_member() && view_.version() != published_version_) publish_view();
+  if (is_in_job() && view_.version() != published_version_) publish_view();
 }
 
 void Conductor::on_confirmed(Instant asked) {
-  if (asked > outbox_.now()) return;  // No question of ours, and it would make this node a member for too long.
+  if (asked > outbox_.now()) return;  // No question of ours, and it would keep this node in the job for too long.
   confirmed_at_ = std::max(confirmed_at_, asked);
   // A restarted agent's first join was void: it did not know of its predecessors.
   if (!joined_ && join_.epoch != view_.node(self_).joins) {
     join_.epoch = view_.node(self_).joins;
     outbox_.propose(join_);
   }
-  if (is_member()) memory_.header().member_until = confirmed_at_ + trusted_part(view_.rules().lease);
+  if (is_in_job()) memory_.header().in_job_until = confirmed_at_ + trusted_part(view_.rules().lease);
 }
 
 void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
-  if (!is_member() || !view_.is_live(from)) return;
+  if (!is_in_job() || !view_.is_live(from)) return;
   message.visit([&](const auto& body) {
     if (body.is_valid(payload)) handle(from, body, payload);
   });
@@ -73,7 +73,7 @@ void Conductor::on_rank_exit(std::uint32_t local_rank) {
 }
 
 void Conductor::poll(Instant now) {
-  const Duration lease = is_member() ? view_.rules().lease : join_.rules.lease;
+  const Duration lease = is_in_job() ? view_.rules().lease : join_.rules.lease;
   if (now >= confirm_at_) {
     confirm_at_ = now + lease / 4;
     outbox_.confirm(now);
@@ -81,7 +81,7 @@ void Conductor::poll(Instant now) {
   const bool tick = now >= tick_at_;
   if (tick) tick_at_ = now + lease / 16;
   next_poll_ = tick_at_;
-  if (!is_member()) return;
+  if (!is_in_job()) return;
 
   const std::uint64_t lanes_at = lanes_version();
   if (tick) {

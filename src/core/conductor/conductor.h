@@ -12,7 +12,7 @@
 namespace ferry {
 
 // After any batch of calls the shell calls poll, and again by next_poll or when an op is in the conductor's inbox.
-// Whenever view().version() has changed while is_member(), it hands a copy of the view to every lane.
+// Whenever view().version() has changed while is_in_job(), it hands a copy of the view to every lane.
 // After poll it wakes every lane if take_roll_call says so.
 class Conductor {
  public:
@@ -32,7 +32,7 @@ class Conductor {
   Instant next_poll() const { return next_poll_; }
 
   const View& view() const { return view_; }
-  bool is_member() const { return view_.started() && joined_ && !is_expelled(); }
+  bool is_in_job() const { return view_.started() && joined_ && !is_expelled(); }
   bool is_expelled() const { return memory_.header().expelled; }
 
  private:

@@ -93,7 +93,7 @@ class LaneContext {
   }
 
   // If so, nobody has known for as long as a lease that this node was expelled.
-  bool is_member() const { return outbox.now() < memory.header().member_until.load(); }
+  bool is_in_job() const { return outbox.now() < memory.header().in_job_until.load(); }
 
   // Whether a sealed get may take its bytes from where an earlier one lands.
   bool can_share(const Work& fetch, const Work& get) const {

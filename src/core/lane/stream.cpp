@@ -55,7 +55,7 @@ bool Stream::share_fetch(const Work& get) {
   Request* fetch = find_recent(gets_, get.action);
   if (fetch == nullptr || !context_.can_share(fetch->work, get)) return false;
   // The others may have expelled this node and unsealed the segment since that fetch was answered.
-  if (!context_.is_member()) return false;
+  if (!context_.is_in_job()) return false;
   fetch->merged.push_back(get);
   return true;
 }

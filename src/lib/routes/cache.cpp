@@ -24,7 +24,7 @@ bool CacheRoute::get(const Target& target, const Piece& piece) {
     const sanitizer::OptimisticReads optimistic;
     piece.copy_from(line, key.start);
   };
-  const bool hit = cache_.read(key, copy) && Clock::now() < memory.header().member_until.load();
+  const bool hit = cache_.read(key, copy) && Clock::now() < memory.header().in_job_until.load();
   LocalRank& local_rank = memory.local_rank(attachment_.local_rank());
   auto& counter = hit ? local_rank.cache_hits : local_rank.cache_misses;
   counter.fetch_add(1, std::memory_order_relaxed);

@@ -8,11 +8,11 @@ namespace {
 constexpr std::uint64_t kMeetingSignature = scramble(0x706f6f6c);
 
 std::atomic<std::uint64_t> last_serial;
-struct Membership {
+struct CurrentWorker {
   std::uint64_t pool_serial;
   void* worker;
 };
-[[gnu::tls_model("initial-exec")]] constinit thread_local Membership membership{};
+[[gnu::tls_model("initial-exec")]] constinit thread_local CurrentWorker current_worker{};
 
 }  // namespace
 
@@ -26,7 +26,7 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, P
       meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored) {}
 
 Pool::Worker* Pool::find_worker() const {
-  return membership.pool_serial == serial_ ? static_cast<Worker*>(membership.worker) : nullptr;
+  return current_worker.pool_serial == serial_ ? static_cast<Worker*>(current_worker.worker) : nullptr;
 }
 
 Pool::Worker& Pool::worker() {
@@ -34,7 +34,7 @@ Pool::Worker& Pool::worker() {
   const std::lock_guard lock(mutex_);
   Worker& me = workers_.emplace_back();
   if (workers_.size() == 1) me.own_cell = raw(attachment_.rank());
-  membership = {serial_, &me};
+  current_worker = {serial_, &me};
   return me;
 }
 

@@ -1,6 +1,6 @@
 // A node's cache of sealed segments on other nodes. Ranks read and fill it themselves, without the agent or any lock.
 //
-// A line is one aligned block of one sealing, so it can never be out of date while its reader is a member of the job.
+// A line is one aligned block of one sealing, so it can never be out of date while its reader is in the job.
 // A block is let in only if it has been asked for more often than the one that it would replace. That keeps the popular
 // blocks, and spares uniform traffic the copy into a line that nobody would read.
 #pragma once

@@ -122,7 +122,7 @@ struct NodeHeader {
   std::atomic<bool> unprotected;         // Some RankEntry says so.
   std::atomic<std::uint32_t> exits;      // Local ranks that have `exited` set.
   std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
-  std::atomic<Instant> member_until;     // Until then, no collective will complete without this node.
+  std::atomic<Instant> in_job_until;     // Until then, no collective will complete without this node.
   std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
   LinkGauge link;
   bool keeps_roles;   // However slow it is.
@@ -138,7 +138,7 @@ struct NodeHeader {
 
   // Whether every segment that a rank here holds for sealed still is.
   bool may_trust_seals(Instant now) const {
-    return now < member_until.load() || planted(Bug::sealed_get_without_membership);
+    return now < in_job_until.load() || planted(Bug::sealed_get_without_membership);
   }
 };
 

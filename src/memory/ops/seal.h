@@ -5,7 +5,7 @@
 // nobody waited for. They end where the primary cut those nodes off, which it marks in the log.
 //
 // A copy that covers a seal may since have been deposed, or have taken writes after an unsealing. Neither matters to a
-// reader that finds, after it has the bytes, that its node is still a member: no unsealing can have ended without it.
+// reader that finds, after it has the bytes, that its node is still in the job: no unsealing can have ended without it.
 #pragma once
 
 #include <cstdint>
