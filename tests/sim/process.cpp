@@ -205,7 +205,7 @@ void Process::complete(Slot& slot) {
   } else if (slot.read) {
     const auto words = load<Words>(memory_.at(op.landing));
     model_.end_read(*slot.read, words);
-    if (slot.line) cache_.fill(*slot.line, bytes_of(words));
+    if (slot.line) cache_.insert(*slot.line, bytes_of(words));
   }
   if (slot.write != nullptr) slot.write->excused = true;
 }

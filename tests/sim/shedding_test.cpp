@@ -70,7 +70,7 @@ TEST_P(Shedding, NothingMovesForALittleOverAFactorOfTwo) {
   start_six();
   set_delays(kDelay * 5 / 2);
   EXPECT_EQ(work_for(20), 0);
-  EXPECT_NE(job->agent(n1).memory.header().link.fill_until.load(), Instant{});
+  EXPECT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
 }
 
 TEST_P(Shedding, NothingMovesWhenTheOthersLackRoom) {
@@ -84,7 +84,7 @@ TEST_P(Shedding, NodesThatShareAMachineNeverTestItsLink) {
   start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .nodes_per_machine = 2, .latency = 20us});
   set_delays(6 * kDelay);
   EXPECT_EQ(work_for(10), 0);
-  EXPECT_EQ(job->agent(n1).memory.header().link.fill_until.load(), Instant{});
+  EXPECT_EQ(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
 }
 
 TEST_P(Shedding, AMomentOfSlownessMovesNothing) {

@@ -1,4 +1,4 @@
-// Measures what this node's link can carry, by having a lane fill it for most of a lease (core/lane/link_meter.h).
+// Measures what this node's link can carry, by having a lane saturate it for most of a lease (core/lane/link_meter.h).
 // The job's own traffic counts too, so the result is the same whether the node is busy or idle.
 #pragma once
 
@@ -37,7 +37,7 @@ class SpeedTest {
   void begin(Instant now, Duration lease) {
     count_from_ = now + lease / 4;  // By then, the queues are full.
     end_at_ = now + lease * 3 / 4;
-    header_.link.fill_until = end_at_;
+    header_.link.saturate_until = end_at_;
   }
 
   void poll(Instant now) {

@@ -16,9 +16,9 @@ constexpr std::uint64_t kLossyFromOneIn = 200;
 }  // namespace
 
 void LinkMeter::poll(Instant now) {
-  const Instant until = gauge_.fill_until.load();
-  if (context_.lane != 0 || until == filling_until_) return;
-  filling_until_ = until;
+  const Instant until = gauge_.saturate_until.load();
+  if (context_.lane != 0 || until == saturating_until_) return;
+  saturating_until_ = until;
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
   if (now >= until || peers.empty()) return;
   was_disturbed_ = true;
@@ -28,14 +28,14 @@ void LinkMeter::poll(Instant now) {
 }
 
 void LinkMeter::on_echo(NodeId from, Bytes payload) {
-  if (payload.size() == probe_bytes() && is_filling())
+  if (payload.size() == probe_bytes() && is_saturating())
     context_.send(from, wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
 
-// A link that is being filled drops packets however good it is, and they are sent again for a while afterwards.
+// A link that is being saturated drops packets however good it is, and they are sent again for a while afterwards.
 void LinkMeter::on_round(Instant now) {
   if (context_.lane != 0) return;
-  const bool is_disturbed = now < filling_until_ + context_.view->rules().lease;
+  const bool is_disturbed = now < saturating_until_ + context_.view->rules().lease;
   const bool starts_over = std::exchange(was_disturbed_, is_disturbed) || is_disturbed;
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
   std::map<NodeId, PacketCounts> counts;

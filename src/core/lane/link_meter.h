@@ -1,5 +1,5 @@
-// The first lane's part in judging its node's link (core/conductor/shedding.h). It fills the link with probes when the
-// conductor asks, and otherwise watches how many packets are lost.
+// The first lane's part in judging its node's link (core/conductor/shedding.h). It saturates the link with probes when
+// the conductor asks, and otherwise watches how many packets are lost.
 //
 // Both use several peers, each by itself, so that a bad link at the other end is not taken for this node's own.
 #pragma once
@@ -19,13 +19,13 @@ class LinkMeter {
   void on_round(Instant now);  // As in Trials.
 
  private:
-  bool is_filling() const { return context_.outbox.now() < filling_until_; }
+  bool is_saturating() const { return context_.outbox.now() < saturating_until_; }
   std::size_t probe_bytes() const { return std::min(4 * context_.limits.trial_bytes, kMaxPayload); }
 
   LaneContext& context_;
   LinkGauge& gauge_;
-  Instant filling_until_;
-  bool was_disturbed_ = false;              // By filling, since the last round.
+  Instant saturating_until_;
+  bool was_disturbed_ = false;              // By saturating it, since the last round.
   std::map<NodeId, PacketCounts> counted_;  // Up to the last reading.
 };
 

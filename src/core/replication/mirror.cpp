@@ -100,7 +100,7 @@ bool Mirror::apply(const wire::LogDigest& digest, Bytes) {
 // What the previous holder did not have, it never wrote. Nor did the primary, or this copy would have it.
 bool Mirror::apply(const wire::LogEnd&, Bytes) {
   while (const auto gap = replica_.gaps().first())
-    if (role_ != Role::merger || !replica_.fill(*gap, {})) return false;
+    if (role_ != Role::merger || !replica_.close_gaps(*gap, {})) return false;
   replica_.return_room();
   return has_begun_ || role_ == Role::merger;
 }

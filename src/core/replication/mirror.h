@@ -42,7 +42,7 @@ class Mirror {
   bool apply(const wire::LogFilter& filter, Bytes results);
   bool apply(const wire::LogJoin&, Bytes) { return has_begun_; }
   bool apply(const wire::LogChunk& chunk, Bytes bytes) {
-    return replica_.fill(chunk.range, wire::unpack_image(bytes, chunk.format).bytes());
+    return replica_.close_gaps(chunk.range, wire::unpack_image(bytes, chunk.format).bytes());
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);

@@ -74,7 +74,7 @@ class Replica {
   // as it did there. Its gaps must be backed.
   void restore_words(const Action& atomic, std::int64_t old);
   // These two close the gaps within the range, and leave all else alone. No bytes stand for zeros.
-  [[nodiscard]] bool fill(const ByteRange& range, Bytes bytes);
+  [[nodiscard]] bool close_gaps(const ByteRange& range, Bytes bytes);
   [[nodiscard]] bool keep_if_equal(const ByteRange& range, const Digest& digest);
   // For a copy that has been given up, and that no rank is inside.
   std::unique_ptr<Leftovers> dismantle();

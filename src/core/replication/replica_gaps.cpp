@@ -91,11 +91,11 @@ void Replica::restore_words(const Action& atomic, std::int64_t old) {
   const std::int32_t narrow = old;
   const Bytes word = atomic.type == FERRY_INT32 ? bytes_of(narrow) : bytes_of(old);
   const std::uint64_t end = atomic.offset + atomic.bytes;
-  (void)fill({atomic.segment, atomic.offset, atomic.offset + word.size()}, word);
+  (void)close_gaps({atomic.segment, atomic.offset, atomic.offset + word.size()}, word);
   if (atomic.verb == Verb::claim) gaps_.remove({atomic.segment, end - word.size(), end});  // It overwrites that one.
 }
 
-bool Replica::fill(const ByteRange& range, Bytes bytes) {
+bool Replica::close_gaps(const ByteRange& range, Bytes bytes) {
   if (!back_gaps(range)) return false;
   if (std::byte* base = find(range.segment, range.end); planted(Bug::merge_overwrites_newer_bytes) && base != nullptr)
     std::ranges::copy(bytes, base + range.begin);

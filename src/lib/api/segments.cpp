@@ -178,7 +178,7 @@ Status restore(Client& client, const char* path, ferry_segment* handle) {
     const Kind kind{saved.unmirrored != 0, ferry_sums(saved.sums), saved.quantum_exponent};
     Segment* segment;
     if (const Status status = create(client, client.world, rounds, kind, sizes[ferry_rank()], segment)) return status;
-    const Status status = restore.fill(*segment);
+    const Status status = restore.read_into(*segment);
     if (status == FERRY_OK) *handle = expose(client, *segment);
     if (status != FERRY_OK && status != FERRY_ERR_EXPELLED) destroy(client, rounds, *segment);
     return status;

@@ -43,7 +43,7 @@ void CacheRoute::on_data(const Op& op, Bytes line, const Piece& wanted) {
   const CacheKey key{op.action.segment, op.sealing, op.action.offset, raw(owner_of(op.shard))};
   wanted.copy_from(line.data(), key.start);
   try {
-    cache_.fill(key, line);
+    cache_.insert(key, line);
   } catch (const std::bad_alloc&) {
     // The get is complete without it.
   }

@@ -39,7 +39,7 @@ Status Restore::open() {
   });
 }
 
-Status Restore::fill(Segment& segment) {
+Status Restore::read_into(Segment& segment) {
   do {
     steps_.deal();
     const Status status = steps_.together([&] {

@@ -20,7 +20,7 @@ class Restore {
   Status open();
   const Manifest& manifest() const { return manifest_; }
   // The segment has just been allocated as the manifest says. After an error it holds garbage, and must be freed.
-  Status fill(Segment& segment);
+  Status read_into(Segment& segment);
 
  private:
   void read_part(const Segment& segment, Rank rank);

@@ -97,7 +97,7 @@ bool Cache::wants(const CacheKey& key, bool is_part) const {
   return set != nullptr && (!is_part || frequency(*set, hash_of(key)) >= 4) && victim(*set, key) >= 0;
 }
 
-void Cache::fill(const CacheKey& key, Bytes data) {
+void Cache::insert(const CacheKey& key, Bytes data) {
   Set* const found = set_of(hash_of(key));
   if (found == nullptr) return;
   Set& set = *found;

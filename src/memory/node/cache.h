@@ -50,9 +50,9 @@ class Cache {
     return false;
   }
 
-  // Whether `fill` would take it. Fetching a whole line for a part of it must be earned by repeated requests.
+  // Whether `insert` would take it. Fetching a whole line for a part of it must be earned by repeated requests.
   bool wants(const CacheKey& key, bool is_part) const;
-  void fill(const CacheKey& key, Bytes data);
+  void insert(const CacheKey& key, Bytes data);
 
  private:
   static constexpr int kWays = 8;

@@ -94,9 +94,9 @@ struct NodeEntry {
 
 // Between the conductor and the first lane. See core/lane/link_meter.h.
 struct LinkGauge {
-  std::atomic<Instant> fill_until;            // The conductor wants the link filled with probes until then.
+  std::atomic<Instant> saturate_until;        // The conductor wants the link saturated with probes until then.
   std::atomic<bool> lossy;                    // The lane finds that packets are lost toward most of its peers.
-  std::atomic<std::uint32_t> lossy_readings;  // How often in a row since the link was last filled.
+  std::atomic<std::uint32_t> lossy_readings;  // How often in a row since the link was last saturated.
 };
 
 struct NodeShape {
