@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::size_t kWitnesses = 3, kLeastWitnesses = 2;
+constexpr std::size_t kReferences = 3, kLeastReferences = 2;
 constexpr int kSuspectReadings = 4;
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
@@ -81,14 +81,14 @@ bool Shedding::keeps_losing_packets() const { return memory_.header().link.lossy
 // ---- Inquiries ----
 
 void Shedding::begin_inquiry(Instant now) {
-  const std::vector<NodeId> witnesses = sample_of_others(view_, self_, kWitnesses);
-  if (witnesses.size() < kLeastWitnesses) {
+  const std::vector<NodeId> references = sample_of_others(view_, self_, kReferences);
+  if (references.size() < kLeastReferences) {
     if (is_shed()) propose(EventKind::reoccupy);  // So few cannot spare this one.
     return rest(now);
   }
-  inquiry_ = Inquiry{now, job_rate_, std::nullopt, {witnesses.begin(), witnesses.end()}};
+  inquiry_ = Inquiry{now, job_rate_, std::nullopt, {references.begin(), references.end()}};
   if (keeps_losing_packets()) inquiry_->lossy_rate = traffic_.rate_since(before_losses_);
-  for (NodeId node : witnesses) outbox_.send(node, wire::AskSpeed{}, {});
+  for (NodeId node : references) outbox_.send(node, wire::AskSpeed{}, {});
   begin_test(now);
 }
 
@@ -110,14 +110,14 @@ void Shedding::answer_askers(Instant now) {
 }
 
 void Shedding::on_speed(NodeId from, const wire::Speed& speed) {
-  if (inquiry_ && inquiry_->awaited.erase(from) != 0) inquiry_->witnesses.push_back(speed);
+  if (inquiry_ && inquiry_->awaited.erase(from) != 0) inquiry_->references.push_back(speed);
 }
 
 void Shedding::end_inquiry(Instant now) {
   const Inquiry inquiry = *std::exchange(inquiry_, std::nullopt);
-  if (inquiry.witnesses.size() < kLeastWitnesses || !test_.has_result_since(inquiry.began)) return rest(now);
+  if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) return rest(now);
   std::vector<std::uint64_t> rates;
-  for (const wire::Speed& witness : inquiry.witnesses) rates.push_back(witness.rate);
+  for (const wire::Speed& reference : inquiry.references) rates.push_back(reference.rate);
   usual_rate_ = median(rates);
   usual_until_ = now + 4 * rest_in_leases_ * lease();
   if (is_shed())
@@ -137,8 +137,8 @@ void Shedding::rest(Instant now) {
 void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   // A full link drops packets too, and is judged by its speed alone.
   const bool loses_with_room = inquiry.lossy_rate && 3 * *inquiry.lossy_rate < 2 * test_.rate();
-  const auto is_clean = [](const wire::Speed& witness) { return !witness.is_lossy; };
-  const bool alone_is_lossy = loses_with_room && std::ranges::all_of(inquiry.witnesses, is_clean);
+  const auto is_clean = [](const wire::Speed& reference) { return !reference.is_lossy; };
+  const bool alone_is_lossy = loses_with_room && std::ranges::all_of(inquiry.references, is_clean);
   const bool is_slow = is_far_slower(std::max(test_.rate(), inquiry.job_rate));
   if (!(is_slow || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
   if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToChange) return;
@@ -166,7 +166,7 @@ bool Shedding::shares_its_link() const {
   return false;
 }
 
-// The witnesses stand for all. Each must have room for its share of this node's copies, and for as much again.
+// The references stand for all. Each must have room for its share of this node's copies, and for as much again.
 bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
   std::uint64_t staying = 0, leaving = 1;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
@@ -181,8 +181,8 @@ bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
     largest = std::max(largest, memory_.entry(rank).copy_bytes.load());
   }
   const std::uint64_t needed = std::max(2 * held / staying, largest);
-  return std::ranges::all_of(inquiry.witnesses,
-                             [needed](const wire::Speed& witness) { return witness.room >= needed; });
+  return std::ranges::all_of(inquiry.references,
+                             [needed](const wire::Speed& reference) { return reference.room >= needed; });
 }
 
 }  // namespace ferry

@@ -5,8 +5,8 @@
 //
 // Those signs are only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest
 // link, however little slower that is. Nor does traffic tell anything, since that link sets everybody's pace. So an
-// inquiry measures what this link can carry, and what those of three witnesses can. The same test serves a node that
-// has shed its load, which cannot look healthy by being idle.
+// inquiry measures what this link can carry, and what those of three other nodes can, its references. The same test
+// serves a node that has shed its load, which cannot look healthy by being idle.
 //
 // Lost packets count if they go on, only here, and while the link is far from full.
 //
@@ -45,7 +45,7 @@ class Shedding {
     std::uint64_t job_rate;                   // What the job moved through this link just before.
     std::optional<std::uint64_t> lossy_rate;  // The same, over the time for which it kept losing packets.
     std::set<NodeId> awaited;
-    std::vector<wire::Speed> witnesses;
+    std::vector<wire::Speed> references;
   };
 
   void answer_askers(Instant now);
@@ -82,14 +82,14 @@ class Shedding {
   int suspicion_ = 0;
 
   SpeedTest test_{memory_.header()};
-  std::set<NodeId> askers_;  // Those to whom this node is a witness.
+  std::set<NodeId> askers_;  // Those to whom this node is a reference.
 
   std::optional<Inquiry> inquiry_;
   Instant next_inquiry_;
   int rest_in_leases_ = 1;               // Doubles with each inquiry that changes nothing.
   std::uint32_t verdicts_in_a_row_ = 0;  // That speak for a change.
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
-  std::uint64_t usual_rate_ = 0;         // Of the last witnesses, and until when that is believed.
+  std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
 };
 
