@@ -5,7 +5,7 @@ namespace ferry {
 Status Flusher::flush(std::optional<Rank> target) {
   Lock lock = in_flight_.lock();
   if (!deferred_.is_empty()) {
-    // What is in flight comes first, or the time spent on one shard's deferred would not count for another's silence.
+    // What is in flight comes first, or time spent on one shard's deferred writes would hide another's silence.
     if (const Status status = wait_for_writes(lock, target)) return status;
     lock.unlock();
     const Status status = deferred_.issue(target);
