@@ -51,6 +51,14 @@ void LaneThread::run() {
   const auto look = [this] { return poller_.wait({}, [] {}); };
   const auto has_work = [this] { return lane_.has_work(); };
   Spinner spinner;
+  spinner.is_lane = true;
+  if (TRIAL("LPIN")) {
+    cpu_set_t set;
+    CPU_ZERO(&set);
+    CPU_SET((raw(name_.node) * 8 + name_.channel) % 32, &set);
+    sched_setaffinity(0, sizeof set, &set);
+  }
+  trial_slice(TRIAL("S"), TRIAL("POL"));
   // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.
   Duration usual_gap = spin_;
   while (!stopping_) {
@@ -62,7 +70,7 @@ void LaneThread::run() {
       continue;
     }
     const Instant due = lane_.next_poll();
-    const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
+    const Duration limit = usual_gap < (TRIAL("G") ? 1us * TRIAL("G") : spin_ / 4) ? std::min(spin_, due - now) : Duration{};
     if (!spinner.spin(limit, ample_cores_, [&] { return has_work() || look(); })) sleep_until(due, has_work);
     usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
   }

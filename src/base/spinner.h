@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/fd.h"
+#include "base/trial.h"
 
 namespace ferry {
 
@@ -25,10 +26,21 @@ inline void relax_cpu() {
 // the machine is not overloaded by others, a displaced thread polls on.
 class Spinner {
  public:
+  bool is_lane = false;
   // Returns whether `ready` came true. `cores` is the machine's if the job's threads fit on them, and otherwise 0.
   template <class Ready>
   bool spin(Duration limit, unsigned cores, Ready ready) {
     Instant now = Clock::now();
+    const int mode = is_lane ? TRIAL("LP") : TRIAL("RP");  // 1: never; 2: always; 3: unless overloaded; 4: no yield
+    if (mode == 1) return false;
+    if (mode == 3) cores = 64;
+    if (mode == 2 || mode == 4) {
+      for (const Instant end = now + limit; Clock::now() < end;) {
+        if (ready()) return true;
+        if (mode == 2) sched_yield();
+      }
+      return false;
+    }
     if (now < resume_at_) return false;
     for (const Instant end = now + limit; now < end;) {
       if (ready()) {
@@ -38,7 +50,7 @@ class Spinner {
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();
-      if (now - before < kDisplaced || (cores > 0 && runnable_threads(now) <= cores + cores / 8)) continue;
+      if (now - before < std::max<Duration>(kDisplaced, 1us * (is_lane ? TRIAL("TL") : TRIAL("TR"))) || (cores > 0 && runnable_threads(now) <= cores + cores / 8)) continue;
       resume_at_ = now + pause_;
       pause_ = std::min(2 * pause_, kLongestPause);
       break;
