@@ -11,7 +11,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
     : Worker(file, secret, name),
       log_(log),
       spin_(spin),
-      ample_cores_(file.memory().header().ample_cores),
+      patience_(file.memory().header().polling.lane_patience),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   transport_->on_view(*view);
   lane_.on_view(std::move(view));
@@ -51,14 +51,6 @@ void LaneThread::run() {
   const auto look = [this] { return poller_.wait({}, [] {}); };
   const auto has_work = [this] { return lane_.has_work(); };
   Spinner spinner;
-  spinner.is_lane = true;
-  if (TRIAL("LPIN")) {
-    cpu_set_t set;
-    CPU_ZERO(&set);
-    CPU_SET((raw(name_.node) * 8 + name_.channel) % 32, &set);
-    sched_setaffinity(0, sizeof set, &set);
-  }
-  trial_slice(TRIAL("S"), TRIAL("POL"));
   // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.
   Duration usual_gap = spin_;
   while (!stopping_) {
@@ -70,8 +62,8 @@ void LaneThread::run() {
       continue;
     }
     const Instant due = lane_.next_poll();
-    const Duration limit = usual_gap < (TRIAL("G") ? 1us * TRIAL("G") : spin_ / 4) ? std::min(spin_, due - now) : Duration{};
-    if (!spinner.spin(limit, ample_cores_, [&] { return has_work() || look(); })) sleep_until(due, has_work);
+    const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
+    if (!spinner.spin(limit, patience_, [&] { return has_work() || look(); })) sleep_until(due, has_work);
     usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
   }
 }

@@ -34,7 +34,7 @@ class LaneThread final : public Worker {
 
   EventLog& log_;
   const Duration spin_;
-  const unsigned ample_cores_;
+  const Duration patience_;
   Lane lane_;
   bool stopping_ = false;
   std::future<void> ended_;

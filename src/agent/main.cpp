@@ -9,6 +9,7 @@
 #include <new>
 
 #include "agent/agent.h"
+#include "base/time_slice.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -24,6 +25,7 @@ void leave_for_want_of_memory() {
 void prepare_process() {
   std::set_new_handler(leave_for_want_of_memory);
   std::signal(SIGPIPE, SIG_IGN);
+  ask_for_short_slices();
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;

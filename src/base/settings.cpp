@@ -29,10 +29,12 @@ const SettingDefinition kDefinitions[] = {
      "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
-    {"FERRY_DIRECT_GETS", &Settings::direct_gets, "64", "0..4096",
-     "Ranks send gets straight to other nodes' lanes if no agent then needs more connections than this. 0 relays all."},
+    {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",
+     "Ranks send gets straight to other nodes' lanes if those nodes have at most this many ranks in all. 0 relays "
+     "all."},
     {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",
-     "How long a rank or a lane polls before it sleeps, while the machine has cores to spare."},
+     "How long a rank or a lane polls before it sleeps. It yields meanwhile, and gives up if others compute on its "
+     "core."},
     {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",

@@ -7,6 +7,8 @@
 #include <fstream>
 #include <thread>
 
+#include "core/view/lane_count.h"
+
 namespace ferry {
 namespace {
 
@@ -52,13 +54,16 @@ void require(std::uint64_t needed, std::string_view what, std::uint64_t limit, s
 
 void secure_limits(const Plan& plan) {
   // The view makes the real choice, from what the agents report.
-  const std::uint64_t likely_lanes = std::clamp(std::thread::hardware_concurrency() / plan.nodes / 2, 1u, 4u);
+  const std::uint64_t likely_lanes =
+      default_lanes({.cores = std::thread::hardware_concurrency() / plan.nodes,
+                     .ranks = plan.ranks_per_node,
+                     .links_are_cores = plan.nodes > 1 && plan.nodes == plan.all_nodes()});
   const std::uint64_t lanes = plan.settings.lanes ? plan.settings.lanes : likely_lanes;
 
   // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
-  const std::uint64_t of_ranks = lanes * (plan.all_nodes() - 1) * plan.ranks_per_node;
-  const std::uint64_t in_agent =
-      2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + (of_ranks <= plan.settings.direct_gets ? of_ranks : 0);
+  const std::uint64_t remote_ranks = std::uint64_t{plan.all_nodes() - 1} * plan.ranks_per_node;
+  const std::uint64_t of_ranks = remote_ranks <= plan.settings.direct_gets ? lanes * remote_ranks : 0;
+  const std::uint64_t in_agent = 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + of_ranks;
   require(std::max<std::uint64_t>(in_agent, 3 * plan.nodes) + kSlack, "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 

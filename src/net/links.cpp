@@ -160,7 +160,6 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   connection->queue.append(bytes_of(header));
   if (!at_once) connection->queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
-  if (TRIAL("LEND") && message.as<wire::Data>() && payload.size() >= 32768) lender = &file_;
   if (at_once) return transmit(*connection, payload, lender);
   if (writable && !connection->listed) {
     connection->listed = true;

@@ -77,7 +77,7 @@ void RankConnections::send(const Message& reply, Bytes bytes) {
 }
 
 void RankConnections::transmit(Connection& connection, Bytes tail) {
-  if (!connection.queue.flush(connection.socket.get(), tail, TRIAL("LEND") && tail.size() >= 32768 ? &file_ : nullptr)) return drop(connection);
+  if (!connection.queue.flush(connection.socket.get(), tail)) return drop(connection);
   const bool full = connection.queue.size() > 0;
   if (connection.full == full) return;
   connection.full = full;

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/checksum.h"
-#include "base/trial.h"
 #include "wire/message.h"
 
 namespace ferry {
@@ -38,7 +37,7 @@ class Framer {
   // The frame is valid until the next call. Bytes that changed between their checksum and their sending would look
   // damaged, so a payload that may change is copied first.
   Frame frame(const Message& message, Bytes payload) {
-    if (message.handling().payload_may_change && !TRIAL("NS")) {
+    if (message.handling().payload_may_change) {
       snapshot_.assign(payload.begin(), payload.end());
       payload = snapshot_;
     }

@@ -10,7 +10,7 @@ target_link_libraries(missed_outcomes PRIVATE ferry_wire ${CMAKE_DL_LIBS})
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
 list(FILTER scenarios EXCLUDE REGEX "/(resets|missed_outcomes).cpp$")
 add_executable(faults_test ${scenarios})
-target_include_directories(faults_test PRIVATE ..)
+target_include_directories(faults_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            WITHOUT_DESCRIPTORS="${without_descriptors}" RESETS_LIBRARY="$<TARGET_FILE:resets>")
 target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nlohmann_json fmt::fmt)

@@ -146,11 +146,13 @@ void Conductor::publish_view() {
   NodeHeader& header = memory_.header();
   if (published_version_ == 0) {
     header.lanes = view_.rules().lanes;
-    std::uint32_t threads = 0;
-    for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
-      if (view_.node(NodeId{node}).kernel == join_.kernel)
-        threads += view_.layout().ranks_on(NodeId{node}).size() + header.lanes;
-    header.ample_cores = threads <= join_.cores ? join_.cores : 0;
+    MachineUse machine{.cores = join_.cores};
+    for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node) {
+      if (view_.node(NodeId{node}).kernel != join_.kernel) continue;
+      machine.ranks += view_.layout().ranks_on(NodeId{node}).size();
+      machine.lanes += header.lanes;
+    }
+    header.polling = polling_for(machine);
     confirm_at_ = {};
   }
   published_version_ = view_.version();

@@ -3,6 +3,8 @@
 #include <map>
 #include <utility>
 
+#include "core/view/lane_count.h"
+
 namespace ferry {
 
 View::View(std::span<const std::uint32_t> node_of)
@@ -240,11 +242,12 @@ void View::arrived() {
   if (rules_.lease_is_default && nodes_per_machine.size() > 1 && packing_ > 4) rules_.lease *= 2;
   if (2 * packing_ > nodes_.size()) packing_ = 1;
 
-  // Lanes get the cores that ranks leave, and at least a quarter. More lanes mean more connections, which cost too.
   const NodeInfo& first = *std::ranges::max_element(nodes_, {}, &NodeInfo::joins);
-  const std::uint32_t share = first.cores / std::ranges::count(nodes_, first.kernel, &NodeInfo::kernel);
-  const std::uint32_t ranks = layout_->ranks() / layout_->nodes(), spare = share - std::min(share, ranks);
-  if (rules_.lanes == 0) rules_.lanes = std::clamp(std::max(spare, share / 4), 1u, std::min(4u, ranks));
+  const std::uint32_t neighbours = std::ranges::count(nodes_, first.kernel, &NodeInfo::kernel);
+  if (rules_.lanes == 0)
+    rules_.lanes = default_lanes({.cores = first.cores / neighbours,
+                                  .ranks = layout_->ranks() / layout_->nodes(),
+                                  .links_are_cores = neighbours > 1 && neighbours == nodes_.size()});
   rules_.lanes = std::min(rules_.lanes, kMaxLanes);
 
   // An agent that has been restarted already gets its copies by repair, like any later one.

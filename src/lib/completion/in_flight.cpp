@@ -133,7 +133,7 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   thread_local Spinner spinner;
   const ShardId shard = op.shard;
   lock.unlock();
-  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().ample_cores,
+  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().polling.rank_patience,
                     [&] { return op.is_done(); })) {
     Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;

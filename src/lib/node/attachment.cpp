@@ -6,8 +6,6 @@
 
 #include "base/check.h"
 #include "base/descriptors.h"
-#include "base/trial.h"
-#include <sched.h>
 
 namespace ferry {
 namespace {
@@ -27,14 +25,6 @@ Attachment::Attachment(Ticket ticket, const Settings& settings)
     : settings_(settings), rank_(ticket.rank), socket_(std::move(ticket.socket)) {
   const Welcome welcome = await_welcome(socket_.get(), descriptors_);
   local_rank_ = welcome.local_rank;
-  if (TRIAL("N")) setpriority(PRIO_PROCESS, 0, TRIAL("N"));
-  trial_slice(TRIAL("RS"), TRIAL("RPOL"));
-  if (TRIAL("PIN")) {
-    cpu_set_t set;
-    CPU_ZERO(&set);
-    CPU_SET(raw(rank_) % 32, &set);
-    sched_setaffinity(0, sizeof set, &set);
-  }
   memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
   if (!memory_->keep(memory_->staging(local_rank_), kHugePageBytes + memory_->shape().staging_bytes))
     throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());

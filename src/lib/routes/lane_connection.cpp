@@ -158,7 +158,7 @@ void LaneConnection::sleep(Lock& lock, Duration limit) {
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
   watched_ = true;
   lock.unlock();
-  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().ample_cores,
+  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().polling.rank_patience,
                     is_ready)) {
     const timespec timeout{limit / 1s, (limit % 1s).count()};
     ppoll(&socket, 1, &timeout, nullptr);

@@ -7,10 +7,11 @@ constexpr std::size_t kSmallBytes = 16 * KiB;  // Below this, a system call cost
 constexpr std::size_t kFewGets = 4;
 constexpr std::size_t kMostRunBytes = 2 * KiB;  // So that a request fits into its socket at once.
 
-// Every rank of another node may connect to each of an agent's lanes.
+// Every rank of another node may connect to each lane. A lane with many connections finds one get on each, where
+// agents would have sent it batches.
 bool fits_budget(const Attachment& attachment) {
-  const NodeHeader& header = attachment.memory().header();
-  const std::uint64_t connections = std::uint64_t{header.shape.ranks - header.shape.local_ranks} * header.lanes;
+  const NodeShape& shape = attachment.memory().shape();
+  const std::uint32_t connections = shape.ranks - shape.local_ranks;
   return connections > 0 && connections <= attachment.settings().direct_gets;
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/layout.h"
+#include "base/polling.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
 #include "memory/pages/window.h"
@@ -116,7 +117,7 @@ struct NodeHeader {
   AgentInfo agent;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
-  std::uint32_t ample_cores;  // The machine's cores, if the job has one for each of its ranks and lanes there. Else 0.
+  Polling polling;
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
   std::atomic<bool> unprotected;         // Some RankEntry says so.

@@ -1,0 +1,25 @@
+// How many lanes each agent gets, unless the user says. journal/full-nodes.md has the measurements.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace ferry {
+
+struct LaneFacts {
+  std::uint32_t cores = 1;       // One node's share of its machine's.
+  std::uint32_t ranks = 1;       // On one node.
+  bool links_are_cores = false;  // There are several nodes, and all are on one machine.
+};
+
+// On a network, more lanes mean more connections that compete for one link. So lanes get the cores that ranks leave,
+// and at least a quarter. Within one machine a link is as fast as the cores that copy into it, and a rank that waits
+// leaves its core to a lane. So if each rank has a core, each gets a lane.
+constexpr std::uint32_t default_lanes(const LaneFacts& node) {
+  constexpr std::uint32_t kMostOnANetwork = 4, kMostInAMachine = 8;
+  if (node.links_are_cores && node.ranks <= node.cores) return std::min(node.ranks, kMostInAMachine);
+  const std::uint32_t spare = node.cores - std::min(node.cores, node.ranks);
+  return std::clamp(std::max(spare, node.cores / 4), 1u, std::min(kMostOnANetwork, node.ranks));
+}
+
+}  // namespace ferry
