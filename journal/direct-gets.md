@@ -69,6 +69,7 @@ Thousand operations a second. In brackets are the connections that one agent acc
 ## The choice
 
 **The default is 64 connections for an agent**, which makes 4×4, 8×2 and 2×16 direct on 32 cores, and 8×8 and 16×16 not.
+(It has [since become](full-nodes.md) 32 for each lane, which adds 4×8.)
 
 - Latency halves for 8 B and falls by a third for 64 KiB. The aim was 1.3 times the best peer's earlier figure. 64 KiB
   meets it (1.05), and 8 B misses it (1.43).
