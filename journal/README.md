@@ -51,6 +51,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [hot-blocks-at-scale](hot-blocks-at-scale.md) | An accumulate-only phase against a merging tree |
 | [scale-one-machine](scale-one-machine.md) | What 4,096 ranks on one machine showed |
 | [real-machines](real-machines.md) | Lanes, congestion control and the limit on slow links |
+| [full-links](full-links.md) | A window on gets, against more connections and quicker resends |
 
 | Checking | |
 |---|---|
