@@ -38,7 +38,8 @@ bool Pools::allocate() {
            {"two-pieces", serial, Update::add_double, 0, kLargeWords, any(2), 7, 0},
            {"serial", serial, Update::add_double, kLargeWords, kSmallWords, any(3)}};
   for (int i = 0; i < count; ++i)
-    sums_.push_back({"cold", exact, Update::add_exact, 2 * kBlockWords, 8 * kSmallWords, live[i], count, i});
+    sums_.insert(sums_.begin(),
+                 {"cold", exact, Update::add_exact, 2 * kBlockWords, 8 * kSmallWords, live[i], count, i});
   for (Sum& sum : sums_) sum.before.resize(sum.words);
   return true;
 }
@@ -51,10 +52,10 @@ void Pools::release() {
   sums_.clear();
 }
 
-void Pools::add(const Sum& sum, std::int64_t task) const {
+void Pools::add(const Sum& sum, std::int64_t task, Word term) const {
   std::vector<Word> words(sum.words, encode(sum.update, 0));
   for (std::size_t i = task % kColumns; i < words.size(); i += kColumns)
-    words[i] = encode(sum.update, Word{1} << 4 * (task / kColumns));
+    words[i] = encode(sum.update, term << 4 * (task / kColumns));
   const ferry_type type = sum.update == Update::add_int64 ? FERRY_INT64 : FERRY_DOUBLE;
   const std::size_t bytes = words.size() * sizeof(Word), half = bytes / 2;
   const ferry_shape rows{2, {half, 2}, {0, half}, {0, half}};
@@ -72,7 +73,9 @@ void Pools::add(const Sum& sum, std::int64_t task) const {
 void Pools::run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const {
   for (const Sum& sum : std::span(sums_).first(steps)) {
     if (task % sum.every != sum.from) continue;
-    add(sum, task);
+    // Terms that follow each other at once are likely to merge. No set of these adds up to nothing.
+    for (const Word term : sum.name == "cold" ? std::vector<Word>{4, -2, -1} : std::vector<Word>{1})
+      add(sum, task, term);
     worker.nap(pace_us / 8);
   }
 }
@@ -151,9 +154,9 @@ void Pools::run_one(std::size_t pace_us) {
     release();
     return;
   }
-  const Word zero = 0;
+  const double zero = 0;
   recorded("accumulate", {{"expect", "STATE"}}, [&] {  // This thread has no task yet.
-    return ferry_accumulate(sums_.front().address(), &zero, sizeof zero, FERRY_INT64, nullptr, nullptr);
+    return ferry_accumulate(sums_.front().address(), &zero, sizeof zero, FERRY_DOUBLE, nullptr, nullptr);
   });
   {
     std::jthread second;

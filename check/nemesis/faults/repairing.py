@@ -10,11 +10,11 @@ from .passing import any_node, paused, reset_connections
 
 def _await_repair(n: Nemesis, seconds: float) -> dict | None:
     """Until some shard's repair has come as far as chance wants it. The record keeps how far that was."""
-    stage, deadline = n.random.choice([0, 0, n.random.uniform(0, 0.8)]), time.monotonic() + seconds
+    stage, deadline = max(0, n.random.uniform(-0.2, 0.7)), time.monotonic() + seconds
     shard, seen = None, False
     while shard is None and time.monotonic() < deadline:
         repairs = [shard for shard in n.note_shards() or () if shard["state"] == "repairing"]
-        shard = next((s for s in repairs if s.get("sent_bytes", 0) >= stage * s.get("total_bytes", 0)), None)
+        shard = next((s for s in repairs if s.get("sent_bytes", 0) >= stage * s.get("total_bytes", 1)), None)
         if seen and not repairs:
             break
         seen = bool(repairs)
