@@ -53,7 +53,7 @@ PLANTS = {
     "merge_overwrites_newer_bytes": ["crash_other_holder"],
     "serve_past_a_failure": ["trouble_after_pause"],
     "stale_bytes_kept": ["trouble_in_return"],
-    "move_without_draining": ["drain_and_undo"],
+    "move_without_draining": ["trouble_in_drain"],
     "reuse_lent_buffer": ["pause_under_open_access"],
 }
 

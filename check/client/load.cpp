@@ -95,24 +95,25 @@ void read_sealed(Worker& worker, const Memory& memory) {
   worker.read({&tile, target, pick(worker, tile.writers(target))});
 }
 
-// Writes all of this rank's cells of the bulk once, and then one at a time. It reads each first, since a put would
-// cover up what a repair had done to it.
-class BulkWriter {
+// This rank's cells of the bulk. Each is read several times as often as it is written, since a put covers up what a
+// repair has done to it. The writer does not read, and so goes on while a target's mirror is silent.
+class Bulk {
  public:
-  BulkWriter(const Memory& memory, std::uint64_t seed) : worker_(seed) {
+  Bulk(const Memory& memory, std::uint64_t seed) : writer_(seed) {
     for (const Block& block : memory.blocks)
       for (int target = 0; block.is_bulk() && target < ferry_size(); ++target)
         if (std::ranges::count(block.writers(target), ferry_rank())) cells_.push_back({&block, target, ferry_rank()});
-    for (const Range& cell : cells_) worker_.write(*cell.block, cell.target);
+    for (const Range& cell : cells_) writer_.write(*cell.block, cell.target);
   }
 
-  void step() {
-    const Range cell = pick(worker_, cells_);
-    if (done(worker_.read(cell)) && worker_.one_in(2)) worker_.write(*cell.block, cell.target);
+  void write_one() {
+    const Range cell = pick(writer_, cells_);
+    writer_.write(*cell.block, cell.target);
   }
+  void read_one(Worker& reader) const { reader.read(pick(reader, cells_)); }
 
  private:
-  Worker worker_;
+  Worker writer_;
   std::vector<Range> cells_;
 };
 
@@ -204,8 +205,9 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   repeat(5, CounterWatch());
   repeat(3, [&memory](Worker& w) { read_sealed(w, memory); });
   if (options.bulk_mib > 0) {
-    const auto bulk = std::make_shared<BulkWriter>(memory, mix(options.seed + ferry_rank()));
-    repeat(3, [bulk](Worker&) { bulk->step(); });
+    const auto bulk = std::make_shared<Bulk>(memory, mix(options.seed + ferry_rank()));
+    repeat(9, [bulk](Worker&) { bulk->write_one(); });
+    repeat(2, [bulk](Worker& w) { bulk->read_one(w); });
   }
   repeat(10, [&memory, hold = request("hold")](Worker& w) { stop_inside_write_if_asked(w, memory, hold); });
   repeat(8, [&memory, turn = ferry_rank()](Worker& w) mutable { read_held(w, memory, ++turn % ferry_size()); });
