@@ -5,7 +5,7 @@
 function(add_armci suffix mpi_target mpi_module)
   set(target ferry-armci${suffix})
   add_library(${target}-objects OBJECT
-    atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp misaligned.cpp spares.cpp
+    atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp misaligned.cpp slabs.cpp
     transfers.cpp waiting.cpp watch.cpp)
   target_link_libraries(${target}-objects PRIVATE ferry_base)
 

@@ -40,7 +40,8 @@ std::int64_t swap_mutex(armcix_mutex_hdl_t set, int mutex, int rank, std::int64_
 using namespace ferry::armci;
 
 int ARMCI_Rmw(int operation, void* local, void* remote, int add, int rank) {
-  const ferry_address at = locate(remote, rank);
+  const bool is_long = operation == ARMCI_FETCH_AND_ADD_LONG || operation == ARMCI_SWAP_LONG;
+  const ferry_address at = locate(remote, is_long ? sizeof(long) : sizeof(int), rank);
   int* as_int = static_cast<int*>(local);
   long* as_long = static_cast<long*>(local);
   switch (operation) {

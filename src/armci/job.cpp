@@ -12,6 +12,7 @@
 #include "armci/meeting.h"
 #include "armci/memory.h"
 #include "armci/misaligned.h"
+#include "armci/slabs.h"
 #include "armci/waiting.h"
 #include "armci/watch.h"
 #include "ferry_mpi.h"
@@ -83,6 +84,7 @@ int start(MPI_Comm comm) {
   job.domain = split_world(job.world.rank / job.domain_size);
   job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
   open_meeting_place();
+  open_slabs();
   create_accumulate_mutexes();
   return 0;
 }

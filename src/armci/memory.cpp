@@ -6,79 +6,131 @@
 #include <cstring>
 #include <mutex>
 #include <unordered_set>
+#include <utility>
 #include <vector>
 
 #include "armci/completion.h"
 #include "armci/meeting.h"
-#include "armci/spares.h"
+#include "armci/slabs.h"
 #include "armci/waiting.h"
 
 namespace ferry::armci {
 namespace {
 
-// A far pointer is kFar, an index into `segments`, and an offset.
+// A far pointer is kFar, an index into `arrays`, and an offset.
 constexpr std::uintptr_t kFar = 1ull << 62;
 constexpr int kOffsetBits = 44;
 
-// One rank's part of a segment, mapped in this process.
+// What one ARMCI_Malloc gave: a block of a slab, or else a segment of its own, whose bounds ferry checks.
+struct Array {
+  Block block;                       // A segment id of 0 marks a free place.
+  std::vector<std::uint32_t> sizes;  // By world rank. Empty unless it is in a slab.
+
+  bool is_in_slab() const { return !sizes.empty(); }
+};
+
+// One rank's part of an array, mapped in this process.
 struct NearPart {
   std::uintptr_t base;
   std::size_t bytes;
-  ferry_segment segment;
-  int rank;
+  ferry_address start;
+  std::size_t index;  // Into `arrays`.
 };
 
 // Only collectives change these, and no other thread's call may overlap one that does.
-std::vector<ferry_segment> segments;  // An id of 0 is a free place.
-std::vector<NearPart> near_parts;     // Sorted by base. None is empty.
+std::vector<Array> arrays;
+std::vector<NearPart> near_parts;  // Sorted by base. None is empty.
 
-std::size_t index_of(std::uint64_t id) {
-  return std::ranges::find(segments, id, &ferry_segment::id) - segments.begin();
+std::size_t index_of(std::uint64_t segment, std::size_t offset) {
+  const auto found = std::ranges::find_if(
+      arrays, [&](const Array& array) { return array.block.segment.id == segment && array.block.offset == offset; });
+  return found - arrays.begin();
+}
+
+[[noreturn, gnu::cold, gnu::noinline]] void refuse_pointer(const void* pointer, std::size_t bytes, int rank) {
+  char message[128];
+  std::snprintf(message, sizeof message, "%p + %zu is not in memory that ARMCI_Malloc gave for rank %d", pointer, bytes,
+                rank);
+  fail(message);
+}
+
+const NearPart& near_part_at(const void* pointer, std::size_t bytes, int rank) {
+  if (near_parts.empty()) refuse_pointer(pointer, bytes, rank);
+  const auto address = reinterpret_cast<std::uintptr_t>(pointer);
+  // Without branches, since successive calls name different parts and would defeat the predictor.
+  const NearPart* part = near_parts.data();
+  for (std::size_t count = near_parts.size(); count > 1; count -= count / 2)
+    part += part[count / 2].base <= address ? count / 2 : 0;
+  const std::size_t offset = address - part->base;
+  if (part->start.rank != rank || offset >= part->bytes || bytes > part->bytes - offset)
+    refuse_pointer(pointer, bytes, rank);
+  return *part;
 }
 
 void* name_part(std::size_t index, int rank) {
-  std::size_t bytes;
-  patiently([&] { return ferry_segment_size(segments[index], rank, &bytes); });
+  const Array& array = arrays[index];
+  std::size_t bytes = array.is_in_slab() ? array.sizes[rank] : 0;
+  if (!array.is_in_slab()) patiently([&] { return ferry_segment_size(array.block.segment, rank, &bytes); });
   if (bytes == 0) return nullptr;
   if (ferry_node_of(rank) != ferry_node_of(job.world.rank)) return reinterpret_cast<void*>(kFar | index << kOffsetBits);
+  const ferry_address start{array.block.segment, rank, array.block.offset};
   void* pointer;
-  patiently([&] { return ferry_pointer({segments[index], rank, 0}, &pointer); });
-  const NearPart part{reinterpret_cast<std::uintptr_t>(pointer), bytes, segments[index], rank};
+  patiently([&] { return ferry_pointer(start, &pointer); });
+  const NearPart part{reinterpret_cast<std::uintptr_t>(pointer), bytes, start, index};
   near_parts.insert(std::ranges::upper_bound(near_parts, part.base, {}, &NearPart::base), part);
   return pointer;
 }
 
-void free_segment(ferry_segment segment, const ARMCI_Group& group) {
-  group.size == job.world.size ? keep_spare(segment) : patiently([&] { return ferry_free(segment); });
-  segments[index_of(segment.id)] = {};
-  std::erase_if(near_parts, [&](const NearPart& part) { return part.segment.id == segment.id; });
+// The ranks have met, so nobody uses the array any more.
+void free_array(std::size_t index) {
+  const Array array = std::exchange(arrays[index], {});
+  for (const NearPart& part : near_parts)
+    if (array.is_in_slab() && part.index == index && part.start.rank == job.world.rank)
+      std::memset(reinterpret_cast<void*>(part.base), 0, part.bytes);
+  std::erase_if(near_parts, [&](const NearPart& part) { return part.index == index; });
+  if (!array.is_in_slab()) return patiently([&] { return ferry_free(array.block.segment); });
+  give_back_block(array.block);
+}
+
+Array make_array(std::size_t bytes, const ARMCI_Group& group) {
+  if (group.size == job.world.size) {
+    std::vector<std::uint32_t> sizes(job.world.size);
+    sizes[job.world.rank] = std::min<std::size_t>(bytes, UINT32_MAX);  // Far too large for a slab.
+    fence_all();
+    combine(job.world, sizes.data(), sizes.size(), MPI_UINT32_T, MPI_BOR);
+    if (const auto block = take_block(std::max(1u, std::ranges::max(sizes)))) return {*block, std::move(sizes)};
+  }
+  return {{allocate_segment(bytes, group)}};
 }
 
 int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
   if (bytes < 0 || bytes >> kOffsetBits) fail("ARMCI_Malloc of " + std::to_string(bytes) + " bytes");
-  const ferry_segment segment = allocate_segment(bytes, group);
-  const std::size_t index = index_of(0);
-  segments.resize(std::max(segments.size(), index + 1));
-  segments[index] = segment;
+  const std::size_t index = index_of(0, 0);
+  arrays.resize(std::max(arrays.size(), index + 1));
+  arrays[index] = make_array(bytes, group);
   for (int i = 0; i < group.size; ++i) bases[i] = name_part(index, group.members[i]);
-  if (std::count(bases, bases + group.size, nullptr) == group.size) free_segment(segment, group);  // It has no name.
+  if (std::count(bases, bases + group.size, nullptr) == group.size) free_array(index);  // It has no name.
   return 0;
 }
 
 int release(void* own_base, const ARMCI_Group& group) {
-  // A rank whose part is empty learns from the others which allocation is meant.
-  ferry_segment segment = own_base ? locate(own_base, job.world.rank).segment : ferry_segment{};
+  // A rank whose part is empty learns from the others which array is meant.
+  const NearPart own = own_base ? near_part_at(own_base, 0, job.world.rank) : NearPart{};
+  std::uint64_t name[] = {own.start.segment.id, own.start.offset};
   fence_all();
-  combine(group, &segment.id, 1, MPI_UINT64_T, MPI_BOR);
-  if (segment.id && index_of(segment.id) == segments.size()) fail("the ranks are freeing different allocations");
-  if (segment.id) free_segment(segment, group);
+  combine(group, name, std::size(name), MPI_UINT64_T, MPI_BOR);
+  if (name[0] == 0) return 0;
+  const std::size_t index = index_of(name[0], name[1]);
+  if (index == arrays.size() || (own_base && index != own.index)) fail("the ranks are freeing different allocations");
+  free_array(index);
   return 0;
 }
 
-[[noreturn, gnu::cold, gnu::noinline]] void refuse_pointer(const void* pointer, int rank) {
-  char message[128];
-  std::snprintf(message, sizeof message, "%p is not in memory that ARMCI_Malloc gave for rank %d", pointer, rank);
-  fail(message);
+// Unmirrored, because no mirror would hear of stores through pointers.
+ferry_alloc_options segment_options() {
+  return {.size = sizeof(ferry_alloc_options),
+          .unmirrored = 1,
+          .sums = job.settings.sums == "relaxed" ? FERRY_SUMS_RELAXED : FERRY_SUMS_SERIAL};
 }
 
 // Local buffers come from ferry where that can save a copy. Large ones do not, because ferry backs a buffer with memory
@@ -89,46 +141,52 @@ std::unordered_set<void*> agent_buffers;
 
 }  // namespace
 
-ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group) {
-  // Unmirrored, because no mirror would hear of stores through pointers.
-  const ferry_alloc_options options{.size = sizeof options,
-                                    .unmirrored = 1,
-                                    .sums = job.settings.sums == "relaxed" ? FERRY_SUMS_RELAXED : FERRY_SUMS_SERIAL};
-  // MPI makes no progress inside ferry, so nobody may enter while a member still needs it to: both ways meet first.
-  fence_all();
+std::optional<ferry_segment> try_world_segment(std::size_t bytes) {
+  const ferry_alloc_options options = segment_options();
   ferry_segment segment;
-  if (group.size != job.world.size) {
-    meet(group);
-    patiently([&] { return ferry_alloc_group(group.members, group.size, bytes, &options, &segment); });
-    return segment;
-  }
-  if (const auto spare = take_spare(bytes)) return *spare;
+  ferry_status status;
   patiently([&] {
-    const ferry_status status = ferry_alloc(bytes, &options, &segment);
-    return status == FERRY_ERR_NO_MEMORY && free_spares() ? ferry_alloc(bytes, &options, &segment) : status;
+    status = ferry_alloc(bytes, &options, &segment);
+    return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
   });
+  if (status != FERRY_OK) return std::nullopt;
   return segment;
 }
 
-ferry_address locate(const void* pointer, int rank) {
-  const auto address = reinterpret_cast<std::uintptr_t>(pointer);
-  if (address >= kFar) {
-    const std::size_t index = (address - kFar) >> kOffsetBits;
-    if (index < segments.size() && segments[index].id) return {segments[index], rank, address % (1ull << kOffsetBits)};
-  } else if (!near_parts.empty()) {
-    // Without branches, since successive calls name different parts and would defeat the predictor.
-    const NearPart* found = near_parts.data();
-    for (std::size_t count = near_parts.size(); count > 1; count -= count / 2)
-      found += found[count / 2].base <= address ? count / 2 : 0;
-    const NearPart& part = *found;
-    if (part.rank == rank && address - part.base < part.bytes) return {part.segment, rank, address - part.base};
+ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group) {
+  // MPI makes no progress inside ferry, so nobody may enter while a member still needs it to.
+  barrier(group);
+  if (group.size == job.world.size) {
+    std::optional<ferry_segment> segment = try_world_segment(bytes);
+    if (!segment && free_empty_slabs()) segment = try_world_segment(bytes);
+    if (!segment) fail(ferry_last_error());
+    return *segment;
   }
-  refuse_pointer(pointer, rank);
+  const ferry_alloc_options options = segment_options();
+  ferry_segment segment;
+  patiently([&] { return ferry_alloc_group(group.members, group.size, bytes, &options, &segment); });
+  return segment;
+}
+
+ferry_address locate(const void* pointer, std::size_t bytes, int rank) {
+  const auto address = reinterpret_cast<std::uintptr_t>(pointer);
+  if (address < kFar) {
+    const NearPart& part = near_part_at(pointer, bytes, rank);
+    return {part.start.segment, rank, part.start.offset + (address - part.base)};
+  }
+  const std::size_t index = (address - kFar) >> kOffsetBits, offset = address % (1ull << kOffsetBits);
+  if (index >= arrays.size() || arrays[index].block.segment.id == 0) refuse_pointer(pointer, bytes, rank);
+  const Array& array = arrays[index];
+  if (array.is_in_slab()) {
+    const std::size_t size = std::size_t(rank) < array.sizes.size() ? array.sizes[rank] : 0;
+    if (offset > size || bytes > size - offset) refuse_pointer(pointer, bytes, rank);
+  }
+  return {array.block.segment, rank, array.block.offset + offset};
 }
 
 void forget_memory() {
-  forget_spares();
-  segments.clear();
+  close_slabs();
+  arrays.clear();
   near_parts.clear();
 }
 

@@ -53,7 +53,7 @@ int issue(const Operation& operation, int rank, Completion completion, auto put,
 [[gnu::always_inline]] inline int contiguous(const Operation& operation, void* local, const void* remote, int bytes,
                                              int rank, Completion when) {
   if (bytes == 0) return 0;
-  const ferry_address at = locate(remote, rank);
+  const ferry_address at = locate(remote, bytes, rank);
   if (operation.is_misaligned_at(at.offset)) {
     accumulate_misaligned(at, local, bytes, operation.type, operation.scale);
     return 0;
@@ -82,6 +82,7 @@ int strided(const Operation& operation, void* local, const int* local_stride, co
   shape.dimensions = 1;
   shape.count[0] = count[0];
   std::size_t strides = 0;  // Or-ed together.
+  std::size_t span = count[0];
   for (int level = 0; level < levels; ++level) {
     if (count[level + 1] == 0) return 0;
     if (count[level + 1] == 1) continue;
@@ -89,9 +90,10 @@ int strided(const Operation& operation, void* local, const int* local_stride, co
     shape.local_stride[shape.dimensions] = local_stride[level];
     shape.remote_stride[shape.dimensions++] = remote_stride[level];
     strides |= remote_stride[level];
+    span += std::size_t(count[level + 1] - 1) * remote_stride[level];
   }
   if (shape.dimensions == 1 || count[0] == 0) return contiguous(operation, local, remote, count[0], rank, when);
-  const ferry_address at = locate(remote, rank);
+  const ferry_address at = locate(remote, span, rank);
   if (operation.is_misaligned_at(at.offset | strides)) {
     row_by_row(operation, static_cast<char*>(local), static_cast<const char*>(remote), shape, shape.dimensions - 1,
                rank);
@@ -123,7 +125,7 @@ int vector(const Operation& operation, const armci_giov_t* vectors, int count, i
     void **local = pieces.src_ptr_array, **remote = pieces.dst_ptr_array;
     if (operation.kind == Operation::kGet) std::swap(local, remote);
     for (int i = 0; i < pieces.ptr_array_len && pieces.bytes != 0; ++i) {
-      const ferry_address piece = locate(remote[i], rank);
+      const ferry_address piece = locate(remote[i], pieces.bytes, rank);
       if (operation.is_misaligned_at(piece.offset)) {
         accumulate_misaligned(piece, local[i], pieces.bytes, operation.type, operation.scale);
         continue;

@@ -185,7 +185,7 @@ TEST(Armci, ReductionsOfAnyLengthFollowEachOther) {
     }
 }
 
-// More sizes than are kept as spares. Rank 1 alone varies its own, so the others must not reuse what fits only them.
+// Rank 1 alone varies its own, so the others must not reuse what fits only them.
 TEST(Armci, MemoryThatIsUsedAgainIsZeroedAndFitsEveryRank) {
   for (int round = 0; round < 150; ++round) {
     const auto count = [&](int rank) { return rank == 1 ? 1 + (round % 2 ? round : round % 3) : 8; };

@@ -4,8 +4,8 @@
 #include <map>
 #include <mutex>
 
+#include "base/range_set.h"
 #include "lib/node/attachment.h"
-#include "memory/pages/range_set.h"
 
 namespace ferry {
 

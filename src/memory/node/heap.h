@@ -6,8 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "base/range_set.h"
 #include "memory/node/node_memory.h"
-#include "memory/pages/range_set.h"
 
 namespace ferry {
 

@@ -1,0 +1,93 @@
+// Arrays that share slabs behave as if each had memory of its own. On 4 ranks in nodes of 2.
+#include <armci.h>
+#include <gtest/gtest.h>
+#include <message.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <optional>
+#include <random>
+#include <vector>
+
+namespace {
+
+constexpr int kRanks = 4;
+constexpr std::size_t kMiB = 1 << 20;
+int me;
+
+class Job : public testing::Environment {
+  void SetUp() override {
+    ARMCI_Init();
+    me = armci_msg_me();
+  }
+  void TearDown() override { ARMCI_Finalize(); }
+};
+const auto* job = testing::AddGlobalTestEnvironment(new Job);
+
+struct Array {
+  explicit Array(std::size_t bytes) : bytes(bytes) { ARMCI_Malloc(bases, bytes); }
+  ~Array() { ARMCI_Free(bases[me]); }
+  char* own() const { return static_cast<char*>(bases[me]); }
+  bool holds_only(char value) const { return std::size_t(std::count(own(), own() + bytes, value)) == bytes; }
+
+  std::size_t bytes;
+  void* bases[kRanks];
+};
+
+long minor_faults() {
+  rusage usage;
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_minflt;
+}
+
+TEST(Slabs, LiveArraysNeverOverlapAndNewOnesAreZero) {
+  std::mt19937 random(1);
+  std::optional<Array> live[8];
+  for (int round = 0; round < 200; ++round) {
+    const int slot = random() % std::size(live), far = (me + 2) % kRanks;
+    std::size_t sizes[kRanks];
+    const std::size_t most = std::size_t{8} << random() % 19;
+    for (std::size_t& size : sizes) size = random() % 5 == 0 ? 0 : random() % most;
+    if (live[slot]) {
+      EXPECT_TRUE(live[slot]->holds_only(slot + 1));
+    }
+    const Array& array = live[slot].emplace(sizes[me]);
+    EXPECT_TRUE(array.holds_only(0));
+    ARMCI_Barrier();
+    std::vector<char> values(sizes[far], slot + 1);
+    ARMCI_Put(values.data(), array.bases[far], values.size(), far);
+    ARMCI_Barrier();
+  }
+}
+
+TEST(Slabs, ArraysOfNewSizesNeedNoNewPages) {
+  const auto touch = [](std::size_t bytes) {
+    const Array array(bytes);
+    std::fill_n(array.own(), bytes, 1);
+  };
+  touch(2 * kMiB);
+  const long before = minor_faults();
+  for (int i = 1; i <= 20; ++i) touch(kMiB + i * 8192);
+  EXPECT_LT(minor_faults() - before, 256) << "that is one array's worth";
+}
+
+// A node may hold 256 MiB. The first array leaves an empty slab of 8 MiB on each rank, beside which the second does not
+// fit.
+TEST(LittleMemory, EmptySlabsGiveWayToALargeArray) {
+  { const Array small(4 * kMiB); }
+  const Array large(124 * kMiB);
+  EXPECT_TRUE(large.holds_only(0));
+}
+
+// The rows reach 8 bytes beyond the array, where its slab has memory.
+void overrun(int target) {
+  const Array array(4096);
+  char rows[16];
+  int count[] = {8, 2}, dense = 8, wide = 4096;
+  ARMCI_GetS(array.bases[target], &wide, rows, &dense, count, 1, target);
+}
+
+TEST(Overrun, OnThisNode) { overrun(me ^ 1); }
+TEST(Overrun, OnAnotherNode) { overrun(me ^ 2); }
+
+}  // namespace
