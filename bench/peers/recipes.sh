@@ -58,7 +58,7 @@ configure_ga_tests() {
 nwchem_make() {
   NWCHEM_TOP=$work/nwchem NWCHEM_TARGET=LINUX64 FC=gfortran USE_MPI=y USE_MPIF=y USE_MPIF4=y USE_NOFSCHECK=y \
     USE_64TO32=y BLAS_SIZE=4 BLASOPT="-lblas -llapack" LAPACK_LIB=-llapack USE_SCALAPACK=y SCALAPACK_SIZE=4 \
-    SCALAPACK=-lscalapack-openmpi EXTERNAL_GA_PATH=$system_libraries/ga/openmpi \
+    SCALAPACK=-lscalapack-openmpi EXTERNAL_GA_PATH=${ga_path:-$system_libraries/ga/openmpi} \
     NWCHEM_MODULES="nwdft driver solvation mp2_grad ccsd tce" make -C "$work/nwchem/src" "$@"
 }
 
@@ -69,6 +69,21 @@ build_nwchem() {
   nwchem_make 64_to_32
   nwchem_make -j"$jobs"
   cp "$work/nwchem/bin/LINUX64/nwchem" "$work/nwchem-armci-mpi"
+}
+
+# All of Global Arrays on its progress ranks, and otherwise as Debian configures it. Installed in $work/ga-mpi-pr.
+build_ga_on_mpi_pr() {
+  configure_ga build-ga-mpi-pr --with-tcgmsg --with-scalapack=-lscalapack-openmpi --with-blas4=-lblas \
+    --with-lapack=-llapack --with-mpi --with-mpi-pr --disable-shared --prefix="$work/ga-mpi-pr" MPI_FLAVOR=openmpi \
+    CFLAGS="-O3 -march=native" LDFLAGS=-pthread
+  make -j"$jobs" install
+}
+
+# Leaves $work/nwchem-mpi-pr.
+relink_nwchem_with_mpi_pr() {
+  ga_path=$work/ga-mpi-pr nwchem_make link
+  mv "$work/nwchem/bin/LINUX64/nwchem" "$work/nwchem-mpi-pr"
+  nm "$work/nwchem-mpi-pr" | grep -w comex_init
 }
 
 # build_native mpi-pr|classic: one of Global Arrays' own runtimes, installed in $work/NAME.
