@@ -27,6 +27,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
 | [clusters-as-they-are](clusters-as-they-are.md) | Slurm with no set-up, Global Arrays 5.9, and older systems |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
+| [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
 | [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |
 | [counters](counters.md) | Reading a job from outside, and what that costs |
