@@ -24,7 +24,8 @@ inline void post_view(const NodeMemory& memory, const View& view) {
   for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) {
     const NodeInfo& info = view.node(NodeId{node});
     memory.entry(NodeId{node}).state.store(raw(info.state), std::memory_order_relaxed);
-    memory.entry(NodeId{node}).vacancies.store(info.vacancies, std::memory_order_relaxed);
+    if (info.vacancies != 0) memory.entry(NodeId{node}).roles = view.roles_of(NodeId{node});
+    memory.entry(NodeId{node}).vacancies = info.vacancies;  // After the roles, which observers read only if it is set.
   }
   for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)
     memory.entry(Rank{rank})

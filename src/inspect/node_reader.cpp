@@ -204,7 +204,8 @@ ViewReport read_view(const NodeMemory& memory) {
   for (std::uint32_t node = 0; node < view.nodes; ++node) {
     const NodeState state{memory.entry(NodeId{node}).state.load()};
     if (state != NodeState::live) (state == NodeState::absent ? view.absent_nodes : view.failed_nodes).insert(node);
-    if (const std::uint32_t reasons = memory.entry(NodeId{node}).vacancies) view.vacating[node] = {reasons};
+    if (const std::uint32_t reasons = memory.entry(NodeId{node}).vacancies)
+      view.vacating[node] = {reasons, memory.entry(NodeId{node}).roles};
   }
   if (header.lanes == 0) return view;  // Nothing has been placed yet.
   for (std::uint32_t rank = 0; rank < view.ranks; ++rank) {
@@ -215,8 +216,6 @@ ViewReport read_view(const NodeMemory& memory) {
                             PlacementState{entry.state.load()}};
     if (shard.state != PlacementState::serving || shard.primary != shard.home || shard.mirror == kNobody)
       view.shards[rank] = shard;
-    for (const std::uint32_t holder : {shard.primary, shard.mirror})
-      if (const auto found = view.vacating.find(holder); found != view.vacating.end()) ++found->second.roles;
   }
   return view;
 }

@@ -129,7 +129,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReport, home, primary, mirror, state)
 
 struct VacatingReport {
   std::uint32_t reasons = 0;  // As NodeInfo::vacancies.
-  std::uint32_t roles = 0;    // The shards that it still serves or mirrors.
+  std::uint32_t roles = 0;    // The shards that it still serves or mirrors, or of which a repair needs its copy.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VacatingReport, reasons, roles)
 
@@ -138,8 +138,8 @@ struct ViewReport {
   std::uint64_t version = 0, failovers = 0;
   std::uint32_t nodes = 0, ranks = 0;
   Ranks absent_nodes, failed_nodes, failed_ranks;
-  Ranks ranks_of_lost_nodes;                    // Their unmirrored memory is gone.
-  std::map<std::uint32_t, ShardReport> shards;  // By rank: those that are not serving at home with a mirror.
+  Ranks ranks_of_lost_nodes;                         // Their unmirrored memory is gone.
+  std::map<std::uint32_t, ShardReport> shards;       // By rank: those that are not serving at home with a mirror.
   std::map<std::uint32_t, VacatingReport> vacating;  // By node.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks, absent_nodes, failed_nodes,

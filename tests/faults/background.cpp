@@ -75,6 +75,26 @@ TEST(Drain, EmptiesANodeUnderLoadSoThatItAndAnotherMayCrash) {
   });
 }
 
+// It neither serves nor mirrors the shard of rank 2 while it is paused. But whoever switched it off would lose that.
+TEST(Drain, IsNotOverWhileTheNodeHasACopyThatIsStillNeeded) {
+  Job job({5, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_MIRROR_WIDTH=1"}});
+  const ferry_segment segment = allocate_and_fill(job);
+  job.pause_node(3);
+  job.crash_node(2);
+  EXPECT_EQ(run_ferry(job, "drain", "3 --force --no-wait").first, 0);
+  job.on(0, [=] {
+    put({segment, 3, 0}, 7);
+    flush(3);
+  });
+  await("the other repairs", [&] { return job.counter(0, &ferry_counters::shards_at_risk) == 1; });
+  EXPECT_THAT(run_ferry(job, "status", "").second, testing::HasSubstr("has yet to give up"));
+
+  job.resume(3);
+  EXPECT_EQ(run_ferry(job, "drain", "3 --force").first, 0);
+  job.crash_node(3);
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern({segment, 2, 0}, kPart, 1)); });
+}
+
 TEST(Drain, CanBeUndone) {
   Job job({3, 2, {"FERRY_LEASE=1s", "FERRY_EXPEL=10min"}});
   const ferry_segment segment = allocate_and_fill(job);

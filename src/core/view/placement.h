@@ -48,6 +48,8 @@ struct Placement {
   bool serves() const { return state == PlacementState::serving || state == PlacementState::filling; }
   bool is_being_repaired() const { return state == PlacementState::repairing || state == PlacementState::filling; }
   bool led_by(NodeId node) const { return primary == node && (serves() || state == PlacementState::repairing); }
+  // Whether the shard could be the worse for the loss of that node's copy.
+  bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node || partial == node; }
   // Names the copying to `partial` or `invited`, or is 0. Its messages and events carry this in place of an epoch.
   std::uint32_t transfer() const { return partial != kNoNode || invited != kNoNode ? kTransferBit | transfers : 0; }
   bool operator==(const Placement&) const = default;

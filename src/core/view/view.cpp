@@ -267,6 +267,10 @@ Placement View::placement(ShardId shard) const {
   return node(home).original ? Placement{1, PlacementState::serving, home} : Placement{2, PlacementState::lost};
 }
 
+std::uint32_t View::roles_of(NodeId id) const {
+  return std::ranges::count_if(placements_, [id](const Placement& shard) { return shard.needs(id); });
+}
+
 bool View::holds_only_copy(NodeId id) const {
   return std::ranges::any_of(placements_,
                              [id](const Placement& shard) { return shard.led_by(id) && shard.successor() == kNoNode; });

@@ -81,6 +81,7 @@ enum class OperatorOrder : std::uint8_t { none, drain, undo_drain };
 struct NodeEntry {
   std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
   std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
+  std::atomic<std::uint32_t> roles;    // For observers, while it is vacating: as View::roles_of.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
   std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.
@@ -148,7 +149,7 @@ class NodeMemory {
  public:
   // Differs between builds that cannot read each other's memory.
   static constexpr std::uint64_t kLayout =
-      scramble(kProtocolVersion +
+      scramble(kProtocolVersion + scramble(sizeof(NodeEntry)) +
                scramble(sizeof(NodeHeader) + scramble(sizeof(LocalRank) + sizeof(ThreadStats) * sizeof(RankEntry))));
 
   static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
