@@ -140,7 +140,9 @@ TEST_F(InJob, OnlySealedMemoryIsCached) {
     for (int turn = 0; turn < ranks_per_node(); ++turn) {
       if (turn == me % ranks_per_node()) {
         const auto [hits, misses] = reread();
-        const bool read_own_mirror = !unmirrored && misses == 0;
+        // The part of a node's first rank is mirrored further on, unless there is only one other node.
+        const bool may_be_mirrored_here = !unmirrored && (turn > 0 || ranks == 2 * ranks_per_node());
+        const bool read_own_mirror = may_be_mirrored_here && misses == 0;
         EXPECT_TRUE(hits > 0 || read_own_mirror);
       }
       EXPECT_OK(ferry_barrier());

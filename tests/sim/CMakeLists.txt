@@ -7,10 +7,11 @@ target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
 add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp repair_faults.cpp)
 target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)
+# One seed in four aims at repairs, which leaves 300 or 5,000 for all other faults.
 if(FERRY_SANITIZE)
-  set(seeds 1..300)
+  set(seeds 1..400)
 else()
-  set(seeds 1..5000)
+  set(seeds 1..6700)
 endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)

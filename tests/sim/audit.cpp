@@ -37,13 +37,13 @@ void Cluster::on_view_change(const Event& event, const View& before) {
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
                   "a move cost s{} its service or its mirror", rank);
-    check_holders(Rank{rank}, placement);
+    check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
     on_placement(placement);
   }
 }
 
-// A mirror that is being filled is a holder only together with the previous one.
-void Cluster::check_holders(Rank rank, const Placement& placement) {
+// A mirror that is being filled is a holder only together with the previous one, until those two have been merged.
+void Cluster::check_holders(Rank rank, const Placement& placement, bool has_merged) {
   std::vector<Agents>& holders = holders_[raw(rank)];
   const auto agent_of = [this](NodeId node) { return std::pair(node, view().node(node).incarnation); };
   if (placement.serves()) holders = {{agent_of(placement.primary)}};
@@ -51,6 +51,7 @@ void Cluster::check_holders(Rank rank, const Placement& placement) {
     holders.push_back({agent_of(placement.mirror)});
   if (placement.state == PlacementState::filling && placement.previous != kNoNode)
     holders.push_back({agent_of(placement.mirror), agent_of(placement.previous)});
+  if (has_merged) holders.push_back({agent_of(placement.previous)});
   if (placement.state != PlacementState::lost) return;
   for (const Agents& agents : holders)
     world.require(std::ranges::any_of(agents, [this](auto one) { return !view().is_live(one.first, one.second); }),

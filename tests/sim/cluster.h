@@ -59,7 +59,7 @@ class Cluster : public Surroundings {
   void announce(const Agent& agent, EventKind kind);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);
-  void check_holders(Rank rank, const Placement& placement);
+  void check_holders(Rank rank, const Placement& placement, bool has_merged);
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();
   void end_stalls();
