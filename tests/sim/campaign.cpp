@@ -65,8 +65,7 @@ class Programs {
     for (std::uint32_t pool = 1; pool <= pools; ++pool) {
       const Segment segment{SegmentId{pool * kSegmentSlots + 1}, false, kPoolBytes};
       const std::uint32_t tasks = random_.between(1, kMostPoolTasks);
-      // With few tasks, a share of the run could outlast what the audit allows a rank before it calls it hung.
-      const Duration think = std::min(length / 4, length * std::int64_t(cluster_.processes.size()) / (pools * tasks));
+      const Duration think = length * std::int64_t(cluster_.processes.size()) / (pools * tasks);
       cluster_.give_all({Order::alloc, segment});
       cluster_.give_all({.what = Order::pool,
                          .segment = segment,

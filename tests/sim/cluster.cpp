@@ -43,7 +43,8 @@ void Cluster::give_all(const Order& order) {
 }
 
 bool Cluster::run_until(const std::function<bool()>& happened, Duration limit) {
-  for (const Time end = world.now() + limit; world.violation().empty() && world.now() < end; world.run_for(kLease / 16))
+  const Time end = world.time_without_thinking() + limit;
+  for (; world.violation().empty() && world.time_without_thinking() < end; world.run_for(kLease / 16))
     if (happened()) return true;
   return false;
 }

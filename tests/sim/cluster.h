@@ -15,7 +15,7 @@ class Cluster : public Surroundings {
   Agent& agent(NodeId node) { return *machines[raw(node)].agents.back(); }
   Process& process(Rank rank) { return processes[raw(rank)]; }
   void give_all(const Order& order);
-  // Looks now and then. Returns false if it did not happen in time.
+  // Looks now and then. Returns false if it did not happen in time. The scripted sleeps of tasks do not count.
   bool run_until(const std::function<bool()>& happened, Duration limit = 200 * kLease);
 
   // ---- Faults ----

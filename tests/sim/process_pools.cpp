@@ -81,7 +81,11 @@ Task Process::call(Pool& pool, ShardId shard, Action action, Bytes payload) {
 Task Process::run_task(Pool& pool, std::uint64_t task, std::set<std::uint32_t> counted) {
   world_.trace("rank {} runs task {}, without parts {}", raw(rank), task, fmt::join(counted, " "));
   for (std::uint32_t part = 0; part < kPartsPerTask; ++part) {
-    if (world_.random.one_in(4)) co_await sleep(world_.random.up_to(pool.order.duration));
+    if (world_.random.one_in(4)) {
+      const Duration thinking = world_.random.up_to(pool.order.duration);
+      world_.note_thinking(thinking);
+      co_await sleep(thinking);
+    }
     if (counted.contains(part)) continue;
     for (reap(); free_slot() == nullptr; reap()) co_await wait();
     Rank target = world_.random.one_of({pool.order.target, pool.order.target, rank, Rank{kMostRanks}});

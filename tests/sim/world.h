@@ -66,6 +66,14 @@ class World {
   std::function<void(Moment)> on_moment = [](Moment) {};
 
   Time now() const { return now_; }
+  // A task of a pool sleeps for that long from now, by its script. All other ranks may have to wait for it.
+  void note_thinking(Duration duration) {
+    const Time until = std::max(thinking_until_, now_ + duration);
+    thinking_ += until - std::max(thinking_until_, now_);
+    thinking_until_ = until;
+  }
+  // A clock that stands still while any task thinks.
+  Time time_without_thinking() const { return std::max(thinking_until_, now_) - thinking_; }
   std::uint64_t steps() const { return steps_; }
   void add(Actor& actor) { actors_.push_back(&actor); }
   void after(Duration delay, std::function<void()> action) { timers_.emplace(now_ + delay, std::move(action)); }
@@ -89,7 +97,8 @@ class World {
   void print(const std::string& line) const;
 
   const bool tracing_;
-  Time now_{};
+  Time now_{}, thinking_until_{};
+  Duration thinking_{};  // In all, up to `thinking_until_`.
   std::uint64_t steps_ = 0;
   std::vector<Actor*> actors_;
   std::multimap<Time, std::function<void()>> timers_;
