@@ -10,15 +10,21 @@ std::uint64_t Input::number() {
   return ConsumeIntegral<std::uint64_t>();
 }
 
+Receipt Input::receipt() {
+  return {number(), std::uint32_t(mostly(pool_of(Victim::kSegment))), std::uint32_t(mostly(0)),
+          std::uint32_t(number())};
+}
+
 Action Input::action() {
   return {.segment = SegmentId{mostly(raw(Victim::kSegment))},
           .offset = mostly(8 * below(8)),
           .bytes = std::uint32_t(mostly(8 << below(3))),
           .runs = std::uint32_t(mostly(below(4) / 3)),
-          .verb = Verb(below(10)),
+          .verb = Verb(below(raw(Verb::drop) + 2)),
           .type = below(7),
-          .flags = below(16),
+          .flags = std::uint8_t(below(16) | (below(4) == 3 ? below(16) << 4 : 0)),
           .quantum_exponent = std::int32_t(number()),
+          .receipt = below(4) == 3 ? receipt() : Receipt{},
           .packed_bytes = mostly(below(8) == 7 ? 8 : 0)};  // Eight bytes are a group of equal numbers.
 }
 

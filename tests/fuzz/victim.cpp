@@ -141,7 +141,10 @@ void Victim::stir(Input& input) {
     default:
       if (Op* op = take_op()) {
         op->shard = ShardId{input.below(2 * kShape.ranks)};
-        op->action = {.segment = kSegment, .bytes = 8, .verb = Verb(input.below(6)), .type = FERRY_INT64};
+        op->action = {.segment = kSegment,
+                      .bytes = 8,
+                      .verb = Verb(input.below(raw(Verb::compare_swap) + 1)),
+                      .type = FERRY_INT64};
         op->action.flags = input.below(8);
         submit(*op, 0);
       }

@@ -19,6 +19,7 @@ class Input : public FuzzedDataProvider {
   std::uint64_t number();
   std::uint64_t mostly(std::uint64_t usual) { return below(4) == 3 ? number() : usual; }
   NodeId peer() { return NodeId(1 + below(2)); }
+  Receipt receipt();
   Action action();
   std::vector<std::byte> bytes(std::size_t count);  // Padded with ones, which show where they are written.
   std::vector<std::byte> payload_for(const Action& action);
