@@ -5,8 +5,6 @@
 namespace ferry::wire {
 namespace {
 
-constexpr std::size_t kPackFrom = 4 * KiB;  // The reader of fewer bytes waits for the round trip, and not for them.
-
 Action as_put(ImageFormat format, Bytes payload) {
   Action put = as_packable({.bytes = format.unpacked_bytes, .verb = Verb::put}, format.quantum_exponent);
   put.type = format.type;
@@ -22,7 +20,7 @@ bool ImageFormat::is_valid(Bytes payload) const {
 
 Payload pack_image(Payload image, Quantum quantum, ImageFormat& format) {
   const Bytes bytes = image.bytes();
-  if (!quantum.is_set || bytes.size() < kPackFrom) return image;
+  if (!quantum.is_set) return image;
   const auto exponent = std::int16_t(quantum.exponent);
   Action put = as_packable({.bytes = std::uint32_t(bytes.size()), .verb = Verb::put}, exponent);
   Payload packed = Payload::allocate(bytes.size());

@@ -25,6 +25,7 @@ Config draw_config(Random& random, bool datagrams) {
                    .shard_quota = random.one_of<std::size_t>({1, 1000, 3000, MiB}),
                    .repair_window = random.one_of<std::size_t>({1, 1000, MiB}),
                    .image_bytes = random.one_of<std::size_t>({128, 256, 64 * KiB})};
+  config.limits.pack_images_from = 64;
   config.limits.least_get_window = config.limits.stream_window;
   config.limits.holder_patience = random.one_of<Duration>({1us, 300us, 10ms});
   config.latency = random.one_of<Duration>({20us, 200us, 1ms});

@@ -52,6 +52,23 @@ TEST_P(Half, LargeRepliesVanish) { tell(loses_large, {.in = false}, get); }
 TEST_P(Half, OnlyOnConnectionsThatOthersDial) { tell(loses_large, {.spares_own_dials = true}, get); }
 TEST_P(Half, LargeRepliesAreDamaged) { tell(damages_large, {.in = false}, get); }
 
+// A reply that packs small meets no fault, and blames nobody. The first that is large on the wire does.
+TEST_P(Half, PackedRepliesPassAndHideNoLaterLoss) {
+  Config config{.node_of = {0, 1, 2, 3, 4, 5}, .limits = {.pack_images_from = 64}, .exact_sums = true};
+  config.rules.mirror_width = 1;
+  start(config);
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.in = false, .peer = n3});
+  complete(r3, get);
+  pass(2 * kShardsMoveWithin);
+  EXPECT_EQ(job->view().failovers() + job->view().failures(), 0);
+
+  for (int term = 0; term < 10; ++term) complete(r3, accumulate);  // Each makes the numbers four bits wider.
+  issue(r3, get);
+  job->give_all({allreduce});
+  job->require_no_hang();
+  EXPECT_NE(has_failed(r0), has_failed(r3));
+}
+
 TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {
   start_ring();
   job->half_fail(n0, loses_large, Cluster::kForGood, {.out = false});

@@ -21,6 +21,7 @@ struct LaneLimits {
   bool keeps_leftovers = true;                // Of a copy that may come back, so that only what differs is fetched.
   std::size_t trial_bytes = 64 * KiB;         // The least in a probe that tries a path. It fills the largest packet.
   std::size_t least_get_window = 256 * KiB;   // However late the answers come.
+  std::size_t pack_images_from = 4 * KiB;     // The reader of fewer bytes waits for the round trip, and not for them.
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 };

@@ -117,7 +117,8 @@ void Repair::send_chunk(const ByteRange& range) {
   wire::LogChunk chunk{.range = range};
   Payload bytes = read(range);
   if (is_all_zero(bytes.bytes())) bytes = {};
-  bytes = wire::pack_image(std::move(bytes), replica_.quantum_of(range.segment), chunk.format);
+  if (bytes.bytes().size() >= limits_.pack_images_from)
+    bytes = wire::pack_image(std::move(bytes), replica_.quantum_of(range.segment), chunk.format);
   log_.append(chunk, std::move(bytes));
   in_flight_ += cost_of(chunk);
   unsent_.remove(range);
