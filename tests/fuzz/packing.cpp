@@ -3,6 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/check.h"
@@ -32,6 +33,15 @@ bool has_same_effect(const Action& one, Bytes its_payload, const Action& other, 
   return apply(one, its_payload, memory.data()) == apply(other, payload, twin.data()) && memory == twin;
 }
 
+// The other tests are built by gcc, and the loop that saves the old bytes is not the same for clang.
+bool saves_old_bytes(const Action& write, const Buffer& terms, const Buffer& memory) {
+  static BeforeImage before;
+  before.size = 0;
+  Buffer sums = memory;
+  add_elements(write, sums.data(), terms.data(), terms.size(), &before);
+  return std::ranges::equal(Bytes(before.bytes, before.size), memory);
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -44,6 +54,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                      .quantum_exponent = input.ConsumeIntegralInRange(-1100, 1100)};
   const auto draw = [&] { return type == FERRY_DOUBLE ? numbers<double>(input, plain) : numbers<float>(input, plain); };
   const Buffer terms = draw(), memory = draw();
+  FERRY_CHECK(saves_old_bytes(plain, terms, memory));
 
   Action write = plain;
   Buffer packed(terms.size());

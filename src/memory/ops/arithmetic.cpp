@@ -38,10 +38,10 @@ template <class T, class Step>
   std::size_t at = 0;
   for (; at + kAhead + kStride <= bytes; at += kStride) {
     for (std::size_t line = 0; line < kStride; line += 64) __builtin_prefetch(to + at + kAhead + line, 1);
+    if (before != nullptr) before->save(to + at, kStride);
 #ifdef __clang__
 #pragma clang loop vectorize(assume_safety)
 #else
-    if (before != nullptr) before->save(to + at, kStride);
 #pragma GCC ivdep
 #endif
     for (std::size_t i = 0; i < kStride / sizeof(T); ++i) step(at + i * sizeof(T));
