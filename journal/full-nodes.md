@@ -5,7 +5,7 @@ behind two lanes a node. And ranks and lanes took each other for strangers, so t
 every hand-over cost a wake-up.
 
 **How it was measured.** On 32-core EPYC virtual machines with Linux 6.18, by the switches of the commit "Add switches that try
-other ways to schedule lanes and ranks". Each figure is one verified run of about a second, in thousands of operations/s. Two
+other ways to schedule lanes and ranks" (`8ab3740`). Each figure is one verified run of about a second, in thousands of operations/s. Two
 figures are seeds 1 and 2, taken in turn with the other rows. Series A and B had different hosts. A third series is left out,
 since its host took most of the cores away, and even MPICH fell to a fortieth.
 
