@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/spinner.h"
 
 namespace ferry {
@@ -46,24 +48,35 @@ void LaneThread::adopt(Fd socket, const Hello& hello) {
   });
 }
 
+Instant LaneThread::count_busy_time() {
+  const Instant now = Clock::now();
+  inbox_.busy_ns += (now - std::exchange(busy_since_, now)) / 1ns;
+  return now;
+}
+
 void LaneThread::run() {
   pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", name_.channel).c_str());
   const auto look = [this] { return poller_.wait({}, [] {}); };
   const auto has_work = [this] { return lane_.has_work(); };
+  const auto finds_work = [&] {
+    busy_since_ = Clock::now();
+    return has_work() || look();
+  };
   Spinner spinner;
   // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.
   Duration usual_gap = spin_;
   while (!stopping_) {
-    const Instant now = Clock::now();
+    const Instant now = count_busy_time();
     bool again = lane_.poll(now);
     again |= transport_->flush();
     if (again) {
       look();
       continue;
     }
+    count_busy_time();
     const Instant due = lane_.next_poll();
     const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
-    if (!spinner.spin(limit, patience_, [&] { return has_work() || look(); })) sleep_until(due, has_work);
+    if (!spinner.spin(limit, patience_, finds_work)) sleep_until(due, has_work);
     usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
   }
 }

@@ -24,6 +24,7 @@ class LaneThread final : public Worker {
 
  private:
   void run();
+  Instant count_busy_time();  // Returns the time.
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     inbox_.bytes_received += sizeof message + payload.bytes().size();

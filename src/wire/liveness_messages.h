@@ -23,6 +23,7 @@ struct Ping {
 
 // What a node notices of its own link in passing. See core/conductor/shedding.h.
 struct LinkSigns {
+  Flag is_busy;              // One of its lanes works most of the time, which explains lag to and from it.
   std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
   Flag is_lossy;
 };
@@ -36,7 +37,6 @@ struct Pong {
   Flag follows_log;           // The sender's lanes are keeping up with the event log.
   Flag store_is_silent;       // The store does not answer the sender.
   std::uint32_t stalled = 0;  // As in Ping.
-  std::uint32_t unused = 0;
   LinkSigns link;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }

@@ -15,11 +15,11 @@ class Shedding : public Scenario {
   void start_six(std::vector<std::uint64_t> memory = {}) {
     start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .latency = 20us, .memory = memory});
   }
-  // The paths of n1 have the first delay, and all others the second.
-  void set_delays(Duration of_n1, Duration of_others = kDelay) {
+  // The paths of one node have the first delay, and all others the second.
+  void set_delays(Duration of_one, Duration of_others = kDelay, NodeId one = n1) {
     for (std::uint32_t from = 0; from < kNodes; ++from)
       for (std::uint32_t to = 0; to < kNodes; ++to)
-        job->network.slow_down(NodeId{from}, NodeId{to}, from == 1 || to == 1 ? of_n1 : of_others);
+        job->network.slow_down(NodeId{from}, NodeId{to}, from == raw(one) || to == raw(one) ? of_one : of_others);
   }
   // Keeps every shard's log busy. Returns how often any node became or ceased to be vacating.
   int work_for(int leases) {
@@ -29,6 +29,7 @@ class Shedding : public Scenario {
         if (process.is_idle())
           for (int i = 0; i < 4; ++i) issue(process.rank, put, process.rank);
       pass(kLease / 8);
+      if (busy_node) job->agent(*busy_node).memory.header().inboxes[0].busy_ns += kLease / 8 / 1ns;
       for (std::uint32_t node = 0; node < kNodes; ++node) {
         const bool is_vacating = job->view().is_vacating(NodeId{node});
         changes += std::exchange(was_vacating_[node], is_vacating) != is_vacating;
@@ -41,6 +42,8 @@ class Shedding : public Scenario {
       return placement(process.rank).primary == node || placement(process.rank).mirror == node;
     });
   }
+
+  std::optional<NodeId> busy_node;  // Its first lane says that it works all the time.
 
  private:
   bool was_vacating_[kNodes] = {};
@@ -95,6 +98,37 @@ TEST_P(Shedding, AMomentOfSlownessMovesNothing) {
     set_delays(kDelay);
     EXPECT_EQ(work_for(4), 0);
   }
+}
+
+// All links are alike. Each in turn has a bad spell, which outlasts three tests.
+TEST_P(Shedding, NothingMovesWhenAllAreEquallyNoisy) {
+  start_six();
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    set_delays(6 * kDelay, kDelay, NodeId{node});
+    EXPECT_EQ(work_for(4), 0);
+    set_delays(kDelay);
+    EXPECT_EQ(work_for(2), 0);
+  }
+}
+
+// As when it takes gigabytes from a kernel that is slow to give them. Its link is not even tested.
+TEST_P(Shedding, ABusyNodeIsNotTakenForASlowLink) {
+  start_six();
+  set_delays(6 * kDelay);
+  busy_node = n1;
+  EXPECT_EQ(work_for(12), 0);
+  EXPECT_EQ(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
+  busy_node.reset();
+  EXPECT_EQ(work_for(8), 1);
+}
+
+TEST_P(Shedding, ATestCountsForNothingIfTheNodeWasBusy) {
+  start_six();
+  set_delays(6 * kDelay);
+  EXPECT_EQ(work_for(2), 0);
+  ASSERT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
+  busy_node = n1;
+  EXPECT_EQ(work_for(12), 0);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ constexpr std::size_t kReferences = 3, kLeastReferences = 2;
 constexpr int kSuspectReadings = 4;
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
-constexpr std::uint32_t kVerdictsToChange = 3;
+constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3;
 constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16;
 
 // Of an even number, the lower.
@@ -41,6 +41,7 @@ void Shedding::take_readings(Instant now) {
   const NodeHeader& header = memory_.header();
   const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
   if (!test_.has_result_since(earlier.at)) job_rate_ = (job_rate_ + traffic_.rate_since(earlier)) / 2;
+  is_busy_ = traffic_.was_busy_since(earlier);
   if (header.link.lossy_readings == 0) before_losses_ = traffic_;
 
   std::uint64_t samples = 0, total_ns = 0, unacknowledged = 0;
@@ -67,16 +68,19 @@ bool Shedding::is_suspect(Instant now) const {
   if (now < usual_until_ && !is_far_slower(job_rate_) && !keeps_losing_packets()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
+  bool any_is_busy = is_busy_;
   for (const auto& [node, partner] : partners_) {
     if (now >= partner.heard_at + 2 * lease() || !view_.are_apart(node, self_) || view_.is_vacating(node)) continue;
     lags.push_back(partner.signs.lag_us * 1us);
     lossy += partner.signs.is_lossy;
+    any_is_busy |= partner.signs.is_busy;
   }
   if (lags.empty() || shares_its_link()) return false;
-  return lag_ >= 2 * median(lags) || (keeps_losing_packets() && 4 * lossy <= lags.size());
+  if (keeps_losing_packets() && 4 * lossy <= lags.size()) return true;
+  return !any_is_busy && lag_ >= 2 * median(lags);
 }
 
-bool Shedding::keeps_losing_packets() const { return memory_.header().link.lossy_readings >= kVerdictsToChange; }
+bool Shedding::keeps_losing_packets() const { return memory_.header().link.lossy_readings >= kLossyReadings; }
 
 // ---- Inquiries ----
 
@@ -116,9 +120,8 @@ void Shedding::on_speed(NodeId from, const wire::Speed& speed) {
 void Shedding::end_inquiry(Instant now) {
   const Inquiry inquiry = *std::exchange(inquiry_, std::nullopt);
   if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) return rest(now);
-  std::vector<std::uint64_t> rates;
-  for (const wire::Speed& reference : inquiry.references) rates.push_back(reference.rate);
-  usual_rate_ = median(rates);
+  for (const wire::Speed& reference : inquiry.references) reference_rates_.push_back(reference.rate);
+  usual_rate_ = median(reference_rates_);
   usual_until_ = now + 4 * rest_in_leases_ * lease();
   if (is_shed())
     judge_while_shed(now);
@@ -126,8 +129,13 @@ void Shedding::end_inquiry(Instant now) {
     judge_at_work(inquiry, now);
 }
 
-void Shedding::rest(Instant now) {
+void Shedding::forget_verdicts() {
   verdicts_in_a_row_ = 0;
+  reference_rates_.clear();
+}
+
+void Shedding::rest(Instant now) {
+  forget_verdicts();
   rest_in_leases_ = std::min(2 * rest_in_leases_, kLongestRestInLeases);
   next_inquiry_ = now + (is_shed() ? rest_in_leases_ : std::min(rest_in_leases_, kLongestRestAtWork)) * lease();
 }
@@ -139,11 +147,13 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   const bool loses_with_room = inquiry.lossy_rate && 3 * *inquiry.lossy_rate < 2 * test_.rate();
   const auto is_clean = [](const wire::Speed& reference) { return !reference.is_lossy; };
   const bool alone_is_lossy = loses_with_room && std::ranges::all_of(inquiry.references, is_clean);
-  const bool is_slow = is_far_slower(std::max(test_.rate(), inquiry.job_rate));
+  // The job's rate is older and burstier than the test's, so it clears a link only if it is close to the usual.
+  const bool job_was_fast = inquiry.job_rate * kRecoveredWithin >= usual_rate_;
+  const bool is_slow = is_far_slower(test_.rate()) && !job_was_fast && !test_.was_busy();
   if (!(is_slow || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
-  if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToChange) return;
+  if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToShed) return;
   propose(EventKind::vacate);
-  verdicts_in_a_row_ = 0;
+  forget_verdicts();
   rest_in_leases_ = kLeastLeasesShed;
   next_inquiry_ = now + (kLeastLeasesShed << std::min(times_shed_++, 8)) * lease();
 }
@@ -151,9 +161,9 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
 void Shedding::judge_while_shed(Instant now) {
   if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) return rest(now);
   next_inquiry_ = now + 2 * lease();
-  if (++verdicts_in_a_row_ < kVerdictsToChange) return;
+  if (++verdicts_in_a_row_ < kVerdictsToReturn) return;
   propose(EventKind::reoccupy);
-  verdicts_in_a_row_ = 0;
+  forget_verdicts();
   rest_in_leases_ = 1;
 }
 

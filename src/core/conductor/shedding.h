@@ -1,12 +1,16 @@
 // Decides whether this node holds up the others and should give up its roles, and later whether to take them back.
 //
-//           it alone lags or loses packets     lossy, or thrice too slow three times fast enough
+//           it alone lags or loses packets     lossy, or far too slow    three times fast enough
 //    at work ────────────────────────► inquiry ──────────────► shed ───────────────────────────► at work
 //
 // Those signs are only grounds for suspicion. In a job that goes as fast as it can, all queues gather at the slowest
 // link, however little slower that is. Nor does traffic tell anything, since that link sets everybody's pace. So an
 // inquiry measures what this link can carry, and what those of three other nodes can, its references. The same test
 // serves a node that has shed its load, which cannot look healthy by being idle.
+//
+// One test is a noisy sample. So each of four in a row must be far below the median of all that the references
+// measured meanwhile. And a node whose lanes are busy, as when they take gigabytes from the kernel, lags and tests
+// badly on any link. Neither counts against it, and its partners do not suspect their links meanwhile.
 //
 // Lost packets count if they go on, only here, and while the link is far from full.
 //
@@ -28,7 +32,7 @@ class Shedding {
   Shedding(const NodeMemory& memory, const Heap& heap, const View& view, Checkup& checkup, Outbox& outbox)
       : memory_(memory), self_(memory.shape().node), heap_(heap), view_(view), checkup_(checkup), outbox_(outbox) {}
 
-  wire::LinkSigns signs() const { return {std::uint32_t(std::min<Duration>(lag_, 1h) / 1us), is_lossy()}; }
+  wire::LinkSigns signs() const { return {is_busy_, std::uint32_t(std::min<Duration>(lag_, 1h) / 1us), is_lossy()}; }
   void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) { partners_[from] = {signs, now}; }
 
   void on_ask_speed(NodeId from, Instant now);
@@ -57,6 +61,7 @@ class Shedding {
   void judge_at_work(const Inquiry& inquiry, Instant now);
   void judge_while_shed(Instant now);
   void rest(Instant now);
+  void forget_verdicts();
   bool is_far_slower(std::uint64_t rate) const;
   bool shares_its_link() const;
   bool others_can_take_over(const Inquiry& inquiry) const;
@@ -78,6 +83,7 @@ class Shedding {
   std::uint64_t job_rate_ = 0;
   std::uint64_t lag_samples_ = 0, lag_total_ns_ = 0;
   Duration lag_{};
+  bool is_busy_ = false;
   std::map<NodeId, Partner> partners_;
   int suspicion_ = 0;
 
@@ -91,6 +97,7 @@ class Shedding {
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
   std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
+  std::vector<std::uint64_t> reference_rates_;  // From all the inquiries that gave those verdicts.
 };
 
 }  // namespace ferry
