@@ -35,6 +35,7 @@ SHORT_RUNS = {
 }
 
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
+# The other plants need an order of events that only the simulator can arrange: see journal/independent-check.md.
 WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
 WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save"}
 PLANTS = {
@@ -43,18 +44,14 @@ PLANTS = {
     "no_direct_lease_check": [],
     "repair_without_filter": [],
     "repair_without_receipts": ["moves_under_task"],
-    "receipts_before_their_sum": ["moves_under_task"],
-    "merge_without_receipts": ["deaths_in_pool"],
-    "forget_running_tasks": ["moves_under_task"],
+    "merge_without_receipts": ["trouble_in_pool"],
     "write_before_copy": ["crash_other_holder"],
     "join_without_tail": ["crash_other_holder"],
     "takeover_without_merge": ["crash_other_holder"],
     "merge_without_tail": ["crash_other_holder"],
     "merge_overwrites_newer_bytes": ["crash_other_holder"],
-    "serve_past_a_failure": ["trouble_after_pause"],
     "stale_bytes_kept": ["trouble_in_return"],
     "move_without_draining": ["trouble_in_drain"],
-    "reuse_lent_buffer": ["pause_under_open_access"],
 }
 
 
