@@ -277,6 +277,69 @@ The first version of the fault that cuts one node off from the view store healed
 going on for the expulsion, and then waited in vain (seed 27006). It now keeps the cut for as long as the model says,
 and the same seed is clean.
 
+## Pools, repairs in the background, drains and saves, at 69fe2b4
+
+A separate review extended the check from the documents, without reading the implementation. The load gained pools of tasks,
+saves, fills, more kinds of exact sums, a reader of sealed memory, and in one job of three 48 MiB more data on each rank. The
+faults gained drains, and second faults in a repair, a return, a drain, a pool and a save. `check/PROMISES.md` has the rules.
+
+**What is excused now, and was not before:**
+
+- `FERRY_ERR_LOST` after two crashes, although a write was confirmed between them. The model gave that up for repairs in the
+  background. Only the end of the repair now rules the loss out; with `FERRY_REPAIR=wait` the old rule stands.
+- No service while a node is silent just after a crash, although a get or a write succeeded between the two. The same holds.
+- A flush that misses the loss of unmirrored memory, if a `ferry_tasks_next` overlapped it and that pool did not end well.
+- For the new calls alone: `FERRY_ERR_TASK` with a reason, a `ferry_tasks_next` that waits like a collective, and
+  `FERRY_ERR_NO_MEMORY` from a pool's beginning where a phase's may give it.
+
+A loss is no longer excused if one of the two crashed nodes had been drained, if the whole copy was on a third node, or if a
+rank that knew of the first crash had found no shard at risk.
+
+All runs had four cores, mostly for four to six jobs at once, on a machine at a load of 35 to 95. Each set of seeds ran once.
+A restart, a drain and its undoing each count as a fault.
+
+| Library | Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| fd35445, with the check as it was | both short runs; machines, 31000-31003 | 96 | 2.8 million | clean |
+| 7cda62e | machines, 32001-32006; local, 33001-33004 | 134 | 2.6 million | clean |
+| before 0ca5071 | local, the short run | 30 | 1.2 million | **`sealed-prompt`, in 1 job;** the new rule was wrong |
+| 0ca5071 | machines, 34000-34009 | 140 | 3.4 million | clean |
+| up to 69fe2b4 | local, 2, 9 (three times) and 35002, with faults in repairs only | 67 | 0.7 million | clean |
+| 69fe2b4 | local, 37000-37004 | 67 | 1.4 million | **`repair`, in 1 job** |
+| 69fe2b4 | machines, 36000-36011 | 161 | 3.8 million | **`sealed-prompt` and `status`, in 1 job** |
+| b87d696 | local, the short run | 29 | 1.4 million | clean |
+
+No run showed wrong data, a needless loss or a needless failure.
+
+- **A sealed get waited for the lease** (36005). It took 754 ms and ended with the failover, while four other ranks got the same
+  shard's bytes within 2 ms. Its rank had writes stuck toward the silent node, and its next put blocked until the same
+  instant. So probably it had used up its share of ops or buffers for that target. The model makes no such exception.
+- **A repair was overdue** (37000): 13 s for shards of 73 MB, with six jobs on the four cores. It never stopped advancing,
+  `ferry status` itself took half a second, and the same faults took 1 to 4 s a few minutes later. We take it for load. The
+  rule is unchanged, and allows no more time for more data.
+- **A pool did not fit** (36005): memory was 95% full, which left 2.5 MiB on each node. The load was wrong, and such jobs now
+  run no pools. The rule is unchanged.
+- **The first `sealed-prompt` asked too much.** It blamed two gets that began after the failover, when agents that had no
+  core took 0.4 s over any get. The model allows three times what a holder usually takes. Before it first landed, the rule was
+  confined to the first lease of a silence, in a job whose sealed gets had been quick.
+
+**Planted bugs.** Each was built in by hand and given one or two local jobs of aimed faults. `scripts/check plants` has those
+that were caught, but was not itself run.
+
+| Bug | Caught by |
+|---|---|
+| `no_duplicate_filter`, `flush_without_mirror`, `no_direct_lease_check`, `repair_without_filter` | as before |
+| `repair_without_receipts` | `task-once` |
+| `merge_without_receipts` | `task-once`, once tasks added several terms at once |
+| `takeover_without_merge`, `merge_overwrites_newer_bytes`, `stale_bytes_kept` | `flushed`, and others |
+| `write_before_copy` | `order`, once the crash came later in the repair |
+| `join_without_tail`, `merge_without_tail` | `flushed`; `task-once`. Both only once the bulk's writer no longer waited for gets |
+| `move_without_draining` | `ticket`, in the second job |
+| `reuse_lent_buffer`, `receipts_before_their_sum` | **not caught,** in two jobs and in one |
+| `forget_running_tasks`, `serve_past_a_failure`, and the three of sealed gets | not tried |
+
+`write_before_copy` and `merge_without_tail` showed only a few times, so their seeds also ran without the bug, and were clean.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
