@@ -26,7 +26,7 @@ class Primary {
     Payload payload;
   };
 
-  // `own` is this node's stream to the shard, which numbers what local ranks write directly. `tail` is that of the
+  // `own` is this node's stream to the shard, which numbers what local ranks write themselves. `tail` is that of the
   // replica: the primary empties it when it begins to serve, and adds to it when it stops.
   Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Tail& tail, Stream& own);
   Primary(const Primary&) = delete;

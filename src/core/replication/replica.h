@@ -119,8 +119,8 @@ class Replica {
   Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
   void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
   void write_row(SegmentId segment, std::byte* base, std::uint64_t offset, Bytes row);
-  void take_over_tasks(DirectTasks& tasks);
-  void undo_write(const DirectTasks& tasks);
+  void take_over_tasks(UnloggedTasks& tasks);
+  void undo_write(const UnloggedTasks& tasks);
   template <class Over>
   void drop_shadows(Over is_over);
   std::vector<ByteRange> accessed_ranges() const;

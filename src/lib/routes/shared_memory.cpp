@@ -41,10 +41,10 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
 // receipt. `piece` is null for a claim. Calls apply(BeforeImage*).
 template <class Apply>
 bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
-  const std::lock_guard lock(direct_tasks_mutex_);
-  DirectTasks& tasks = direct_tasks();
+  const std::lock_guard lock(unlogged_tasks_mutex_);
+  UnloggedTasks& tasks = unlogged_tasks();
   const std::uint32_t place = action.receipt.is_empty() ? 0 : tasks.place_for(action.receipt);
-  if (place == DirectTasks::kReceipts) return false;
+  if (place == UnloggedTasks::kReceipts) return false;
   if (piece != nullptr) piece->store_runs(tasks.runs);
   tasks.begin_write(shard, action, place);
   apply(&tasks.before);
@@ -53,16 +53,16 @@ bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, cons
 }
 
 std::vector<Receipt> SharedMemoryRoute::receipts_of(std::uint64_t task) const {
-  const std::lock_guard lock(direct_tasks_mutex_);
+  const std::lock_guard lock(unlogged_tasks_mutex_);
   std::vector<Receipt> found;
-  for (const Receipt& receipt : std::span(direct_tasks().receipts, direct_tasks().used))
+  for (const Receipt& receipt : std::span(unlogged_tasks().receipts, unlogged_tasks().used))
     if (!receipt.is_empty() && receipt.task == task) found.push_back(receipt);
   return found;
 }
 
 void SharedMemoryRoute::forget_receipts_of(std::uint64_t task) const {
-  const std::lock_guard lock(direct_tasks_mutex_);
-  for (Receipt& receipt : std::span(direct_tasks().receipts, direct_tasks().used))
+  const std::lock_guard lock(unlogged_tasks_mutex_);
+  for (Receipt& receipt : std::span(unlogged_tasks().receipts, unlogged_tasks().used))
     if (receipt.task == task) receipt.end = receipt.first;
 }
 

@@ -40,18 +40,20 @@ class SharedMemoryRoute {
   // Applies a reserved and filled op, puts it into the shard's log, and tracks it. The lock must be held.
   bool write_logged(LocalPath& path, PendingOp& pending, RequestId request) const;
 
-  // The receipts that this rank has kept itself for that task (memory/shard/direct_tasks.h).
+  // The receipts that this rank has kept itself for that task (memory/shard/unlogged_tasks.h).
   std::vector<Receipt> receipts_of(std::uint64_t task) const;
   void forget_receipts_of(std::uint64_t task) const;
 
  private:
-  DirectTasks& direct_tasks() const { return attachment_.memory().local_rank(attachment_.local_rank()).direct_tasks; }
+  UnloggedTasks& unlogged_tasks() const {
+    return attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
+  }
   template <class Apply>
   bool apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const;
 
   const Attachment& attachment_;
   InFlight& in_flight_;
-  mutable std::mutex direct_tasks_mutex_;  // Taken after stripes, and never held while waiting.
+  mutable std::mutex unlogged_tasks_mutex_;  // Taken after stripes, and never held while waiting.
 };
 
 }  // namespace ferry

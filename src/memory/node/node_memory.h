@@ -14,8 +14,8 @@
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
 #include "memory/pages/window.h"
-#include "memory/shard/direct_tasks.h"
 #include "memory/shard/gate.h"
+#include "memory/shard/unlogged_tasks.h"
 #include "memory/telemetry/telemetry.h"
 
 namespace ferry {
@@ -52,7 +52,7 @@ struct alignas(64) LocalRank {
   std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open in-place accesses, plus kHoldForWriting.
   SharedRange held_ranges[kHolds];           // The bytes of each of those accesses.
   LoggedWrite logged_write;                  // A rank makes one at a time.
-  DirectTasks direct_tasks;
+  UnloggedTasks unlogged_tasks;
 
   // After taking a hold, and before checking the gate. So a lane that has closed the gate sees the range, or else the
   // access does not begin.

@@ -12,7 +12,7 @@
 
 namespace ferry {
 
-struct DirectTasks {
+struct UnloggedTasks {
   static constexpr std::uint32_t kReceipts = 256;
 
   Receipt receipts[kReceipts];  // Consecutive parts of a task share one, so a running task seldom needs two.
