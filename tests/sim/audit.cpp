@@ -42,14 +42,14 @@ void Cluster::on_view_change(const Event& event, const View& before) {
   }
 }
 
-// A mirror that is being filled is a holder only together with the previous one, until those two have been merged.
+// A mirror that is being repaired is a holder only together with the previous one, until those two have been merged.
 void Cluster::check_holders(Rank rank, const Placement& placement, bool has_merged) {
   std::vector<Agents>& holders = holders_[raw(rank)];
   const auto agent_of = [this](NodeId node) { return std::pair(node, view().node(node).incarnation); };
   if (placement.serves()) holders = {{agent_of(placement.primary)}};
   if (placement.state == PlacementState::serving && placement.mirror != kNoNode)
     holders.push_back({agent_of(placement.mirror)});
-  if (placement.state == PlacementState::filling && placement.previous != kNoNode)
+  if (placement.state == PlacementState::copying && placement.previous != kNoNode)
     holders.push_back({agent_of(placement.mirror), agent_of(placement.previous)});
   if (has_merged) holders.push_back({agent_of(placement.previous)});
   if (placement.state != PlacementState::lost) return;

@@ -16,17 +16,17 @@ class Background : public Scenario {
            .limits = {.repair_window = 1, .image_bytes = 8},
            .latency = 1ms});
   }
-  void await_filling() {
-    await([&] { return placement(r0).state == PlacementState::filling; });
+  void await_copying() {
+    await([&] { return placement(r0).state == PlacementState::copying; });
   }
   // It goes on taking requests, but reaches nobody.
   void mute(NodeId node, Duration duration) {
     for (NodeId other{0}; raw(other) < job->nodes(); other = NodeId{raw(other) + 1})
       if (other != node) job->cut(node, other, duration);
   }
-  void complete_while_filling(Rank rank, Order::What what) {
+  void complete_while_copying(Rank rank, Order::What what) {
     complete(rank, what);
-    EXPECT_EQ(placement(r0).state, PlacementState::filling);
+    EXPECT_EQ(placement(r0).state, PlacementState::copying);
   }
   bool holds_nothing(NodeId node) {
     return std::ranges::none_of(job->processes, [&](const Process& process) {
@@ -42,8 +42,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Background, testing::Combine(kSeeds, testing::Bo
 TEST_P(Background, AShardServesWhileItIsCopied) {
   start_slowly();
   job->crash(n0, true);
-  await_filling();
-  for (const Order::What what : {put, get, fetch_add}) complete_while_filling(r4, what);
+  await_copying();
+  for (const Order::What what : {put, get, fetch_add}) complete_while_copying(r4, what);
 }
 
 TEST_P(Background, AJobThatWaitsForRepairsConfirmsNothingUntilThereAreTwoWholeCopies) {
@@ -67,8 +67,8 @@ TEST_P(Background, APauseAndThenACrashOfTheOtherHolderLoseNothing) {
   start_slowly();
   complete(r4, accumulate);
   job->pause(seed() % 2 == 0 ? n0 : n1, 4 * kLease);
-  await_filling();
-  complete_while_filling(r4, put);
+  await_copying();
+  complete_while_copying(r4, put);
   job->crash(placement(r0).primary, true);
   await([&] { return placement(r0).partial != kNoNode; });
   complete(r4, get);
@@ -81,7 +81,7 @@ TEST_P(Background, TheTailOfADeposedPrimaryCountsOnce) {
   mute(n0, 4 * kLease);
   issue(r0, fetch_add);
   issue(r4, put);
-  await_filling();
+  await_copying();
   await([&] { return is_idle(r4); });
   job->crash(n1, true);
   await([&] { return is_idle(r0); });
@@ -106,7 +106,7 @@ TEST_P(Background, AReportedRanksWriteDoesNotComeBackWithTheOldCopy) {
   job->crash(NodeId{4}, true);
   job->give_all({.what = allreduce, .team = set_of(r3) | set_of(r4)});
   issue(r3, get);
-  await_filling();
+  await_copying();
   pass(kLease / 2);
   job->crash(n1, true);
   complete(r3, get);
@@ -117,15 +117,15 @@ TEST_P(Background, AnEarlierFailureHoldsUpNoLaterRepair) {
   job->kill(r3);
   pass(kLease);
   job->pause(n0, 4 * kLease);
-  await_filling();
-  complete_while_filling(r4, put);
+  await_copying();
+  complete_while_copying(r4, put);
 }
 
 TEST_P(Background, ThePartialCopyOutlastsItsMirrorsPause) {
   start_slowly();
   job->pause(n0, 6 * kLease);
-  await_filling();
-  complete_while_filling(r4, put);
+  await_copying();
+  complete_while_copying(r4, put);
   job->pause(placement(r0).mirror, 3 * kLease);
   await([&] { return placement(r0).frozen; });
   job->crash(n1, true);

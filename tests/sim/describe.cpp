@@ -11,7 +11,7 @@ std::string describe(ShardId shard) {
 }
 
 std::string describe(const Placement& placement) {
-  constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost", "filling"};
+  constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost", "copying"};
   return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}", placement.epoch,
                      kStates[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
                      describe(placement.previous),

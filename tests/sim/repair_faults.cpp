@@ -61,7 +61,7 @@ void RepairFaults::on_placement(const Placement& shard) {
 }
 
 void RepairFaults::strike(const Placement& shard) {
-  if (shard.state == PlacementState::filling && random_.one_in(2)) return crash(shard.primary);
+  if (shard.state == PlacementState::copying && random_.one_in(2)) return crash(shard.primary);
   NodeId node = random_.one_of({shard.primary, shard.mirror, shard.previous, shard.partial, shard.invited});
   if (node == kNoNode) node = shard.primary;
   const Duration silence = any_silence();

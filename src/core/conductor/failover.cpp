@@ -151,7 +151,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
     if (mirror == kNoNode && may_be_going_deaf(now)) return;
     const NodeId rival = shard.led_by(self_) ? shard.successor() : shard.primary;
-    // A mirror that is still being filled may be the successor by the time that this lands.
+    // A mirror that is still getting its copy may be the successor by the time that this lands.
     const bool out_of_touch = mirror == kNoNode && shard.state != PlacementState::orphaned &&
                               liveness_.is_silent(rival == kNoNode ? shard.mirror : rival, now);
     if (out_of_touch && view_.holds_only_copy(rival)) return;

@@ -9,7 +9,7 @@ namespace ferry {
 class Mirror {
  public:
   enum class Role {
-    mirror,      // Of the shard, in one epoch. The replica is whole, or else empty and about to be filled.
+    mirror,      // Of the shard, in one epoch. The replica is whole, or else empty and about to be repaired.
     third_copy,  // The replica is empty. Nobody waits for this log.
     merger,      // The replica is partial, and the previous holder sends the rest.
   };

@@ -123,7 +123,7 @@ bool Primary::must_hand_over() const {
 // Once a rank has been reported, nothing more from it may appear. But a merge would bring back any write of it that
 // only the previous holder has. So if there may be one, nobody is shown its absence while a merge can happen.
 bool Primary::must_withhold() const {
-  const bool may_merge = placement_.state == PlacementState::filling && placement_.previous != kNoNode;
+  const bool may_merge = placement_.state == PlacementState::copying && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
   return replica_.is_damaged() || (may_merge && may_reappear);
 }

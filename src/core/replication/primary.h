@@ -2,7 +2,7 @@
 //
 //   starting ─► waiting for a new mirror to join ─► serving ─► stopped (quiesced, damaged or deposed)
 //
-// While it serves, it may be filling its mirror, or making a third copy (core/replication/repair.h). Local ranks then
+// While it serves, it may be repairing its mirror, or making a third copy (core/replication/repair.h). Local ranks then
 // write through the lane, like remote ones.
 //
 // It never waits. A request that meets a locked stripe is parked, with all that follow it to this shard. If the holder

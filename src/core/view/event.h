@@ -25,7 +25,7 @@ enum class EventKind : std::uint32_t {
   quiesced,     // The author, its primary, has stopped serving, and the mirror's copy equals its own. So does the
                 // third one, if `status` names its transfer. The best two of them become the holders.
   repaired,     // The author, its mirror, now holds a whole copy.
-  decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was filling it.
+  decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was sending it.
                 // With a transfer as its epoch: the invited node or the primary gives up the third copy.
   offer,        // The author has more room than when it last declined.
   // Appended by launchers.

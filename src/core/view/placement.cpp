@@ -13,7 +13,7 @@ void Placement::serve_on(NodeId new_primary, NodeId new_mirror) {
 }
 
 void Placement::lose_mirror() {
-  if (state == PlacementState::filling && previous != kNoNode && !planted(Bug::takeover_without_merge)) {
+  if (state == PlacementState::copying && previous != kNoNode && !planted(Bug::takeover_without_merge)) {
     partial = mirror;
     ++transfers;
     frozen = true;

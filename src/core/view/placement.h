@@ -1,11 +1,11 @@
 // Which nodes hold one shard, and the ways in which that changes when a holder is lost.
 //
 //              a holder is lost             the mirror joins           its copy is whole
-//    serving ───────────────────► repairing ───────────────► filling ───────────────────► serving
+//    serving ───────────────────► repairing ───────────────► copying ───────────────────► serving
 //
-// In `filling` the shard serves as ever, while its bytes are copied to the new mirror. Every write goes to that mirror
+// In `copying` the shard serves as ever, while its bytes are copied to the new mirror. Every write goes to that mirror
 // together with the bytes around it. So the mirror has all that changed since the `previous` holder was left behind,
-// and the previous holder has the rest. If the filling breaks off, the two are merged into a whole copy.
+// and the previous holder has the rest. If the copying breaks off, the two are merged into a whole copy.
 #pragma once
 
 #include "base/ids.h"
@@ -17,11 +17,11 @@ enum class PlacementState : std::uint8_t {
   repairing,  // The primary is choosing a mirror or waits for it to join, and serves nothing meanwhile.
   orphaned,   // The primary has failed, and `previous` is to take over.
   lost,
-  filling,  // The primary serves, and the mirror follows its log but still lacks some bytes.
+  copying,  // The primary serves, and the mirror follows its log but still lacks some bytes.
 };
 
 // Invariant: every durable write is in the primary's copy, unless that is orphaned. If there is a successor, it is also
-// in the successor's copy, or else in a partial one: the mirror's while filling, and after that the one on `partial`.
+// in the successor's copy, or else in a partial one: the mirror's while copying, and after that the one on `partial`.
 struct Placement {
   // Set in the name of a transfer, which no epoch has.
   static constexpr std::uint32_t kTransferBit = 1u << 31;
@@ -30,23 +30,23 @@ struct Placement {
   PlacementState state = PlacementState::lost;
   NodeId primary = kNoNode, mirror = kNoNode;
   NodeId previous = kNoNode;  // Keeps its copy until a new mirror is whole.
-  NodeId partial = kNoNode;   // Its filling broke off, and `previous` is sending it the rest.
+  NodeId partial = kNoNode;   // The copying to it broke off, and `previous` is sending it the rest.
   NodeId invited = kNoNode;   // While serving: the primary is making a third copy there, which is to replace one.
   // The two copies have been apart for too long to be merged again, or `previous` is itself the new mirror, or the job
-  // wants it so. This repair then skips `filling`, and nothing is served until it ends.
+  // wants it so. This repair then skips `copying`, and nothing is served until it ends.
   bool frozen = false;
   std::uint32_t transfers = 0;  // How often `partial` or `invited` has been set. They are never set together.
 
   // The one node whose copy can stand in for the primary's, perhaps after a merge.
   NodeId successor() const { return state == PlacementState::serving ? mirror : previous; }
   bool may_take_over(NodeId node) const {
-    return successor() == node && state != PlacementState::filling && partial == kNoNode;
+    return successor() == node && state != PlacementState::copying && partial == kNoNode;
   }
   // The nodes whose copies each have every durable write. Either may be kNoNode.
   NodeId leader() const { return led_by(primary) ? primary : kNoNode; }
   NodeId standby() const { return may_take_over(successor()) && previous != mirror ? successor() : kNoNode; }
-  bool serves() const { return state == PlacementState::serving || state == PlacementState::filling; }
-  bool is_being_repaired() const { return state == PlacementState::repairing || state == PlacementState::filling; }
+  bool serves() const { return state == PlacementState::serving || state == PlacementState::copying; }
+  bool is_being_repaired() const { return state == PlacementState::repairing || state == PlacementState::copying; }
   bool led_by(NodeId node) const { return primary == node && (serves() || state == PlacementState::repairing); }
   // Whether the shard could be the worse for the loss of that node's copy.
   bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node || partial == node; }

@@ -168,7 +168,7 @@ bool View::move_shard(const Event& event) {
       return true;
     case EventKind::joined:
       if (shard.mirror != author || shard.state != PlacementState::repairing || shard.frozen) return false;
-      shard.state = PlacementState::filling;
+      shard.state = PlacementState::copying;
       return true;
     case EventKind::repaired:
       if (shard.mirror != author || !shard.is_being_repaired()) return false;
