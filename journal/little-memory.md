@@ -9,7 +9,7 @@ several expulsion times.
 None of the rejected options below was built.
 
 **Going home is a swap.** The primary closes its gate, waits until no local rank is writing, refuses requests until its
-log is acknowledged, and says `drained`. Both copies are equal then, so the two nodes change roles and serve at once.
+log is acknowledged, and says `quiesced`. Both copies are equal then, so the two nodes change roles and serve at once.
 While a rank holds a write access the shard just stays, and serves through the agent.
 
 **A move that fails changes nothing.** If the home holds no copy yet, it is invited. The primary drains in the same way,

@@ -306,7 +306,7 @@ in 20 runs of 20. Moving the mirrors back would stop their shards a second time,
 
 **Suspicions that proved false,** by reading unless a run is named.
 
-- *A swap of roles skips a lease.* The old primary stops before it says `drained`. Leases belong to pairs of nodes, so the
+- *A swap of roles skips a lease.* The old primary stops before it says `quiesced`. Leases belong to pairs of nodes, so the
   new primary reads under the same promise that any primary needs.
 - *A write access that ends during a drain leaves the copies different.* Its put is with the lane before its hold is
   released, and is sent again in the next epoch. A rank that dies before that leaves the hold, and the copy counts as damaged.
