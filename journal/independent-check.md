@@ -195,7 +195,7 @@ Two more small fixes followed, to the inspector (e69027a) and the launcher (acbe
 
 ## Checked at acbe30f
 
-By another person who wrote neither ferry nor the check. No rule changed.
+By another separate review, which had no part in writing ferry or the check. No rule changed.
 
 | Mode, seeds | Faults | Calls | Result |
 |---|---|---|---|

@@ -49,7 +49,7 @@ Lines node_lines(const Snapshot& job) {
     }
     if (health != Health::stopped && health != Health::stalled) {
       lines.push_back(fmt::format("{} {}: {}{}", nodes.size(), kHealthNames[raw(health)], list_of(nodes),
-                                  health == Health::unseen ? " (members of the job, but with no report here)" : ""));
+                                  health == Health::unseen ? " (in the job, but with no report here)" : ""));
       continue;
     }
     for (std::uint32_t id : nodes) {
