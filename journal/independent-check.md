@@ -307,7 +307,7 @@ A restart, a drain and its undoing each count as a fault.
 | up to 69fe2b4 | local, 2, 9 (three times) and 35002, with faults in repairs only | 67 | 0.7 million | clean |
 | 69fe2b4 | local, 37000-37004 | 67 | 1.4 million | **`repair`, in 1 job** |
 | 69fe2b4 | machines, 36000-36011 | 161 | 3.8 million | **`sealed-prompt` and `status`, in 1 job** |
-| b87d696 | local, the short run | 29 | 1.4 million | clean |
+| b87d696 | both short runs | 46 | 2.4 million | clean |
 
 No run showed wrong data, a needless loss or a needless failure.
 
