@@ -323,3 +323,48 @@ tight memory in three of four, small probes in half, and cuts of one link or of 
 found two of the three losses above, in its first 94,000 seeds, so these runs are too few to show that none is left.
 
 The `Room` line of `ferry status` was read and not attacked with runs. It counts crashes of nodes, not of machines.
+
+## Background repair, drains and sealed gets: a separate review
+
+The reviewer wrote none of this code. Each finding has a test that failed before its fix.
+
+| Finding | Test | Fix |
+|---|---|---|
+| **A pool gave wrong sums, and no error, after two crashes.** Two nodes hold a round's outcome before any rank acts on it. If both fail, the survivors decide that round afresh. They then took the dead for ranks that had never begun, and left out their partial sums and their unfinished tasks. Or they staged totals again from blocks that the dead had already changed. Plain phases share the first and the last of these | `LostOutcome`, with real processes, loses each round of a pool in turn. It kept failing until the third of these was mended | One more round before anybody acts on an outcome (`4daab5c`) |
+| **`FERRY_REPAIR=wait` did not wait after a crash that nobody reported.** A node without power looks paused, so its shards were served with one whole copy, and a second crash lost fenced data | `AJobThatWaitsForRepairsAlsoWaits...`, 20 runs of 20 | It waits after any silence (`bd75862`) |
+| **`ferry drain` called a node empty that held the only copy of a shard.** It counted primaries and mirrors, but not old copies that a takeover or a merge still needs | `Drain.IsNotOverWhile...`, with real processes | Those count too (`22a8e08`) |
+| A claim copies the counter into a cell. On a copy that is being refilled, a digest can make the cell's block true before the counter's, and the cell then kept a wrong task. This takes over 8,190 cells | `Refill`, which feeds a mirror that log by hand | An atomic's old value closes its gap first (`c28343e`) |
+
+Two random seeds of `ferry-sim --pools` led to the first. They failed for a reason of the simulated rank's own, but the library
+leaned on a last round in the same way. The cure costs a phase with partial sums two more rounds; their time was not measured.
+A round was also added after a survey of unfinished tasks. That rests on reading alone, and has no test that fails without it.
+Other collectives can still be decided afresh, which [the model](../docs/model.md) now says.
+
+**Changed tests.**
+
+| Change | Verdict |
+|---|---|
+| `BeyondExpelTheCacheAnswersNothing`, split in two | As strict. Both placements are tried, with the same fault and the same demand |
+| `OnlySealedMemoryIsCached` | Weaker: it would have passed with the cache never asked for mirrored memory. It demands hits again where the mirror cannot be local |
+| The two `Room` scenarios without leftovers | As strict. That setting is the behaviour that they were written for |
+| The audit of moves, and of a job at rest | Stricter |
+| The audit of lost shards | Weaker: after a merge it still excused a loss if either node had failed. A merged copy now counts alone |
+| One seed in four aims at repairs | That took a quarter from all other faults. The suite now runs a third more seeds |
+
+**Suspicions that proved false,** by reading.
+
+- *A repair packs bytes that a rank is storing into, and spoils their neighbours.* The packer loads each number once, and
+  takes widths from what it loaded.
+- *A merge applies a write of the tail twice, or loses its receipt.* The filter decides, and the write records the receipt.
+- *A fill of 4 MiB overtakes the bytes around it.* It is parked until all of its range has been sent.
+- *A deposed or refilled copy answers a sealed get with old bytes.* A write that it lacks was confirmed in a later view than
+  its own, and a refill goes into another copy.
+- *The loser of two hedged replies writes into a finished get.* The decoder asks for the landing again before each read.
+- *Leftover pages keep old bytes outside the gaps.* A segment is adopted only if all that it has backed lies in gaps.
+
+**Not fixed.** A rank admits a large allocation by the machine's free memory, and does not count leftovers that the agent would
+give up. On a full machine that could refuse one needlessly, for up to `FERRY_EXPEL`. This was read and not reproduced.
+
+With these fixes to the protocol, 100,000 fresh seeds passed, half of them without datagrams, and 100,000 with pools
+and packed sums. `Moves.EveryKindOfWriteSurvivesPausesAndDrains` is new, and found nothing in six runs: it mixes fills, stores in
+place, phases, allocations and sealed gets on real processes, in parts of 5 MB.
