@@ -368,3 +368,23 @@ give up. On a full machine that could refuse one needlessly, for up to `FERRY_EX
 With these fixes to the protocol, 100,000 fresh seeds passed, half of them without datagrams, and 100,000 with pools
 and packed sums. `Moves.EveryKindOfWriteSurvivesPausesAndDrains` is new, and found nothing in six runs: it mixes fills, stores in
 place, phases, allocations and sealed gets on real processes, in parts of 5 MB.
+
+## One get and one accumulate, followed by a separate reader
+
+A separate reader, who knew Global Arrays but not ferry, started from the README, followed a get and an accumulate along every route,
+and looked for where an element-wise maximum would go. All of this was reading: the maximum was not built.
+
+| What had to be guessed | Mended in |
+|---|---|
+| **The recipe for a new write gave wrong answers.** It left out `SharedMemoryRoute::write`, where a maximum would have been a put, on one route only. Nor did it say that the order of verbs matters, or that the protocol's version must rise | [The steps](../docs/data-path.md#adding-a-kind-of-write), and comments at both places |
+| How a get ends, who frees an op, and which functions and messages lie between the files that were named. Deferred writes were not mentioned | The architecture, and [a new section](../docs/data-path.md#from-a-call-to-its-completion) |
+| That a small job's gets usually skip the agent, and what "small" is | The architecture |
+| "Applied" against "finished", and "the lane is taking such writes just now". Two reasons to relay a write were missing | The tables of routes |
+| What a local get does when its checks fail. One check was said to follow the copy, but comes before it | The data path |
+| That file names are relative to `src`, and in which folders six of them lie | The architecture |
+| Words not explained: relayed, reap, landing, reach, channel, inbox, parked, put off, deferred, sealing, registered buffer, "the shell" | The glossary, and `lane.h` |
+| Two words for one thing: own socket and direct get; block and line; bounce buffer and staging; durable and settled | The glossary |
+| One word for two things: run, pack, piece, request, holder, held, transport | The glossary |
+
+**Left as it is,** since it takes a change to the code. The names in the last two rows are explained, but still clash. A verb's effect
+is still written twice, each time with a last branch that takes any verb. A `switch` in both would let the compiler find them.

@@ -72,14 +72,14 @@ struct Piece {
     for (const Rows& some : rows) end = std::max(end, some.remote.offset + some.remote.span());
     return end;
   }
-  // Calls visit(local, remote offset, bytes), in the order in which rows are packed.
+  // Calls visit(local, remote offset, bytes), in the order in which rows lie in a payload.
   template <class Visit>
   void for_each_row(Visit visit) const {
     for (const auto& [remote, local, local_stride] : rows)
       for (std::uint32_t row = 0; row < remote.count; ++row)
         visit(local + row * local_stride, remote.offset + row * remote.stride, remote.bytes);
   }
-  // Both fill the caller's rows: from packed data, or from an image of the segment that begins at offset `start`.
+  // Both fill the caller's rows: from rows laid end to end, or from a copy of the segment from offset `start` on.
   void unpack(const std::byte* data) const {
     for_each_row([&](std::byte* to, std::uint64_t, std::size_t size) {
       std::memcpy(to, std::exchange(data, data + size), size);

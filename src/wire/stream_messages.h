@@ -53,7 +53,7 @@ struct Get {
   std::uint64_t after = 0;  // It must see the stream's writes up to this number.
   std::uint64_t acked = 0;  // The stream was confirmed this far when `after` was chosen.
   std::uint64_t tag = 0;    // Names this sending of it.
-  Seal seal;                // With kAnyEpoch, and then in place of the four fields after that.
+  Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, attempt, after and acked.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
   std::uint32_t unused = 0;

@@ -12,8 +12,9 @@
 
 namespace ferry {
 
-// The shell calls on_view first, with a view in which the job has started and this agent is live. After any batch of
-// other calls it calls poll; and it may sleep only when poll has returned false, until next_poll or has_work.
+// Its owner is the agent's LaneThread, or the simulator. That calls on_view first, with a view in which the job has
+// started and this agent is live. After any batch of other calls it calls poll; and it may sleep only when poll has
+// returned false, until next_poll or has_work.
 class Lane {
  public:
   Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t index, const LaneLimits& limits = {});

@@ -40,7 +40,8 @@ Status with_stable_source(Client& client, const Target& target, const Patch& pat
   return status;
 }
 
-// A write is copied before its call returns, so its request is complete at once.
+// A write is copied before its call returns, so its request is complete at once. That holds even if some of it was
+// deferred, so a caller with a request is not told of that timeout. A flush waits for the rest.
 Status accepted(Status status, ferry_request* request) {
   return request && status == FERRY_ERR_TIMEOUT ? FERRY_OK : status;
 }

@@ -1,5 +1,5 @@
 // The one place that decides how an operation travels. Facts go in and a route comes out; the simulator asks too.
-// Each route has a file of its name in lib/routes, and docs/architecture.md has them as a table.
+// The routes themselves are in lib/routes, and docs/architecture.md has them as a table.
 //
 // Every default is the cautious value, so a caller may leave out a fact that would be dear to learn. A route can still
 // fail to take the operation, as when a gate closes or the cache misses. The caller then asks again without the fact
@@ -18,7 +18,7 @@ struct GetFacts {
   bool served_here = false;    // This node is the shard's primary, and its gate is open.
   bool mirrored_here = false;  // This node holds its other copy, which covers the seal.
   bool cacheable = false;      // It can be cut into parts that each lie within one line of the cache.
-  bool socket_pays = false;    // The job is small, and this is not one of a window of small gets.
+  bool socket_pays = false;    // The job is small, and this is not one of many small gets at once.
   // About this rank's own earlier writes to the shard, which the get must see.
   bool behind_unapplied_write = true;   // One is with the agent, or deferred.
   bool behind_unfinished_write = true;  // That, or one is applied and waits for the mirror.
@@ -40,7 +40,7 @@ enum class WriteRoute { shared_memory, shared_memory_logged, via_agent };
 struct WriteFacts {
   bool served_here = false;
   bool logged = true;     // The shard has a mirror or is waiting for one, so each write must be in its log.
-  bool log_open = false;  // The lane closes it while any rank of this node has a relayed write that is not applied.
+  bool log_open = false;  // The local log. It is closed while any rank here has a relayed write that is not applied.
   bool behind_unapplied_write = true;  // An earlier write of this rank to the shard is with the agent.
   bool repeats_last_write = false;     // A mergeable accumulate, just like this rank's last, which is still in flight.
   bool under_own_access = false;       // This rank may store into some of the same bytes through a pointer.

@@ -1,6 +1,6 @@
 // The route for sealed memory on other nodes: the node's cache (memory/node/cache.h). Thread-safe.
 //
-// A miss takes another route. If the cache wants the line, that get asks for all of it and names this as its handler.
+// A miss takes another route. If the cache wants the line, that get asks for all of it, and on_data receives it.
 #pragma once
 
 #include "lib/completion/pending_op.h"

@@ -1,4 +1,4 @@
-// Every way in which an op can travel. route_of_get and route_of_write choose among them.
+// Every way in which a piece can travel. route_of_get and route_of_write choose among them.
 #pragma once
 
 #include "lib/routes/cache.h"

@@ -74,6 +74,7 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
     return status;
   if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
 
+  // This must do for each verb what `apply` does (memory/ops/arithmetic.h), but from the caller's rows.
   bool in_range = true;
   const auto apply_rows = [&](BeforeImage* before) {
     piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {

@@ -37,7 +37,7 @@ class SharedMemoryRoute {
   std::optional<Status> atomic(LocalPath& path, ShardId shard, const Action& action, AtomicOperands operands,
                                std::int64_t* old) const;
 
-  // Applies a reserved and filled op, puts it into the shard's log, and tracks it. The lock must be held.
+  // Applies a reserved and filled op, pushes it onto the local log, and tracks it. InFlight's lock must be held.
   bool write_logged(LocalPath& path, PendingOp& pending, RequestId request) const;
 
   // The receipts that this rank has kept itself for that task (memory/shard/unlogged_tasks.h).

@@ -23,9 +23,10 @@ void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, 
                      std::size_t bytes);
 
 // Carries out a well-formed put, accumulate or atomic on the segment that starts at `base`.
+// A write that needs no op does not come here, so a new verb needs its effect in SharedMemoryRoute::write too.
 Result apply(const Action& action, Bytes payload, std::byte* base);
 
-// Packs the rows of a well-formed get.
+// Copies the rows that a well-formed action names to `to`, end to end.
 void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to);
 
 // The value that an atomic would return.

@@ -61,7 +61,7 @@ struct Gate {
   std::atomic<std::uint64_t> mirror_opening;
   std::atomic<Seal> mirror_covers;
 
-  // Local writes, pushed while their stripes are locked, so that conflicting ones are in the order applied.
+  // The local log. Writes are pushed while their stripes are locked, so that conflicting ones are in the order applied.
   // Closed while this node has relayed writes to the shard that are not applied yet.
   alignas(64) OpStack log;
   alignas(64) std::atomic<StripeSet> wanted;  // The lane is waiting for these; ranks let it go first.

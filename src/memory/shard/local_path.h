@@ -62,7 +62,7 @@ class LocalPath {
     return leased && is_open();
   }
 
-  // ---- Writing: try_lock, begin_write, apply, end_write. ----
+  // ---- Writing: try_lock, begin_logged_write or begin_unlogged_write, apply, end_write. ----
 
   // Whether this rank has a write access open on any of those bytes of this copy.
   bool has_write_access_to(const ByteRange& range) const {
