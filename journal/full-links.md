@@ -107,6 +107,6 @@ fell from 416 MB/s to 286 meanwhile.
 - **The fence misses our goal of 100 ms.** Allowing 8 ms instead of 15 gave 98 and 89 ms, against 114 and 106 at 64 MiB, and cost 5%
   of the rate. We chose the rate.
 - In the third Zipf run, and in the unpacked one, a machine [shed its roles](slow-machines.md) although its ceiling was
-  86 to 90% of the mean. The first two ran before shedding existed.
+  86 to 90% of the mean. The first two ran before shedding existed. That page has the cause and the remedy.
 - Over 60 s at 64 MiB per rank, a healthy job made 10,940 operations/s per node. With one link capped at 800 Mbit/s it
   made 10,490, and with one losing 2% of its packets 10,780. The link was bad from the start of the job.
