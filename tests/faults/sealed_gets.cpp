@@ -47,6 +47,24 @@ TEST(SealedGets, WaitUnderHalfASecondWhicheverHolderFallsSilent) {
   }
 }
 
+// The large put takes every buffer that its target may have, and leaves the rest of itself deferred.
+TEST(SealedGets, DoNotWaitBehindWritesThatAreStuckOnTheSilentHolder) {
+  Shape shape = ring("0");
+  shape.settings.push_back("FERRY_TIMEOUT=1s");
+  Job job(shape);
+  const ferry_address memory = sealed_pattern(job, 1), other = {job.allocate(16 * MiB), 1, 0};
+  job.pause_node(1);
+  job.on(0, [=] {
+    std::vector<uint64_t> words(16 * MiB / 8);
+    EXPECT_STATUS(ferry_put(other, words.data(), 16 * MiB, nullptr), FERRY_ERR_TIMEOUT);
+    words.resize(kBytes / 8);
+    EXPECT_OK(ferry_get(words.data(), memory, kBytes, nullptr));
+    EXPECT_TRUE(words == pattern(kBytes, 7));
+  });
+  job.resume(1);
+  job.on(0, [] { flush(1); });
+}
+
 TEST(SealedGets, AMirrorOnTheReadersNodeNeedsNoAgent) {
   Job job(ring("0"));
   const ferry_address memory = sealed_pattern(job, 1);

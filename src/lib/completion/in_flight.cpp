@@ -17,13 +17,14 @@ InFlight::InFlight(const Attachment& attachment)
 
 // ---- Issuing ----
 
-Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending) {
+Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending,
+                         OpUse use) {
   // A buffer that has just come back is still in the processor's cache, which is worth a look at a short list.
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
-  std::optional<OpSlot> slot = take_slot(shard, bytes);
+  std::optional<OpSlot> slot = take_slot(shard, bytes, use);
   while (!slot) {
     poll();
-    slot = take_slot(shard, bytes);
+    slot = take_slot(shard, bytes, use);
     if (slot) break;
     const Status status = timeout.check(attachment_);
     if (status == FERRY_ERR_TIMEOUT)
@@ -57,9 +58,9 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
 }
 
 // The lock is held from here until the op is tracked. So one that is still untracked was left by a call that threw.
-std::optional<OpSlot> InFlight::take_slot(ShardId shard, std::size_t bytes) {
+std::optional<OpSlot> InFlight::take_slot(ShardId shard, std::size_t bytes, OpUse use) {
   if (const auto left = std::exchange(untracked_, {})) pool_.give_back(*left);
-  untracked_ = pool_.take(shard, bytes);
+  untracked_ = pool_.take(shard, bytes, use);
   return untracked_;
 }
 

@@ -22,7 +22,8 @@ class InFlight {
 
   // Waits for an op with a buffer of that size. Gives FERRY_ERR_UNREACHABLE if none becomes free.
   // The caller keeps the lock until it has tracked the op.
-  Status reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending);
+  Status reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending,
+                 OpUse use = OpUse::ordinary);
   void track(PendingOp& pending, PendingOp::Kind kind, RequestId request);
 
   // ---- Waiting ----
@@ -55,7 +56,7 @@ class InFlight {
   WriteErrors& write_errors() { return write_errors_; }
 
  private:
-  std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes);
+  std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes, OpUse use);
   void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;

@@ -11,6 +11,11 @@ constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
 
 std::uint64_t page_bits(const OpSlot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
 
+template <class Id>
+std::uint64_t account_of(Id id, OpUse use) {
+  return std::uint64_t{raw(id)} << 1 | raw(use);
+}
+
 template <class Map, class Key>
 std::size_t held_by(const Map& map, Key key) {
   const auto found = map.find(key);
@@ -32,7 +37,8 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
       lendable_(memory.local_rank(local_rank).first_staging_page),
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
       free_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
-      least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank) {
+      least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank),
+      kept_for_sealed_gets_(free_weight_ / 16) {
   for (std::uint32_t index = memory.shape().ops_per_rank; index-- > 0;) free_ops_.push_back(index);
 }
 
@@ -54,23 +60,27 @@ void OpPool::renew_lendable_page() {
   staged_ = 0;
 }
 
-std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes) {
+std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) {
   renew_lendable_page();
   consider_huge_page(bytes);
   OpSlot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
               .shard = shard,
-              .node = memory_.entry(owner_of(shard)).home};
-  const std::size_t need = weight(slot), of_node = held_by(by_node_, slot.node), of_shard = held_by(by_shard_, shard);
-  if (of_node + of_shard + need > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+              .node = memory_.entry(owner_of(shard)).home,
+              .use = use};
+  const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
+  const std::size_t need = weight(slot), of_node = held_by(by_node_, node_account),
+                    of_shard = held_by(by_shard_, shard_account);
+  const std::size_t kept = use == OpUse::sealed_get ? 0 : kept_for_sealed_gets_;
+  if (of_node + of_shard + need + kept > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
   try {
-    by_node_.try_emplace(slot.node);
-    by_shard_[shard] += need;
+    by_node_.try_emplace(node_account);
+    by_shard_[shard_account] += need;
   } catch (const std::bad_alloc&) {
-    if (of_node == 0) by_node_.erase(slot.node);
+    if (of_node == 0) by_node_.erase(node_account);
     give_back_pages(slot);
     throw;
   }
-  by_node_[slot.node] += need;
+  by_node_[node_account] += need;
   slot.index = free_ops_.back();
   free_ops_.pop_back();
   free_weight_ -= need;
@@ -101,8 +111,8 @@ void OpPool::give_back(const OpSlot& slot) {
   give_back_pages(slot);
   free_ops_.push_back(slot.index);
   free_weight_ += weight(slot);
-  deduct(by_node_, slot.node, weight(slot));
-  deduct(by_shard_, slot.shard, weight(slot));
+  deduct(by_node_, account_of(slot.node, slot.use), weight(slot));
+  deduct(by_shard_, account_of(slot.shard, slot.use), weight(slot));
 }
 
 }  // namespace ferry

@@ -1,6 +1,8 @@
 // A rank's ops and bounce buffers: one bounded pool for all targets.
 //
 // A target may take only a share of what is left, and so may a node. However many of them stall, the others find room.
+// Sealed gets go on while a holder is silent and all else for it is stuck. So their shares are counted apart, and the
+// last sixteenth of the pool is theirs alone.
 //
 // The first buffers lie in a LendablePage. The others alone are enough for the whole pool, so nothing waits for it.
 #pragma once
@@ -14,11 +16,14 @@
 
 namespace ferry {
 
+enum class OpUse : std::uint8_t { ordinary, sealed_get };
+
 struct OpSlot {
   std::uint32_t index;  // Of its op.
   std::uint32_t first_page, pages;
   ShardId shard;
   NodeId node;
+  OpUse use;
 };
 
 class OpPool {
@@ -26,7 +31,7 @@ class OpPool {
   OpPool(const NodeMemory& memory, std::uint32_t local_rank);
 
   // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.
-  std::optional<OpSlot> take(ShardId shard, std::size_t bytes);
+  std::optional<OpSlot> take(ShardId shard, std::size_t bytes, OpUse use);
   void give_back(const OpSlot& slot);
 
   Op& op(const OpSlot& slot) const { return ops_[slot.index]; }
@@ -49,13 +54,12 @@ class OpPool {
   // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;
-  std::size_t free_weight_, least_weight_;
+  std::size_t free_weight_, least_weight_, kept_for_sealed_gets_;
   std::size_t staged_ = 0;
   bool huge_ = false;
   // Only targets with something in flight have an entry.
   std::pmr::unsynchronized_pool_resource entries_;
-  std::pmr::unordered_map<ShardId, std::size_t> by_shard_{&entries_};
-  std::pmr::unordered_map<NodeId, std::size_t> by_node_{&entries_};
+  std::pmr::unordered_map<std::uint64_t, std::size_t> by_shard_{&entries_}, by_node_{&entries_};  // By account_of.
 };
 
 }  // namespace ferry

@@ -3,7 +3,9 @@
 namespace ferry {
 
 Status Reader::get(const Target& target, const Patch& patch, RequestId* request) {
-  Status status = deferred_.admit(target.shard);
+  // Deferred writes are to other segments than a sealed one, so its gets need not follow them.
+  const bool may_pass = target.segment->sealing != 0 && !attachment_.is_lost(target.shard);
+  Status status = may_pass ? FERRY_OK : deferred_.admit(target.shard);
   if (status != FERRY_OK) return status;
   RequestId id = RequestId::none;
   try {
@@ -90,9 +92,10 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   const bool in_place = registered != Place{};
   const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
 
+  const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::ordinary;
   Lock lock = in_flight_.lock();
   PendingOp* pending;
-  if (const Status status = in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending))
+  if (const Status status = in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending, use))
     return status;
   pending->rows.assign(piece.rows.begin(), piece.rows.end());
   if (line) pending->handler = &routes_.cache;
