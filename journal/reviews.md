@@ -340,6 +340,42 @@ leaned on a last round in the same way. The cure costs a phase with partial sums
 A round was also added after a survey of unfinished tasks. That rests on reading alone, and has no test that fails without it.
 Other collectives can still be decided afresh, which [the model](../docs/model.md) now says.
 
+## Pools, packing, fills and saves: a separate review
+
+The reviewer had written none of this code. Each finding has a test, which was seen to fail before the fix.
+
+| Finding | Test | Fix |
+|---|---|---|
+| **A confirmed save was deleted.** A failed attempt removed its folder, so its number came round again. A rank that had been expelled just before that removal woke, and removed the later save | `tests/faults/saves.cpp` | A failed attempt leaves its empty folder, so no number is used twice |
+| **The same, if the first rank saw the newest folder late,** as on a file system that caches listings. It took that folder for its own | The same file | Only making a folder takes a number |
+| **Wrong sums from a build by clang.** The line that saves a task's old bytes had landed inside an `#else`. On one node, the write of a rank that died was then undone with other bytes | `tests/fuzz/packing.cpp`, which clang builds; also `tests/faults/pools.cpp` on a library built by clang | The line is outside it |
+| **Half a task counted as a whole one in Python,** if it raised and the program began another `for` over the same pool | `tests/bindings/global_array_test.py` | A new loop first gives the task back |
+| `FERRY_ERR_RANKS_FAILED` hid `FERRY_ERR_INEXACT` for good, in every collective. Pools and Python's arrays then said that all was well | `tests/faults/inexact_sums.cpp` | The next fence reports it. The end of a pool reports it first |
+| In a pool, that warning died with the rank that had met it | The same file | A finished task's warning is stored beside the counter. A repeated task adds zeros in place of its counted parts, which warns again |
+| A rank without heap was ended by its first warning about a write, or by a thread's first call. A get that was refused kept its op | `tests/faults/waits_without_memory.cpp` | None of the three needs memory now |
+
+**Not fixed.**
+
+- An inexact sum still goes unreported if a run that never finished took it out of its range, and later terms brought it back.
+  The same holds if one thread's fence takes another's warning, and the rank dies before it has stored that. Only a mark
+  kept by each copy would close both, and on one node no lane sees the write. Both were found by reading.
+- By reading: a rank that runs out of heap between two rounds of a pool's meeting returns, and is then a round behind the others.
+- By reading: in Python, an `Inexact` left from earlier sums is raised by the first barrier of `fill`, before anything is filled.
+
+**Suspicions that proved false,** by reading unless a run is named.
+
+- *Packed replies hide a black hole.* With replies packed from 512 bytes, ten scenarios failed. Their one reply is all zeros, and
+  packs to less than the simulated fault catches, so it met no fault. A trial's probe is as long as the unpacked reply. A new scenario
+  shows that such replies blame nobody, and that the first large one is noticed. Random seeds now pack replies and repairs from 64
+  bytes: 8,000 passed, and a bug planted in the unpacking of a repair failed the first.
+- *A repeated task cuts its strided, scattered or scaled accumulates differently.* `tests/faults/pool_shapes.cpp` kills five ranks
+  and a node among all of those, on packed sums and partial sums. It passed 25 times on one node and on three.
+- *A packed sum rounds a tie, a negative zero or an extreme quantum differently.* The offset is an even number of quanta, and both
+  paths take their constant from one clamped function.
+- *A strided accumulate of libarmci with a misaligned stride updates aligned elements without atomicity.* It decides row by row.
+- *A sweep forgets a task that is about to be run again.* The task is in a cell until its last run has been fenced.
+- *A fill that is cut into pieces loses its place in the pattern.* Pieces are multiples of the pattern.
+
 **Changed tests.**
 
 | Change | Verdict |
@@ -388,3 +424,10 @@ and looked for where an element-wise maximum would go. All of this was reading: 
 
 **Left as it is,** since it takes a change to the code. The names in the last two rows are explained, but still clash. A verb's effect
 is still written twice, each time with a last branch that takes any verb. A `switch` in both would let the compiler find them.
+
+| The cap on a simulated task's thinking | **It changed a workload to pass, and is reverted.** The audit was wrong to count a scripted sleep as a hang, so its clock now stops meanwhile. At `fd35445` the five seeds fail without that, and pass with it |
+| The fuzzers' messages (`d94b7ec`) | As strict: every field is drawn. But pools then added three verbs, which put `drop` and `forget` out of reach, and nothing drew receipts or their flags. **All are drawn now,** and a minute of each target found nothing |
+| Halcyon's sabotage points | As strict. Each old point has a successor, and a point that is never reached fails its test |
+| The suppression for UBSan | Sound. It is one check, in the agent, in the two tests that leave it no descriptors |
+| `docs.slurm` | Sound. It demands an expulsion, a lost rank, a failover and a verified result |
+| `docs.clusters` without its stand-in for `srun` | Sound. That script moved to the page on Slurm, which runs under Slurm itself but needs root. `Machines.TakeTheirPlacesFromSlurm` covers the variables without root |
