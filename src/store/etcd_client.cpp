@@ -75,6 +75,7 @@ CURLM* new_multi() {
 bool can_use_etcd() { return true; }
 
 struct EtcdClient::Transfer {
+  explicit Transfer(CURLM* owner) : multi(owner) {}
   ~Transfer() {
     curl_multi_remove_handle(multi, easy);
     curl_easy_cleanup(easy);
