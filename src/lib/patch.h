@@ -39,6 +39,15 @@ struct Piece {
   explicit Piece(const Rows& only) : Piece({&only, 1}, only.remote.bytes * only.remote.count) {}
 
   bool is_contiguous() const { return rows.size() == 1 && rows[0].remote.count == 1; }
+  // Whether the caller's rows follow each other without gaps, as they do when they travel.
+  bool is_dense_locally() const {
+    const std::byte* next = rows[0].local;
+    for (const Rows& some : rows) {
+      if (some.local != next || (some.remote.count > 1 && some.local_stride != some.remote.bytes)) return false;
+      next += std::size_t{some.remote.bytes} * some.remote.count;
+    }
+    return true;
+  }
   // Whether all of it lies within one aligned block of that size.
   bool lies_in_one(std::uint64_t block) const {
     return std::ranges::all_of(rows, [&, first = rows[0].remote.offset / block](const Rows& some) {

@@ -153,7 +153,7 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 
   if (handling.begins_bulk) let_speed_up(connection->socket.get());
 
-  const auto [header, payload] = framer_.frame(message, bytes);
+  const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value());
   const bool writable = connection->is_writable();
   connection->small_run = payload.size() >= kSendAtOnce ? 0 : connection->small_run + 1;
   const bool at_once = writable && payload.size() >= kSendAtOnce;

@@ -3,6 +3,12 @@
 #include <sys/socket.h>
 
 namespace ferry {
+namespace {
+
+// A reply echoes its get's `rank_connection`, which is the number of the connection and this bit. Numbers are even.
+constexpr std::uint32_t kMayLend = 1;
+
+}  // namespace
 
 struct RankConnections::Connection final : Decoder::Sink {
   Connection(RankConnections& host, Fd socket, const Hello& hello, std::uint32_t number)
@@ -13,7 +19,7 @@ struct RankConnections::Connection final : Decoder::Sink {
     std::optional<wire::Get> get = message.as<wire::Get>();
     if (!get) host.drop(*this);
     if (!socket) return;
-    get->rank_connection = number;
+    get->rank_connection = number | (get->may_lend ? kMayLend : 0);
     host.listener_.on_message(hello.from.node, *get, std::move(payload));
   }
 
@@ -48,7 +54,7 @@ void RankConnections::adopt(Fd socket, const Hello& hello) {
     if (other->hello.dial > hello.dial) return;
     drop(*other);
   }
-  const std::uint32_t number = ++last_number_;
+  const std::uint32_t number = last_number_ += 2;
   const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
   poller_.add(connection->socket.get(), connection->handler);
 }
@@ -64,20 +70,25 @@ void RankConnections::receive(Connection& connection) {
 }
 
 void RankConnections::send(const Message& reply, Bytes bytes) {
-  const auto found = connections_.find(reply.handling().rank_connection);
+  const std::uint32_t name = reply.handling().rank_connection;
+  const auto found = connections_.find(name & ~kMayLend);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
-  const auto [header, payload] = framer_.frame(reply, bytes);
+  // The kernel may read lent bytes at any later time. The rank takes them only if they still have this checksum.
+  const bool is_shared = file_.offset_of(bytes.data()).has_value();
+  const bool lends = is_shared && (name & kMayLend) != 0;
+  const auto [header, payload] =
+      lends ? Frame{header_for(reply, bytes), bytes} : framer_.frame(reply, bytes, is_shared);
   connection.queue.append(bytes_of(header));
   if (connection.full)
     connection.queue.append(payload);
   else
-    transmit(connection, payload);
+    transmit(connection, payload, lends ? &file_ : nullptr);
 }
 
-void RankConnections::transmit(Connection& connection, Bytes tail) {
-  if (!connection.queue.flush(connection.socket.get(), tail)) return drop(connection);
+void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
+  if (!connection.queue.flush(connection.socket.get(), tail, lender)) return drop(connection);
   const bool full = connection.queue.size() > 0;
   if (connection.full == full) return;
   connection.full = full;

@@ -35,9 +35,9 @@ struct Frame {
 class Framer {
  public:
   // The frame is valid until the next call. Bytes that changed between their checksum and their sending would look
-  // damaged, so a payload that may change is copied first.
-  Frame frame(const Message& message, Bytes payload) {
-    if (message.handling().payload_may_change) {
+  // damaged, so a payload that may change is copied first. Only one in shared memory can.
+  Frame frame(const Message& message, Bytes payload, bool is_in_shared_memory) {
+    if (is_in_shared_memory && message.handling().payload_may_change) {
       snapshot_.assign(payload.begin(), payload.end());
       payload = snapshot_;
     }

@@ -52,9 +52,10 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   }
   if (connection == nullptr) return false;
 
-  // A reply that is exactly the caller's one row can be received there.
+  // A reply can be received in the caller's buffer, if that has no gaps.
   MutableBytes into;
-  if (pending.handler == nullptr && op.action.runs == 0) into = {pending.rows[0].local, op.action.bytes};
+  if (pending.handler == nullptr && Piece(pending.rows, op.action.bytes).is_dense_locally())
+    into = {pending.rows[0].local, op.action.bytes};
   if (!connection->start(op, epoch, into)) return false;
   pending.transport = connection;
   in_flight_.track(pending, kind, request);
