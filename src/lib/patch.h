@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "base/copy.h"
 #include "lib/status.h"
 #include "memory/ops/action.h"
 
@@ -91,13 +92,12 @@ struct Piece {
   // Both fill the caller's rows: from rows laid end to end, or from a copy of the segment from offset `start` on.
   void unpack(const std::byte* data) const {
     for_each_row([&](std::byte* to, std::uint64_t, std::size_t size) {
-      std::memcpy(to, std::exchange(data, data + size), size);
+      copy_bytes(to, std::exchange(data, data + size), size);
     });
   }
   void copy_from(const std::byte* image, std::uint64_t start) const {
-    for_each_row([&](std::byte* to, std::uint64_t offset, std::size_t size) {
-      std::memmove(to, image + (offset - start), size);
-    });
+    for_each_row(
+        [&](std::byte* to, std::uint64_t offset, std::size_t size) { copy_bytes(to, image + (offset - start), size); });
   }
 };
 

@@ -33,7 +33,8 @@ struct RankConnections::Connection final : Decoder::Sink {
   };
   Decoder decoder;
   SendQueue queue;
-  bool full = false;  // Waiting for the socket to take more.
+  bool full = false;          // Waiting for the socket to take more.
+  bool is_gathering = false;  // Small replies to the gets of one read wait for each other, to share a system call.
 };
 
 RankConnections::RankConnections(Poller& poller, const NodeFile& file, AgentTransport::Listener& listener)
@@ -64,7 +65,11 @@ void RankConnections::receive(Connection& connection) {
   std::byte bytes[4 * KiB];
   const ssize_t count = recv(connection.socket.get(), bytes, sizeof bytes, MSG_DONTWAIT);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
-  if (count > 0 && connection.decoder.feed({bytes, std::size_t(count)}, connection)) return;
+  connection.is_gathering = true;
+  const bool intact = count > 0 && connection.decoder.feed({bytes, std::size_t(count)}, connection);
+  connection.is_gathering = false;
+  if (intact && connection.socket && !connection.full) transmit(connection);
+  if (intact) return;
   if (connection.decoder.found_damage()) ++file_.memory().entry(connection.hello.from.node).damaged;
   drop(connection);
 }
@@ -81,7 +86,7 @@ void RankConnections::send(const Message& reply, Bytes bytes) {
   const auto [header, payload] =
       lends ? Frame{header_for(reply, bytes), bytes} : framer_.frame(reply, bytes, is_shared);
   connection.queue.append(bytes_of(header));
-  if (connection.full)
+  if (connection.full || (connection.is_gathering && payload.size() < kLendFrom))
     connection.queue.append(payload);
   else
     transmit(connection, payload, lends ? &file_ : nullptr);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/copy.h"
 #include "wire/message.h"
 
 namespace ferry {
@@ -38,8 +39,9 @@ class Framer {
   // damaged, so a payload that may change is copied first. Only one in shared memory can.
   Frame frame(const Message& message, Bytes payload, bool is_in_shared_memory) {
     if (is_in_shared_memory && message.handling().payload_may_change) {
-      snapshot_.assign(payload.begin(), payload.end());
-      payload = snapshot_;
+      snapshot_.resize(std::max(snapshot_.size(), payload.size()));
+      copy_bytes(snapshot_.data(), payload.data(), payload.size());
+      payload = Bytes(snapshot_).first(payload.size());
     }
     return {header_for(message, payload), payload};
   }

@@ -19,7 +19,7 @@ void write_payload(std::byte* payload, const Action& action, const Write& write,
     if (write.scale)
       scale_elements(ferry_type(action.type), write.scale->data(), data, from, bytes);
     else
-      std::memcpy(data, from, bytes);
+      copy_bytes(data, from, bytes);
     data += bytes;
   });
 }

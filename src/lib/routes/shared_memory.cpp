@@ -84,7 +84,7 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
       else if (write.is_fill())
         fill_bytes(write.pattern, to, bytes);
       else if (to != from)  // They are equal at the end of an access in place.
-        std::memmove(to, from, bytes);
+        copy_bytes(to, from, bytes);
     });
   };
   bool applied = true;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cmath>
 
+#include "base/copy.h"
 #include "memory/ops/packing.h"
 #include "memory/ops/rounding.h"
 
@@ -192,7 +193,7 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
     for (std::uint32_t row = 0; row < run.count; ++row, data += run.bytes) {
       std::byte* to = base + run.offset + row * run.stride;
       if (action.verb == Verb::put)
-        std::memcpy(to, data, run.bytes);
+        copy_bytes(to, data, run.bytes);
       else
         in_range &= add_elements(action, to, data, run.bytes);
     }
@@ -203,7 +204,7 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
 void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to) {
   for_each_run(action, payload, [&](const Run& run) {
     for (std::uint32_t row = 0; row < run.count; ++row, to += run.bytes)
-      std::memcpy(to, base + run.offset + row * run.stride, run.bytes);
+      copy_bytes(to, base + run.offset + row * run.stride, run.bytes);
   });
 }
 
