@@ -1,0 +1,96 @@
+// A large reply on a rank's own connection is read from the segment after the lane has let go of it.
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kBytes = 64 * KiB;
+alignas(4096) uint64_t buffer[kBytes / 8];
+ferry_request request;
+
+Shape three_nodes() {
+  return {3,
+          1,
+          {"FERRY_DIRECT_GETS=64", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_LANES=1", "FERRY_MIRROR_WIDTH=1",
+           "LD_PRELOAD=" RESETS_LIBRARY, "ASAN_OPTIONS=verify_asan_link_order=0"}};
+}
+
+uint64_t damage_reported(const Job& job) {
+  uint64_t count = 0;
+  const nlohmann::json status = nlohmann::json::parse(job.status("--json"));
+  for (const auto& link : status.at("damaged_links")) count += link.at("messages").get<uint64_t>();
+  return count;
+}
+
+// Rank 1's memory, with a pattern in it, and a connection to it from rank 0.
+ferry_address prepare(Job& job) {
+  const ferry_address memory = {job.allocate(kBytes), 1, 0};
+  job.on(1, [=] {
+    put_pattern(memory, kBytes, 7);
+    flush(1);
+  });
+  await("a direct get", [&] {
+    return 0 != job.on(0, [=] {
+      const uint64_t before = node_counters().bytes_sent;
+      get(memory);
+      return node_counters().bytes_sent == before;
+    });
+  });
+  return memory;
+}
+
+// The reply lies unread in rank 0's socket when this returns.
+void start_get(Job& job, ferry_address memory) {
+  const auto served = [&] { return job.on(1, [] { return node_counters().requests_served; }); };
+  const auto before = served();
+  job.on(0, [=] { EXPECT_OK(ferry_get(buffer, memory, kBytes, &request)); });
+  await("the reply", [&] { return served() > before; });
+  std::this_thread::sleep_for(20ms);
+}
+
+bool buffer_holds(uint64_t factor) { return std::ranges::equal(buffer, pattern(kBytes, factor)); }
+
+TEST(LentReplies, ShowNoWriteThatCameLaterAndIsNotMirrored) {
+  Job job(three_nodes());
+  const ferry_address memory = prepare(job);
+  start_get(job, memory);
+  job.pause_agent(2);
+  job.on(1, [=] { put_pattern(memory, kBytes, 8); });
+  job.on(0, [] {
+    int done = 0;
+    for (int i = 0; i < 20 && !done; ++i, std::this_thread::sleep_for(1ms)) EXPECT_OK(ferry_test(&request, &done));
+    EXPECT_TRUE(!done || buffer_holds(7));
+  });
+  job.resume(2);
+  job.on(0, [] {
+    if (request.id != 0) {
+      EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+    }
+    EXPECT_TRUE(buffer_holds(7) || buffer_holds(8));
+  });
+  EXPECT_EQ(damage_reported(job), 0u);
+}
+
+TEST(LentReplies, DamageToOneIsStillCounted) {
+  Job job(three_nodes());
+  const ferry_address memory = prepare(job);
+  board->damage_from_bytes = 4 * KiB;
+  board->damage_one_send_in = 1;
+  start_get(job, memory);
+  await("damage", [] { return board->damaged > 0; });
+  board->damage_one_send_in = 0;
+  job.on(0, [] {
+    EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+    EXPECT_TRUE(buffer_holds(7));
+  });
+  EXPECT_EQ(damage_reported(job), 1u);
+}
+
+}  // namespace
+}  // namespace ferry::test
