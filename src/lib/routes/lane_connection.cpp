@@ -48,7 +48,7 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
 
   Get get{++last_tag_, &op, into.empty() ? MutableBytes(attachment_.memory().at(op.landing), op.action.bytes) : into,
           epoch};
-  get.may_lend = op.action.runs == 0 && op.action.bytes >= kLendFrom && Clock::now() >= lend_from_;
+  get.may_lend = is_worth_lending(op.action) && Clock::now() >= lend_from_;
   if (!ask(get)) {
     hang_up();
     return false;

@@ -32,6 +32,8 @@ class LaneConnection final : public Transport, Decoder::Sink {
   // For one more get. Only good for comparing connections.
   Duration expected_wait(Instant now) const { return (response_time_.at(now) + 1us) * (gets_.size() + 1); }
 
+  static bool is_worth_lending(const Action& get) { return get.runs == 0 && get.bytes >= kLendFrom; }
+
   // Returns false, having done nothing to the op, if the get cannot go this way now.
   // The data goes to `into`, and then the op's landing is cleared; if that is empty, to the landing.
   bool start(Op& op, std::uint32_t epoch, MutableBytes into);

@@ -22,6 +22,17 @@ LaneConnection* quicker(LaneConnection* first, LaneConnection* second) {
   return second->expected_wait(now) < first->expected_wait(now) ? second : first;
 }
 
+// Empty if the reply should land in the op's buffer instead. The kernel copies a lent reply from the segment's own
+// pages, so there the caller's alignment can make that one copy dearer than two.
+MutableBytes landing_in_callers_buffer(const PendingOp& pending) {
+  const Action& get = pending.op->action;
+  if (pending.handler != nullptr || !Piece(pending.rows, get.bytes).is_dense_locally()) return {};
+  std::byte* const local = pending.rows[0].local;
+  const bool is_slow = LaneConnection::is_worth_lending(get) && slows_string_copies(std::uintptr_t(local), get.offset);
+  if (is_slow) return {};
+  return {local, get.bytes};
+}
+
 }  // namespace
 
 OwnSocketRoute::OwnSocketRoute(const Attachment& attachment, InFlight& in_flight)
@@ -52,11 +63,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   }
   if (connection == nullptr) return false;
 
-  // A reply can be received in the caller's buffer, if that has no gaps.
-  MutableBytes into;
-  if (pending.handler == nullptr && Piece(pending.rows, op.action.bytes).is_dense_locally())
-    into = {pending.rows[0].local, op.action.bytes};
-  if (!connection->start(op, epoch, into)) return false;
+  if (!connection->start(op, epoch, landing_in_callers_buffer(pending))) return false;
   pending.transport = connection;
   in_flight_.track(pending, kind, request);
   return true;
