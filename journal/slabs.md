@@ -22,12 +22,14 @@ its better split of the same cores, and holds as many bytes on a node.
 
 | Size on a rank | Spare segments | MPI-PR | Slabs |
 |---|--:|--:|--:|
-| 1 to 64 KiB | not kept | 1,713 (6 + 2) | 879 |
+| 1 to 64 KiB | not recorded | 1,713 (6 + 2) | 879 |
 | 64 KiB to 1 MiB | 10,227 | 3,180 | 861 |
 | 1 to 16 MiB | 25,958 | 16,179 | 9,454 |
 | 1 KiB to 16 MiB | 12,814 | 7,577 | 4,822 |
 
-The slabs' time includes making them, and two barriers of the benchmark's own.
+The slabs' time includes making them, and two barriers of the benchmark's own. In two later rounds, on a busier host and with
+[lanes that poll by yielding](full-nodes.md), the four rows were 0.66, 1.87, 1.31 and 1.57 times as fast as MPI-PR. So the
+smallest arrays **lost** there, and their two runs were far apart (1,330 and 4,670 µs). We have not found out why.
 
 **The price.**
 
