@@ -38,7 +38,7 @@ class Framer {
   // The frame is valid until the next call. Bytes that changed between their checksum and their sending would look
   // damaged, so a payload that may change is copied first. Only one in shared memory can.
   Frame frame(const Message& message, Bytes payload, bool is_in_shared_memory) {
-    if (is_in_shared_memory && message.handling().payload_may_change) {
+    if (is_in_shared_memory && !payload.empty() && message.handling().payload_may_change) {
       snapshot_.resize(std::max(snapshot_.size(), payload.size()));
       copy_bytes(snapshot_.data(), payload.data(), payload.size());
       payload = Bytes(snapshot_).first(payload.size());
