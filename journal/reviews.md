@@ -431,3 +431,24 @@ is still written twice, each time with a last branch that takes any verb. A `swi
 | The suppression for UBSan | Sound. It is one check, in the agent, in the two tests that leave it no descriptors |
 | `docs.slurm` | Sound. It demands an expulsion, a lost rank, a failover and a verified result |
 | `docs.clusters` without its stand-in for `srun` | Sound. That script moved to the page on Slurm, which runs under Slurm itself but needs root. `Machines.TakeTheirPlacesFromSlurm` covers the variables without root |
+
+## Lent replies, slabs and sealed gets: a separate review
+
+**Large replies on a rank's own socket were lent from the segment** (`118da89`), and only their checksum stood between a later
+write and the caller. Two new tests in `tests/faults/lent_replies.cpp` failed on that code.
+
+| What went wrong | How |
+|---|---|
+| **A get returned `FERRY_OK` with a write that no mirror had** | The reply lay unread, the mirror was paused, and a put moved 40 from one word to another. XXH3 adds up products of each word's halves, so for the chosen low halves the checksum stayed the same. That is unlikely by chance, but a promise must not depend on the data |
+| A healthy link was reported as damaged | The bytes changed, which spoilt the reply, and changed back before the copy was made. Any data will do |
+
+**Replies are copied again,** which also removes the second request and the decoder's excuse for a wrong checksum. Summing in place
+and letting the kernel copy would mend the first fault only, since a store through a pointer takes no stripe.
+
+**Read, with nothing found,** and with no new tests:
+
+- `libarmci`'s slabs. Every rank fences before the ranks agree to free, and zeroes its part before they can agree on the next
+  array. Only arrays of the whole world use slabs, and every transfer is checked against the part that will be zeroed.
+- `base/copy.h`, with overlap either way, and strided replies that land in the caller's buffer.
+- The window of sealed gets, and their own share of ops (`d7f15df`). With the least `FERRY_STAGING`, the sixteenth that is theirs
+  alone is 64 KiB: a block of the cache, but not the largest piece.

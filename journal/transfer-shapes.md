@@ -31,6 +31,10 @@ With 8 gets in flight at 4×8 lending gained nothing clear (1 MiB: 16.7 before, 
 Two smaller changes were not measured apart: a strided reply lands in the caller's buffer if that has no gaps, and small replies
 to one rank share a system call.
 
+**Lent replies were withdrawn.** [A separate review](reviews.md#lent-replies-slabs-and-sealed-gets-a-separate-review) showed that both
+claims above were false: a write can keep the checksum, and bytes can change back. Replies are again copied, summed and sent, now
+with `base/copy.h`. The last commit that lends them is `8e15ed2`.
+
 **Still behind** ([the table](../docs/performance.md)). A large put is copied into a bounce buffer so that it can be sent again, and
 checked before it is applied, which makes two copies and two sums that MPI-PR does not make. A small blocking get waits for a lane,
 where MPICH's target answers it from its own wait.

@@ -5,8 +5,7 @@
 namespace ferry {
 namespace {
 
-// A reply echoes its get's `rank_connection`, which is the number of the connection and this bit. Numbers are even.
-constexpr std::uint32_t kMayLend = 1;
+constexpr std::size_t kGatherBelow = 32 * KiB;  // From here on, a system call is cheaper than a copy.
 
 }  // namespace
 
@@ -19,7 +18,7 @@ struct RankConnections::Connection final : Decoder::Sink {
     std::optional<wire::Get> get = message.as<wire::Get>();
     if (!get) host.drop(*this);
     if (!socket) return;
-    get->rank_connection = number | (get->may_lend ? kMayLend : 0);
+    get->rank_connection = number;
     host.listener_.on_message(hello.from.node, *get, std::move(payload));
   }
 
@@ -55,7 +54,7 @@ void RankConnections::adopt(Fd socket, const Hello& hello) {
     if (other->hello.dial > hello.dial) return;
     drop(*other);
   }
-  const std::uint32_t number = last_number_ += 2;
+  const std::uint32_t number = ++last_number_;
   const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
   poller_.add(connection->socket.get(), connection->handler);
 }
@@ -75,25 +74,21 @@ void RankConnections::receive(Connection& connection) {
 }
 
 void RankConnections::send(const Message& reply, Bytes bytes) {
-  const std::uint32_t name = reply.handling().rank_connection;
-  const auto found = connections_.find(name & ~kMayLend);
+  const auto found = connections_.find(reply.handling().rank_connection);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
-  // The kernel may read lent bytes at any later time. The rank takes them only if they still have this checksum.
-  const bool is_shared = file_.offset_of(bytes.data()).has_value();
-  const bool lends = is_shared && (name & kMayLend) != 0;
-  const auto [header, payload] =
-      lends ? Frame{header_for(reply, bytes), bytes} : framer_.frame(reply, bytes, is_shared);
+  // Never lent: the kernel could read the bytes after a later write, and a checksum does not catch every change.
+  const auto [header, payload] = framer_.frame(reply, bytes, file_.offset_of(bytes.data()).has_value());
   connection.queue.append(bytes_of(header));
-  if (connection.full || (connection.is_gathering && payload.size() < kLendFrom))
+  if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
     connection.queue.append(payload);
   else
-    transmit(connection, payload, lends ? &file_ : nullptr);
+    transmit(connection, payload);
 }
 
-void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
-  if (!connection.queue.flush(connection.socket.get(), tail, lender)) return drop(connection);
+void RankConnections::transmit(Connection& connection, Bytes tail) {
+  if (!connection.queue.flush(connection.socket.get(), tail)) return drop(connection);
   const bool full = connection.queue.size() > 0;
   if (connection.full == full) return;
   connection.full = full;

@@ -30,7 +30,7 @@ class RankConnections {
  private:
   struct Connection;
   void receive(Connection& connection);
-  void transmit(Connection& connection, Bytes tail = {}, const NodeFile* lender = nullptr);
+  void transmit(Connection& connection, Bytes tail = {});
   void drop(Connection& connection);
 
   Poller& poller_;

@@ -15,8 +15,6 @@ class Decoder {
     virtual MutableBytes landing(const Message& message) = 0;  // As Lane::landing.
     virtual Payload allocate(const Message& message) { return Payload::allocate(message.payload_bytes); }
     virtual void deliver(const Message& message, Payload payload) = 0;
-    // The header is intact, but its payload is not. Returns whether to drop just this message, and go on.
-    virtual bool excuses(const Message&) { return false; }
 
    protected:
     ~Sink() = default;

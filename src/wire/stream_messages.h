@@ -56,7 +56,7 @@ struct Get {
   Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, attempt, after and acked.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
-  Flag may_lend;  // The rank accepts a reply that may be spoilt on its way. See lib/routes/lane_connection.h.
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return action.verb == Verb::get && is_well_formed(action, payload); }

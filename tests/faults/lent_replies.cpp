@@ -1,4 +1,4 @@
-// A large reply on a rank's own connection is read from the segment after the lane has let go of it.
+// A large reply on a rank's own connection may lie unread for long. These fail if its bytes are lent from the segment.
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -73,6 +73,61 @@ TEST(LentReplies, ShowNoWriteThatCameLaterAndIsNotMirrored) {
       EXPECT_OK(patiently([] { return ferry_wait(&request); }));
     }
     EXPECT_TRUE(buffer_holds(7) || buffer_holds(8));
+  });
+  EXPECT_EQ(damage_reported(job), 0u);
+}
+
+// XXH3 multiplies the halves of each word, after mixing in a key. Low halves that cancel the key leave only the sum of
+// the words, so every split of 100 between these two gives the same checksum.
+std::vector<uint64_t> split_of_100(uint64_t first) {
+  std::vector<uint64_t> words(kBytes / 8);
+  words[0] = first << 32 | 0x396cfeb8;
+  words[8] = (100 - first) << 32 | 0x2c81017c;
+  return words;
+}
+
+TEST(LentReplies, ShowNoUnmirroredWriteThatKeepsTheChecksum) {
+  Job job(three_nodes());
+  const ferry_address memory = prepare(job);
+  job.on(1, [=] {
+    EXPECT_OK(ferry_put(memory, split_of_100(70).data(), kBytes, nullptr));
+    flush(1);
+  });
+  start_get(job, memory);
+  job.pause_agent(2);
+  job.on(1, [=] { EXPECT_OK(ferry_put(memory, split_of_100(30).data(), kBytes, nullptr)); });
+  job.on(0, [] {
+    int done = 0;
+    for (int i = 0; i < 20 && !done; ++i, std::this_thread::sleep_for(1ms)) EXPECT_OK(ferry_test(&request, &done));
+    if (done) {
+      EXPECT_EQ(buffer[0] >> 32, 70u);
+    }
+  });
+  job.resume(2);
+  job.on(0, [] {
+    if (request.id != 0) {
+      EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+    }
+  });
+}
+
+TEST(LentReplies, BlameNoLinkForBytesThatChangeAndChangeBack) {
+  Job job(three_nodes());
+  const ferry_address memory = prepare(job);
+  start_get(job, memory);
+  job.pause_agent(1);
+  job.on(1, [=] { put_pattern(memory, kBytes, 8); });
+  job.on(0, [] {
+    int done = 0;
+    EXPECT_OK(ferry_test(&request, &done));
+  });
+  job.on(1, [=] { put_pattern(memory, kBytes, 7); });
+  job.resume(1);
+  job.on(0, [] {
+    if (request.id != 0) {
+      EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+    }
+    EXPECT_TRUE(buffer_holds(7));
   });
   EXPECT_EQ(damage_reported(job), 0u);
 }

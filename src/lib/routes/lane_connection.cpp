@@ -11,7 +11,6 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kLookAhead = 2 * KiB;  // A header, or a whole small reply.
-constexpr Duration kCopiesAfterSpoiling = 100ms;
 
 }  // namespace
 
@@ -46,41 +45,26 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   if (awaited_bytes_ + reply_bytes > kDirectGetWindow) progress();
   if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
-  Get get{++last_tag_, &op, into.empty() ? MutableBytes(attachment_.memory().at(op.landing), op.action.bytes) : into,
-          epoch};
-  get.may_lend = is_worth_lending(op.action) && Clock::now() >= lend_from_;
-  if (!ask(get)) {
+  const NodeMemory& memory = attachment_.memory();
+  const wire::Get get{.shard = op.shard,
+                      .epoch = epoch,
+                      .failures = memory.header().failures,
+                      .tag = ++last_tag_,
+                      .seal = op.seal,
+                      .action = op.action};
+  const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
+  Message header = header_for(get, runs);
+  iovec parts[] = {{&header, sizeof header}, {runs.data(), runs.size()}};
+  const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
+  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof header + runs.size())) {
     hang_up();
     return false;
   }
   if (gets_.empty()) heard_at_ = Clock::now();
-  gets_.push_back(get);
+  gets_.push_back(
+      {get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into, epoch == kAnyEpoch});
   awaited_bytes_ += reply_bytes;
   return true;
-}
-
-bool LaneConnection::ask(Get& get) {
-  const NodeMemory& memory = attachment_.memory();
-  const Op& op = *get.op;
-  const wire::Get request{.shard = op.shard,
-                          .epoch = get.epoch,
-                          .failures = memory.header().failures,
-                          .tag = get.tag,
-                          .seal = op.seal,
-                          .action = op.action,
-                          .may_lend = get.may_lend};
-  const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
-  Message header = header_for(request, runs);
-  iovec parts[] = {{&header, sizeof header}, {runs.data(), runs.size()}};
-  const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
-  get.is_asked = true;
-  return sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) == ssize_t(sizeof header + runs.size());
-}
-
-// Not while the decoder runs, since hanging up replaces it.
-void LaneConnection::ask_again() {
-  for (Get& get : gets_)
-    if (!get.is_asked && !ask(get)) return hang_up();
 }
 
 bool LaneConnection::cancel(Op& op) {
@@ -96,7 +80,6 @@ void LaneConnection::progress() {
   if (watched_ || gets_.empty()) return;
   while (!gets_.empty() && read_some()) {
   }
-  ask_again();
   if (!gets_.empty() && Clock::now() - heard_at_ > silence_limit_) hang_up();
 }
 
@@ -121,35 +104,16 @@ bool LaneConnection::read_some() {
   return intact && std::size_t(count) == window.size() + sizeof ahead;
 }
 
-std::deque<LaneConnection::Get>::iterator LaneConnection::find_get(const Message& reply) {
-  const auto data = reply.as<wire::Data>();
-  return data ? std::ranges::find(gets_, data->tag, &Get::tag) : gets_.end();
-}
-
 MutableBytes LaneConnection::landing(const Message& reply) {
-  const auto get = find_get(reply);
+  const auto data = reply.as<wire::Data>();
+  const auto get = data ? std::ranges::find(gets_, data->tag, &Get::tag) : gets_.end();
   if (get == gets_.end() || get->into.size() != reply.payload_bytes) return {};
   if (get->op != nullptr) return get->into;
   end_get(get->tag, {});  // The lane has let go of it, and the decoder skips the rest.
   return {};
 }
 
-// `progress` asks again before it returns, so the get cannot be cancelled in between.
-bool LaneConnection::excuses(const Message& reply) {
-  const auto get = find_get(reply);
-  if (get == gets_.end() || !get->may_lend || get->op == nullptr) return false;
-  get->may_lend = false;
-  get->is_asked = false;
-  get->spoilt_checksum = reply.payload_checksum;
-  lend_from_ = Clock::now() + kCopiesAfterSpoiling;
-  return true;
-}
-
 void LaneConnection::deliver(const Message& reply, Payload payload) {
-  // If the bytes are still those of a spoilt reply, it was the link that changed them.
-  const auto get = find_get(reply);
-  if (get != gets_.end() && get->spoilt_checksum != 0 && get->spoilt_checksum == reply.payload_checksum)
-    ++attachment_.memory().entry(node_).damaged;
   if (const auto data = reply.as<wire::Data>())
     end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
   if (const auto retry = reply.as<wire::Retry>()) end_get(retry->tag, {});
@@ -162,7 +126,7 @@ void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
   Op* const op = found->op;
   const MutableBytes into = found->into;
   const Instant now = Clock::now();
-  const bool is_trusted = found->epoch != kAnyEpoch || attachment_.memory().header().may_trust_seals(now);
+  const bool is_trusted = !found->relies_on_seal || attachment_.memory().header().may_trust_seals(now);
   response_time_.add(std::exchange(waited_, {}), now);
   gets_.erase(found);
   awaited_bytes_ -= sizeof(Message) + into.size();

@@ -1,11 +1,6 @@
 // One connection of this rank's own to a lane of another node. It carries only gets, whose ops are filled in as if for
 // the agent, so that each can be passed on to the agent at any moment. That is the answer to every trouble.
 //
-// A large reply is lent: the lane sums the bytes while it holds their stripes, and the kernel sends them from the
-// segment itself, at some later time. If they have changed by then, they fail the checksum, and the reply is spoilt.
-// The get is then asked again, for a copy. So a get completes only with the bytes of the instant at which it was
-// served.
-//
 // Only calls of this class touch a caller's buffer, so a reply that comes after `cancel` lands nowhere.
 // InFlight's mutex guards it.
 #pragma once
@@ -32,8 +27,6 @@ class LaneConnection final : public Transport, Decoder::Sink {
   // For one more get. Only good for comparing connections.
   Duration expected_wait(Instant now) const { return (response_time_.at(now) + 1us) * (gets_.size() + 1); }
 
-  static bool is_worth_lending(const Action& get) { return get.runs == 0 && get.bytes >= kLendFrom; }
-
   // Returns false, having done nothing to the op, if the get cannot go this way now.
   // The data goes to `into`, and then the op's landing is cleared; if that is empty, to the landing.
   bool start(Op& op, std::uint32_t epoch, MutableBytes into);
@@ -47,19 +40,11 @@ class LaneConnection final : public Transport, Decoder::Sink {
     std::uint64_t tag;
     Op* op;  // Null once cancelled. Its reply still counts against the window.
     MutableBytes into;
-    std::uint32_t epoch;
-    bool may_lend = false;
-    bool is_asked = false;              // False again once its reply has come spoilt.
-    std::uint64_t spoilt_checksum = 0;  // What that reply should have had.
+    bool relies_on_seal;
   };
-
-  bool ask(Get& get);
-  void ask_again();
-  std::deque<Get>::iterator find_get(const Message& reply);
 
   MutableBytes landing(const Message& reply) override;
   void deliver(const Message& reply, Payload payload) override;
-  bool excuses(const Message& reply) override;
   void end_get(std::uint64_t tag, Bytes data);
   bool read_some();
   void sleep(Lock& lock, Duration limit);
@@ -81,7 +66,6 @@ class LaneConnection final : public Transport, Decoder::Sink {
   ResponseTime response_time_{250ms};
   // A thread sleeps on the socket. Others leave that alone, or it would sleep on after its reply has been taken.
   bool watched_ = false;
-  Instant lend_from_;  // Bytes that are being written as they are read would spoil one reply after another.
   Instant dial_at_;
   Backoff backoff_{10ms, 10s};
 };

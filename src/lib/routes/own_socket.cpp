@@ -22,15 +22,11 @@ LaneConnection* quicker(LaneConnection* first, LaneConnection* second) {
   return second->expected_wait(now) < first->expected_wait(now) ? second : first;
 }
 
-// Empty if the reply should land in the op's buffer instead. The kernel copies a lent reply from the segment's own
-// pages, so there the caller's alignment can make that one copy dearer than two.
+// Empty if the reply must land in the op's buffer instead.
 MutableBytes landing_in_callers_buffer(const PendingOp& pending) {
   const Action& get = pending.op->action;
   if (pending.handler != nullptr || !Piece(pending.rows, get.bytes).is_dense_locally()) return {};
-  std::byte* const local = pending.rows[0].local;
-  const bool is_slow = LaneConnection::is_worth_lending(get) && slows_string_copies(std::uintptr_t(local), get.offset);
-  if (is_slow) return {};
-  return {local, get.bytes};
+  return {pending.rows[0].local, get.bytes};
 }
 
 }  // namespace
