@@ -97,6 +97,21 @@ def check_damage_shows(history: History):
             yield Violation("damage-shown", "`ferry status` counted no damaged message", (note,))
 
 
+def check_store_cuts(history: History):
+    """A node that has lost only the view store counts as cut off after 7 leases and twice the time to expel."""
+    settings, reports = history.settings, first_reports(history)
+    killed = {rank for fault in history.faults if fault.effect == "kill_ranks" for rank in fault.ranks}
+    for fault in history.faults:
+        only_store = fault.links and all("store" in link for link in fault.links)
+        if fault.effect != "hamper" or not only_store or not history.alone(fault):
+            continue
+        earliest = fault.start + 7 * settings.lease + (2 + 0.8) * settings.expel - settings.skew
+        for rank, report in reports.items():
+            if history.node_of[rank] in fault.nodes and report.end < min(earliest, fault.healed):
+                if rank not in killed and not history.doomed(rank, fault.start - settings.skew - 1):
+                    yield Violation("needless-failure", f"rank {rank} was expelled too soon", (fault, report))
+
+
 def check_failed_ranks(history: History):
     for rank, report in first_reports(history).items():
         if not history.doomed(rank, report.end):

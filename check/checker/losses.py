@@ -90,7 +90,8 @@ def check_reported(history: History):
     told = (call for call in history.calls if call.status == "LOST" and call.op not in ("read", "write", "count"))
     told = group(told, lambda call: call.rank)
     # A pool keeps what its fences have met for its end, which the rank may not live to see.
-    no_loss = {(c.rank, c.pool) for c in history.of("collective") if c.name == "tasks_end" and c.status in DONE}
+    ends = (call for call in history.of("collective") if call.name == "tasks_end")
+    no_loss = {(end.rank, end.pool) for end in ends if end.status in DONE | {"TASK"}}
     for call in history.of("tasks_next"):
         if (call.rank, call.pool) not in no_loss:
             told[call.rank].append(call)

@@ -64,6 +64,7 @@ def check(history: History):
         if pool.end is None or pool.end.status == "LOST":
             continue
         yield from _check_handouts(history, pool)
+        yield from _check_last_answers(pool)
         if pool.end.status == "TASK":
             yield from _check_error(history, pool)
         else:
@@ -103,6 +104,14 @@ def _check_handouts(history: History, pool: Pool):
                     yield Violation("task-handout", message, (run.claim, run.finished, other.claim, pool.end))
 
 
+def _check_last_answers(pool: Pool):
+    """A survivor's loop ends with FERRY_ERR_TASK only if the pool does, and with -1 only if it does not."""
+    wrong = pool.dismissals if pool.end.status == "TASK" else [call for call in pool.nexts if call.status == "TASK"]
+    for call in wrong:
+        if call.rank not in pool.end.failed:
+            yield Violation("task-error", "the loop and the end disagree about the error", (call, pool.end))
+
+
 def _check_sums(pool: Pool, reads: list[Call]):
     for read in reads if pool.claimed is not None else ():
         adds = range(read.first_task, pool.claimed, read.every)
@@ -136,11 +145,13 @@ def _check_reports(history: History, pool: Pool):
 
 
 def _check_error(history: History, pool: Pool):
-    """The client's runs never differ. A failed rank may have had a task that its record does not show."""
+    """The client's runs never differ. A rank that failed amid a claim may have had any task."""
+    last = {(call.rank, call.thread): call for call in sorted(pool.nexts, key=lambda call: call.start)}
+    claiming = {call.rank for call in last.values() if call.status != "OK"} & pool.failed
     unfinished = [run for run in pool.runs if run.finished is None]
-    in_vain = Counter(run.claim.task for run in unfinished if run.claim.rank not in pool.failed or run.quit)
+    in_vain = Counter(run.claim.task for run in unfinished if run.claim.rank not in claiming or run.quit)
     nobody_left = set(history.ranks) - set(pool.end.failed) <= pool.left
-    if max(in_vain.values(), default=0) + len(pool.failed) < TRIES and not nobody_left and _all_recorded(history, pool):
+    if max(in_vain.values(), default=0) + len(claiming) < TRIES and not nobody_left and _all_recorded(history, pool):
         yield Violation("task-error", "no task was begun three times in vain, and ranks were left", (pool.end,))
 
 

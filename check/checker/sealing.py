@@ -8,7 +8,8 @@ from bisect import bisect_left
 from .cells import by_version
 from .history import NEVER, SECOND, TIMED_OUT, History, Violation, group
 
-PROMPT = 0.65 * SECOND  # The model's 150 ms, and half a second for scheduling.
+SCHEDULING = 0.5 * SECOND
+PROMPT = 0.15 * SECOND + SCHEDULING
 
 
 def check(history: History):
@@ -44,16 +45,18 @@ def check_prompt(history: History):
             continue
         stalls = [stall for stall in history.notes["stall"] if history.node_of[stall["rank"]] not in fault.nodes]
         until = min(fault.struck + history.settings.lease, fault.healed) - PROMPT / 2
-        for get in slow if _were_quick(gets, fault) else ():
+        allowed = _allowed(gets, fault)
+        for get in (get for get in slow if allowed < get.end - get.start):
             if fault.struck < get.start < until and history.node_of[get.rank] not in fault.nodes:
-                if not any(get.start - SECOND < stall["t"] and stall["from"] < get.start + PROMPT for stall in stalls):
+                if not any(get.start - SECOND < stall["t"] and stall["from"] < get.start + allowed for stall in stalls):
                     yield Violation("sealed-prompt", "the other holder should have answered", (fault, get))
 
 
-def _were_quick(gets, fault) -> bool:
+def _allowed(gets, fault) -> float:
     """The model allows three times what a holder usually takes."""
     latest = (get for get in gets if not get.steps and fault.start - SECOND < get.end < fault.start)
-    return all(3 * (get.end - get.start) < PROMPT for get in latest)
+    usual = max((get.end - get.start for get in latest), default=0)
+    return PROMPT if 3 * usual < PROMPT else 3 * usual + SCHEDULING
 
 
 def _was_at_rest(history: History, fault) -> bool:

@@ -99,3 +99,33 @@ class Pools(Story):
         for rank in range(3):
             next(line for line in self.records[rank] if line.get("status") == "RANKS_FAILED")["status"] = "LOST"
         self.breaks()
+
+    def test_an_end_that_blames_a_task_has_not_told_of_it(self):
+        self.crash(3, 3)
+        self.write(0, 4, version=1, segment="unmirrored")
+        for time in (4, 5, 6):
+            self.call(1, "give_back", time, time + 0.1, pool=1, thread=0)
+            self.next(1, time + 0.5, *((1,) if time < 6 else (-1, "TASK")))
+        self.next(0, 5, -1, "TASK", end=7)
+        self.call(0, "flush", 7.5, 7.6, target=3)
+        self.end("TASK", failed=[3])
+        self.breaks("silent-loss")
+
+    def test_three_failed_ranks_are_three_runs_only_if_they_may_have_had_one_task(self):
+        for node in (0, 1, 2):
+            self.crash(node, 3)
+        self.collective(10, index=1, name="tasks_end", pool=1, status="TASK", failed=[0, 1, 2])
+        self.breaks("task-error")
+        for rank in (1, 2):
+            self.call(rank, "tasks_next", 2.5, None, pool=1, thread=0)
+        self.breaks()
+
+    def test_a_claim_gives_the_error_only_if_the_end_does(self):
+        self.next(2, 3, -1, "TASK")
+        self.end()
+        self.breaks("task-error")
+
+    def test_nobody_is_dismissed_from_a_pool_that_ends_in_the_error(self):
+        self.test_the_error_needs_three_runs_in_vain()
+        self.next(1, 8, -1)
+        self.breaks("task-error")

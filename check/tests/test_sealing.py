@@ -73,6 +73,8 @@ class EitherCopy(Story):
         self.breaks()
 
     def test_or_was_slow_before(self):
-        self.get(1, 5)
+        self.get(1, 4.7)
         self.call(2, "read", 2.5, 2.9, segment="sealed", block="tile-1", target=0)
         self.breaks()
+        self.get(0, 5)
+        self.breaks("sealed-prompt")

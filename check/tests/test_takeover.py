@@ -96,3 +96,15 @@ class Takeover(Story):
         self.records[1][-1]["status"] = "RANKS_FAILED"
         self.call(2, "group", 2, 3, "RANKS_FAILED", name="alloc", index=0, members=[2])
         self.breaks("group")
+
+    def test_a_node_that_lost_only_the_view_store_is_not_expelled_early(self):
+        self.fault("hamper", 1, 110, nodes=[3], links=[[3, "store"], ["store", 3]])
+        self.dead.add(3)
+        self.collective(40, failed=[3], status="RANKS_FAILED")
+        self.breaks("needless-failure")
+
+    def test_but_in_the_end(self):
+        self.fault("hamper", 1, 110, nodes=[3], links=[[3, "store"], ["store", 3]])
+        self.dead.add(3)
+        self.collective(105, failed=[3], status="RANKS_FAILED")
+        self.breaks()
