@@ -1,6 +1,6 @@
 # Busy nodes that looked silent
 
-With several nodes on each of 64 machines, load alone caused 50, 73 and 1,017 failovers ([scaling](../docs/scaling.md)).
+With several nodes on each of 64 machines, load alone caused 50, 73 and 1,017 failovers ([raw results](../bench/scale/results/machines/earlier)).
 Sixteen such machines did it too, so that is where we looked. The raw results are in
 `bench/scale/results/busy-links.jsonl.gz`.
 

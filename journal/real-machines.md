@@ -1,6 +1,7 @@
 # What real machines showed
 
-Virtual machines of 8 cores, one node of 16 ranks on each. [docs/scaling.md](../docs/scaling.md) has the results; this
+Virtual machines of 8 cores, one node of 16 ranks on each. [The raw results](../bench/scale/results/machines/earlier) are kept, and
+[docs/scaling.md](../docs/scaling.md) has later ones; this
 page has the decisions. Every figure is one run, and the network's ceiling moved by a third between runs as the cluster
 grew, so only neighbours in one table can be compared.
 
