@@ -26,6 +26,8 @@ class Rounds {
   void warn(Status status);  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.
   void refuse(Status status) { refusal_ = std::max(refusal_, status); }
+  // For a call that goes on without the optional step that was refused. Otherwise its later rounds would fail too.
+  void withdraw_refusal() { refusal_ = FERRY_OK; }
 
   // For a call after which an inexact sum matters more than failed ranks do: the end of a pool, or of the job.
   void put_inexact_first() { inexact_first_ = true; }
