@@ -88,3 +88,19 @@ the speed was named after 7.6 s. In the simulator, equal links with bad spells o
 - Only losses in what a node sends are counted.
 - Links that keep seconds of packets waiting defeat the lease first. With 2.4 s of queue, on overloaded cores, an earlier version
   needed 31 s to name the node, among 85 failovers.
+
+## Later: a lossy link went unnoticed with several lanes
+
+`faults.shedding.lossy` had always run on four cores, with one lane. On 32 cores it failed, and then in five of six runs made
+to find out why. Only the first lane counts lost packets, so with three lanes its readings came a third as often. Meanwhile the
+lag set off speed tests, and each of those threw away the readings so far, on every node that took part.
+
+| Change, each on top of the last | Runs that named the link in time |
+|---|--:|
+| None | 1 of 6 |
+| Readings outlast a speed test, and losses end the rest after one | 0 of 8 |
+| A lane needs only its share of the packets | 5 of 6 |
+| But a reading without losses needs 200 packets | 9 of 10 |
+| No speed test for lag that losses may explain; a lossy link has room below 3/4 of its speed, not 2/3 | 10 of 10, after 3.5 to 8.8 s |
+
+Our first guess, the second row, did nothing alone. The test is unchanged. None of this has run on real machines.

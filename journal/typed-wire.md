@@ -40,3 +40,7 @@ Halcyon ran on four cores of a busy machine, before and after in turn. The figur
 | 16×16, 2 MiB a rank | 3 | 133 (124–139) | 128 (124–131) | 29 (28–31) | 30 (28–31) |
 
 That shows no cost, but the noise would hide one of a few percent.
+
+**What the new shape cost.** Halcyon before the library was divided (`fc44fd2`) and after the wire was typed (`6fe0594`), in turn on an
+idle 32-core EPYC, seven runs each, in thousands of operations/s: 292 (worst 274) against 295 (291) at 4×4, and 214 (208) against
+215 (207) at 16×16. An earlier series of five, on a host that was taking cores away, ranged from 30 to 277 and showed nothing.

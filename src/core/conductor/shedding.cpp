@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kReferences = 3, kLeastReferences = 2;
 constexpr int kSuspectReadings = 4;
+constexpr std::uint64_t kReadingsForLosses = 16;  // Four leases.
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
 constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3;
@@ -32,7 +33,9 @@ void Shedding::poll(Instant now) {
   take_readings(now);
   suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
   const bool has_grounds = is_shed() || verdicts_in_a_row_ > 0 || suspicion_ == kSuspectReadings;
-  if (has_grounds && !inquiry_ && now >= next_inquiry_) begin_inquiry(now);
+  // Lag shows sooner than loss does, so the rest after an inquiry into the first must not put off one into the second.
+  const bool has_news = !is_shed() && keeps_losing_packets() && !losses_.judged;
+  if (has_grounds && !inquiry_ && (now >= next_inquiry_ || has_news)) begin_inquiry(now);
 }
 
 // ---- Suspicion ----
@@ -40,9 +43,14 @@ void Shedding::poll(Instant now) {
 void Shedding::take_readings(Instant now) {
   const NodeHeader& header = memory_.header();
   const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
-  if (!test_.has_result_since(earlier.at)) job_rate_ = (job_rate_ + traffic_.rate_since(earlier)) / 2;
+  if (header.link.lossy_readings == 0) losses_ = {};
+  if (!test_.has_result_since(earlier.at)) {
+    const std::uint64_t rate = traffic_.rate_since(earlier);
+    job_rate_ = (job_rate_ + rate) / 2;
+    losses_.sum_of_rates += rate;
+    ++losses_.readings;
+  }
   is_busy_ = traffic_.was_busy_since(earlier);
-  if (header.link.lossy_readings == 0) before_losses_ = traffic_;
 
   std::uint64_t samples = 0, total_ns = 0, unacknowledged = 0;
   for (std::uint32_t lane = 0; lane < header.lanes; ++lane) {
@@ -77,6 +85,10 @@ bool Shedding::is_suspect(Instant now) const {
   }
   if (lags.empty() || shares_its_link()) return false;
   if (keeps_losing_packets() && 4 * lossy <= lags.size()) return true;
+  // A speed test blinds the count of lost packets on every node that takes part. So where losses may explain the lag,
+  // here or on one partner, that count goes first.
+  const bool is_counting_losses = header.link.lossy_readings > 0 && !keeps_losing_packets();
+  if ((is_counting_losses && losses_.readings < kReadingsForLosses) || lossy == 1) return false;
   return !any_is_busy && lag_ >= 2 * median(lags);
 }
 
@@ -91,7 +103,8 @@ void Shedding::begin_inquiry(Instant now) {
     return rest(now);
   }
   inquiry_ = Inquiry{now, job_rate_, std::nullopt, {references.begin(), references.end()}};
-  if (keeps_losing_packets()) inquiry_->lossy_rate = traffic_.rate_since(before_losses_);
+  if (keeps_losing_packets() && losses_.readings > 0) inquiry_->lossy_rate = losses_.sum_of_rates / losses_.readings;
+  losses_.judged = keeps_losing_packets();
   for (NodeId node : references) outbox_.send(node, wire::AskSpeed{}, {});
   begin_test(now);
 }
@@ -144,7 +157,7 @@ void Shedding::rest(Instant now) {
 
 void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   // A full link drops packets too, and is judged by its speed alone.
-  const bool loses_with_room = inquiry.lossy_rate && 3 * *inquiry.lossy_rate < 2 * test_.rate();
+  const bool loses_with_room = inquiry.lossy_rate && 4 * *inquiry.lossy_rate < 3 * test_.rate();
   const auto is_clean = [](const wire::Speed& reference) { return !reference.is_lossy; };
   const bool alone_is_lossy = loses_with_room && std::ranges::all_of(inquiry.references, is_clean);
   // The job's rate is older and burstier than the test's, so it clears a link only if it is close to the usual.

@@ -79,7 +79,12 @@ class Shedding {
   Outbox& outbox_;
 
   // Read four times in a lease.
-  Traffic traffic_, before_losses_;
+  Traffic traffic_;
+  // The present spell of packet loss.
+  struct {
+    std::uint64_t sum_of_rates = 0, readings = 0;  // Of the job's own traffic, so without speed tests.
+    bool judged = false;
+  } losses_;
   std::uint64_t job_rate_ = 0;
   std::uint64_t lag_samples_ = 0, lag_total_ns_ = 0;
   Duration lag_{};

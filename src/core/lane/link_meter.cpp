@@ -22,7 +22,6 @@ void LinkMeter::poll(Instant now) {
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
   if (now >= until || peers.empty()) return;
   was_disturbed_ = true;
-  gauge_.lossy_readings = 0;
   for (std::size_t i = 0; i < kProbesInFlight; ++i)
     context_.send(peers[i % peers.size()], wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
@@ -45,9 +44,12 @@ void LinkMeter::on_round(Instant now) {
     PacketCounts& before = counted_[node];
     if (starts_over || total.sent < before.sent) before = total;  // The latter is a new connection.
     const std::uint64_t sent = total.sent - before.sent;
-    if (sent < kPacketsPerVerdict) continue;
+    // This lane sees only its share of the packets. That share can show losses, but it takes more to show their
+    // absence.
+    const bool has_losses = total.lost > before.lost && (total.lost - before.lost) * kLossyFromOneIn >= sent;
+    if (has_losses ? sent * context_.view->rules().lanes < kPacketsPerVerdict : sent < kLossyFromOneIn) continue;
     ++busy;
-    lossy += total.lost > before.lost && (total.lost - before.lost) * kLossyFromOneIn >= sent;
+    lossy += has_losses;
   }
   if (busy < 2 || 2 * busy < peers.size()) return;
   counted_ = std::move(counts);

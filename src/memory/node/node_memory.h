@@ -99,7 +99,7 @@ struct NodeEntry {
 struct LinkGauge {
   std::atomic<Instant> saturate_until;        // The conductor wants the link saturated with probes until then.
   std::atomic<bool> lossy;                    // The lane finds that packets are lost toward most of its peers.
-  std::atomic<std::uint32_t> lossy_readings;  // How often in a row since the link was last saturated.
+  std::atomic<std::uint32_t> lossy_readings;  // How often in a row. No reading covers a speed test.
 };
 
 struct NodeShape {
