@@ -17,7 +17,6 @@ struct Options {
   std::size_t expose_bytes = 0;
   std::size_t bulk_mib = 0;
   bool unmirrored = true;
-  bool pools = true;
   bool long_accesses = false;
   bool monotonic = false;
 };

@@ -77,7 +77,6 @@ int main(int argc, char** argv) {
   app.add_option("--saves", options.saves, "Save and restore too, in this folder, which all machines must reach");
   app.add_flag("--long-accesses", options.long_accesses, "Keep an access open for seconds, amid large strided writes");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
-  app.add_flag("!--no-pools", options.pools, "Run no pools of tasks, which need about 3 MiB on each node");
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
   CLI11_PARSE(app, argc, argv);
 

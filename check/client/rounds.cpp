@@ -85,7 +85,7 @@ bool Rounds::run_one(bool want_to_stop) {
   ++round_;
   reseal();
   phases_.run_one(options_.pace_us);
-  if (options_.pools && round_ % 2 == 1) pools_.run_one(options_.pace_us);
+  if (round_ % 2 == 1) pools_.run_one(options_.pace_us);
   if (!options_.saves.empty() && round_ % 4 == 0) saves_.save();
   if (!options_.saves.empty() && round_ % 4 == 2) saves_.restore();
   use_scratch_segment();

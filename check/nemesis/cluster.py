@@ -111,7 +111,7 @@ class Cluster(ExitStack):
         if not shape.fullness:
             command += ["--saves", self._saves]
         else:
-            command += ["--expose-bytes", EXPOSED] + ["--no-pools"] * (shape.fullness > 0.9)  # They would not fit.
+            command += ["--expose-bytes", EXPOSED]
             settings["FERRY_MEMORY"] = f"{round(2 * shape.ranks_per_node * EXPOSED / shape.fullness / 1024)}KiB"
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
