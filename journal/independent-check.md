@@ -317,8 +317,8 @@ No run showed wrong data, a needless loss or a needless failure.
 - **A repair was overdue** (37000): 13 s for shards of 73 MB, with six jobs on the four cores. It never stopped advancing,
   `ferry status` itself took half a second, and the same faults took 1 to 4 s a few minutes later. We take it for load. The
   rule is unchanged, and allows no more time for more data.
-- **A pool did not fit** (36005): memory was 95% full, which left 2.5 MiB on each node. The load was wrong, and such jobs now
-  run no pools. The rule is unchanged.
+- **A pool did not fit** (36005): memory was 95% full, which left 2.5 MiB on each node. We blamed the load, and took the pools out
+  of such jobs. That was a mistake: see the next section.
 - **The first `sealed-prompt` asked too much.** It blamed two gets that began after the failover, when agents that had no
   core took 0.4 s over any get. The model allows three times what a holder usually takes. Before it first landed, the rule was
   confined to the first lease of a silence, in a job whose sealed gets had been quick.
@@ -339,6 +339,42 @@ that were caught, but was not itself run.
 | `forget_running_tasks`, `serve_past_a_failure`, and the three of sealed gets | not tried |
 
 `write_before_copy` and `merge_without_tail` showed only a few times, so their seeds also ran without the bug, and were clean.
+
+## After the last fixes, at 8ee2975
+
+A third reviewer repeated the check, and went through what it had come to excuse. Two jobs ran at a time, on four cores each,
+on a machine at a load of 20 to 50 when we looked. Every run is listed.
+
+| Library | Mode, seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| d7f15df | machines, 36005-36008; local, 38000-38003 | 118 | 2.0 million | clean |
+| 8e15ed2 | both short runs; machines, 36005, 39000 and 39001; local, 38004-38008 | 135 | 4.5 million | clean |
+| 90d9c94 | machines, 36005 and 39002-39007; local, 38009-38018 | 234 | 4.2 million | clean |
+| 984ea31 | the local short run; machines, 36005-36008 and 39008; local, 38021 and 38027 | 101 | 2.7 million | clean |
+| 8ee2975 | machines, 36005; local, 38019. Neither slows a link, which is what that commit is about | 28 | 0.4 million | clean |
+
+In seed 36005, where a sealed get had waited for 754 ms, the slowest of about 600 such gets took 176, 151 and 276 ms at 8e15ed2,
+90d9c94 and 984ea31.
+
+**A change to the load had hidden a bug.** The pool of seed 36005 did fit: its counter takes 48 KiB. What did not were the
+optional partial sums of its first output. That refusal was meant to be ignored, but it stuck, and failed the second output's
+round. So `ferry_tasks_begin` said that nothing was done, and left the first output in a phase. The 2 MiB in the error's text
+gave it away, and we read the implementation to confirm it. 984ea31 fixes it, and `Room.APoolWithTwoOutputsBeginsWithoutPartialSums`
+fails without that. From that row on, jobs that are 95% full run pools again.
+
+**Five excuses were wider than the model.** Each is narrower from 8e15ed2's row on, and has a history that passed before.
+
+- Any three failed ranks excused `FERRY_ERR_TASK`, so one crash could. A failed rank now counts only for the task that it held,
+  unless it was inside a claim.
+- Nothing compared the loop's last answer with the end's: a claim could give that error in a pool that ended well, and -1 in one
+  that did not.
+- A pool that ended with that error excused a loss that no call had reported.
+- One slow sealed get excused any wait by the others. It now allows three times as long, and half a second.
+- A node that had lost only the view store could be expelled at any time. The model's time is now demanded: in seed 39000
+  it was 39.5 s, and the ranks were reported after 40.4 s.
+
+The other excuses follow from the model. `sealed-prompt` still judges only the first lease of a silence, and an expulsion that
+comes too early in a long silence still passes.
 
 ## Wrong guesses, and changes to the check
 
