@@ -101,6 +101,8 @@ lag set off speed tests, and each of those threw away the readings so far, on ev
 | Readings outlast a speed test, and losses end the rest after one | 0 of 8 |
 | A lane needs only its share of the packets | 5 of 6 |
 | But a reading without losses needs 200 packets | 9 of 10 |
-| No speed test for lag that losses may explain; a lossy link has room below 3/4 of its speed, not 2/3 | 10 of 10, after 3.5 to 8.8 s |
+| No speed test for lag that losses may explain; a lossy link has room below 3/4 of its speed, not 2/3 | 10 of 10, after 3.5 to 8.8 s; but the next run of the suite failed |
+| Every lane counts its own packets | 30 of 30, after 1.4 to 6.5 s |
+| And a spell of losses must last for three of the conductor's readings | 24 of 24, after 1.5 to 5.8 s |
 
-Our first guess, the second row, did nothing alone. The test is unchanged. None of this has run on real machines.
+Our first guess, the second row, did nothing alone, and we went round the cause three more times before we removed it. The test is unchanged. None of this has run on real machines.

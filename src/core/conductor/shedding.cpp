@@ -92,7 +92,10 @@ bool Shedding::is_suspect(Instant now) const {
   return !any_is_busy && lag_ >= 2 * median(lags);
 }
 
-bool Shedding::keeps_losing_packets() const { return memory_.header().link.lossy_readings >= kLossyReadings; }
+// Several lanes can report one burst of losses at once, so the spell must also have lasted.
+bool Shedding::keeps_losing_packets() const {
+  return memory_.header().link.lossy_readings >= kLossyReadings && losses_.readings >= kLossyReadings;
+}
 
 // ---- Inquiries ----
 
@@ -103,7 +106,7 @@ void Shedding::begin_inquiry(Instant now) {
     return rest(now);
   }
   inquiry_ = Inquiry{now, job_rate_, std::nullopt, {references.begin(), references.end()}};
-  if (keeps_losing_packets() && losses_.readings > 0) inquiry_->lossy_rate = losses_.sum_of_rates / losses_.readings;
+  if (keeps_losing_packets()) inquiry_->lossy_rate = losses_.sum_of_rates / losses_.readings;
   losses_.judged = keeps_losing_packets();
   for (NodeId node : references) outbox_.send(node, wire::AskSpeed{}, {});
   begin_test(now);

@@ -17,23 +17,24 @@ constexpr std::uint64_t kLossyFromOneIn = 200;
 
 void LinkMeter::poll(Instant now) {
   const Instant until = gauge_.saturate_until.load();
-  if (context_.lane != 0 || until == saturating_until_) return;
+  if (until == saturating_until_) return;
   saturating_until_ = until;
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
   if (now >= until || peers.empty()) return;
   was_disturbed_ = true;
+  if (context_.lane != 0) return;
   for (std::size_t i = 0; i < kProbesInFlight; ++i)
     context_.send(peers[i % peers.size()], wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
 
 void LinkMeter::on_echo(NodeId from, Bytes payload) {
-  if (payload.size() == probe_bytes() && is_saturating())
+  if (context_.lane == 0 && payload.size() == probe_bytes() && is_saturating())
     context_.send(from, wire::Probe{}, Payload(probe_filler(probe_bytes())));
 }
 
 // A link that is being saturated drops packets however good it is, and they are sent again for a while afterwards.
+// Every lane counts its own connections, and their readings make one series.
 void LinkMeter::on_round(Instant now) {
-  if (context_.lane != 0) return;
   const bool is_disturbed = now < saturating_until_ + context_.view->rules().lease;
   const bool starts_over = std::exchange(was_disturbed_, is_disturbed) || is_disturbed;
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
@@ -53,8 +54,12 @@ void LinkMeter::on_round(Instant now) {
   }
   if (busy < 2 || 2 * busy < peers.size()) return;
   counted_ = std::move(counts);
-  gauge_.lossy = lossy >= 2 && 2 * lossy > busy;
-  gauge_.lossy_readings = gauge_.lossy ? gauge_.lossy_readings + 1 : 0;
+  const bool is_lossy = lossy >= 2 && 2 * lossy > busy;
+  gauge_.lossy = is_lossy;
+  if (is_lossy)
+    ++gauge_.lossy_readings;
+  else
+    gauge_.lossy_readings = 0;
 }
 
 }  // namespace ferry

@@ -1,5 +1,5 @@
-// The first lane's part in judging its node's link (core/conductor/shedding.h). It saturates the link with probes when
-// the conductor asks, and otherwise watches how many packets are lost.
+// A lane's part in judging its node's link (core/conductor/shedding.h). The first lane saturates the link with probes
+// when the conductor asks. Otherwise every lane watches how many of its packets are lost.
 //
 // Both use several peers, each by itself, so that a bad link at the other end is not taken for this node's own.
 #pragma once

@@ -95,7 +95,7 @@ struct NodeEntry {
   std::atomic<std::uint32_t> wanted_probe, largest_probe;
 };
 
-// Between the conductor and the first lane. See core/lane/link_meter.h.
+// Between the conductor and the lanes. See core/lane/link_meter.h.
 struct LinkGauge {
   std::atomic<Instant> saturate_until;        // The conductor wants the link saturated with probes until then.
   std::atomic<bool> lossy;                    // The lane finds that packets are lost toward most of its peers.
