@@ -1,7 +1,9 @@
 #include "halcyon/arrays.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <utility>
 
 #include "common/patient.h"
 
@@ -77,10 +79,13 @@ void Arrays::clear_output() {
   } while (!patient::barrier());
 }
 
+// The totals also show that every block was looked at, and that every rank expected the same tasks.
 std::int64_t Arrays::count_wrong(const Problem& problem) {
+  const std::int64_t tasks = problem.tasks_done();
   std::int64_t wrong;
+  std::array<std::int64_t, 3> totals;
   do {
-    wrong = 0;
+    std::int64_t checked = wrong = 0;
     for_my_blocks([&](Block block) {
       ferry_request request = patient::start_get(scratch_, output(block));
       patient::wait(request);
@@ -89,9 +94,15 @@ std::int64_t Arrays::count_wrong(const Problem& problem) {
         fmt::print(stderr, "halcyon: {} wrong elements in the output block at byte {} of rank {}\n", here,
                    output(block).offset, output(block).rank);
       wrong += here;
+      ++checked;
     });
-  } while (!patient::allreduce({&wrong, 1}, FERRY_SUM));
-  return wrong;
+    totals = {wrong, checked, tasks};
+  } while (!patient::allreduce(totals, FERRY_SUM));
+  const auto [all_wrong, all_checked, all_tasks] = totals;
+  if (all_wrong >= wrong && std::cmp_equal(all_checked, blocks()) && all_tasks == tasks * Survivors().count())
+    return all_wrong;
+  if (is_leader()) fmt::print(stderr, "halcyon: the ranks' checks do not add up to one of the whole output\n");
+  return blocks() * kBlockLength;
 }
 
 }  // namespace halcyon

@@ -25,7 +25,7 @@ class Arrays {
   void seal_input();
   ferry_tasks begin_pool(std::int64_t claims);  // Of tasks that add to the output.
   void clear_output();
-  std::int64_t count_wrong(const Problem& problem);
+  std::int64_t count_wrong(const Problem& problem);  // All of them, if the check itself is in doubt.
 
   std::uint64_t blocks() const { return blocks_per_rank_ * holders_.count(); }
   ferry_address input(Block block) const { return address(input_, block); }

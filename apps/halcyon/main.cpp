@@ -90,7 +90,7 @@ bool run(Options options) {
     meter.start();
     const ferry_tasks pool = arrays.begin_pool((options.tasks + kTasksPerClaim - 1) / kTasksPerClaim);
     trace(options, "work");
-    worker.run(problem, pool);
+    const bool is_time_up = worker.run(problem, pool);
     const ferry_tasks_report report = patient::progress(pool);
     trace(options, "fold");
     const auto fold_start = apps::Clock::now();
@@ -104,9 +104,11 @@ bool run(Options options) {
     }
     redone += report.repeated * kTasksPerClaim;
 
-    // When the time is up, the tasks that are done are the first so many.
+    // Every task must be in the sums, unless our own clock stopped the pool. Then the library says how many are, and
+    // the elements show whether that is true.
     trace(options, "check");
-    const std::int64_t done = std::min<std::int64_t>(report.claimed * kTasksPerClaim, options.tasks);
+    const std::int64_t done =
+        is_time_up ? std::min<std::int64_t>(report.claimed * kTasksPerClaim, options.tasks) : options.tasks;
     problem.stop_after(done);
     tasks_done += done;
     wrong = arrays.count_wrong(problem);

@@ -47,6 +47,7 @@ class Problem {
 
   // Leaves all but the first `count` tasks out of the answer.
   void stop_after(std::uint64_t count) { tasks_done_ = count; }
+  std::uint64_t tasks_done() const { return tasks_done_; }
   // How many elements of an output block differ from the sum of all contributions to it.
   std::size_t count_wrong(Block block, std::span<const double> values) const;
 

@@ -82,6 +82,15 @@ INSTANTIATE_TEST_SUITE_P(, HalcyonWrongAnswer,
                          testing::Values("1 accumulate 3 lose", "1 accumulate 3 double", "1 accumulate 3 nudge"),
                          name_of);
 
+TEST(Halcyon, NoticesAPoolThatEndsEarly) {
+  for (const char* options : {"", "--seconds 100"})
+    EXPECT_THAT(run(options, "-1 tasks_begin 1 shorten").output, HasSubstr("verified=no")) << options;
+}
+
+TEST(Halcyon, NoticesAReductionThatLosesTheRanksVerdicts) {
+  EXPECT_THAT(run("", "-1 allreduce 1 zero").output, HasSubstr("verified=no"));
+}
+
 TEST(Halcyon, RepeatsARefusedAccumulateAndNotAnAcceptedOne) { expect_verified(run("", "1 accumulate 3 time-out")); }
 
 // With two iterations a rank's barriers end: the filling, the two clearings, the printing.

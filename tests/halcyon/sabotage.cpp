@@ -3,11 +3,15 @@
 // SABOTAGE="RANK CALL N ACTION": at that rank's Nth call of ferry_CALL,
 //   kill-rank, kill-node  dies before making the call;
 //   lose, double, nudge   (accumulate) drops it, repeats it, or changes one element;
-//   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT.
+//   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT;
+//   shorten               (tasks_begin) makes a pool of one task;
+//   zero                  (allreduce) gives zeros.
+// A RANK of -1 means every rank.
 #include <ferry.h>
 #include <signal.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <sstream>
@@ -24,7 +28,7 @@ struct Plan {
 } plan;
 
 std::string_view action_for(std::string_view call) {
-  if (call != plan.call || ferry_rank() != plan.rank || --plan.countdown != 0) return "";
+  if (call != plan.call || (plan.rank != -1 && ferry_rank() != plan.rank) || --plan.countdown != 0) return "";
   std::puts("sabotaged");
   std::fflush(stdout);
   if (plan.action == "kill-rank") kill(getpid(), SIGKILL);
@@ -47,9 +51,22 @@ WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, 
      (to, bytes, type, value, request))
 WRAP(seal, (ferry_segment segment), (segment))
 WRAP(barrier, (), ())
-WRAP(allreduce, (void* values, size_t count, ferry_type type, ferry_reduction how), (values, count, type, how))
 WRAP(tasks_end, (ferry_tasks pool), (pool))
 WRAP(finalize, (), ())
+
+extern "C" decltype(ferry_allreduce) __real_ferry_allreduce;
+extern "C" ferry_status __wrap_ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction how) {
+  const bool gives_zeros = action_for("allreduce") == "zero";
+  const ferry_status status = __real_ferry_allreduce(values, count, type, how);
+  if (gives_zeros) std::fill_n(static_cast<int64_t*>(values), count, 0);
+  return status;
+}
+
+extern "C" decltype(ferry_tasks_begin) __real_ferry_tasks_begin;
+extern "C" ferry_status __wrap_ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count,
+                                                 ferry_tasks* pool) {
+  return __real_ferry_tasks_begin(action_for("tasks_begin") == "shorten" ? 1 : count, outputs, output_count, pool);
+}
 
 extern "C" decltype(ferry_accumulate) __real_ferry_accumulate;
 extern "C" ferry_status __wrap_ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
