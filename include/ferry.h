@@ -47,7 +47,7 @@ typedef enum ferry_status {
   /* Final. */
   FERRY_ERR_LOST,     /* every copy of the target's memory is gone */
   FERRY_ERR_EXPELLED, /* the job went on without this node; its unfenced operations may be lost */
-  /* Refused, by ferry_save and ferry_restore only. */
+  /* Refused, by the calls for saves only. */
   FERRY_ERR_DISK, /* a file cannot be written or read, or a save is missing, cut short or altered */
   /* Final, and only in a pool of tasks. */
   FERRY_ERR_TASK /* some task could not be made to count exactly once; ferry_last_error says which, and why */
@@ -169,18 +169,6 @@ ferry_status ferry_accumulate_begin(ferry_segment segment);
 ferry_status ferry_accumulate_end(ferry_segment segment);
 /* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */
 ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
-
-/* Collective, and a barrier. Writes every rank's part, those of failed ranks too, under the folder `path`, which is
- * made if need be. All ranks pass the same path, all machines must reach it, and one job at a time may use it. Unless
- * the call gives an error the save is synced to disk, and has replaced the folder's earlier one. Whatever happens, the
- * folder holds one of the two, whole; so for a moment it needs room for both. Like other collectives this waits for
- * ranks that have not failed, and for their disks. It is refused during an accumulate-only phase, and while a
- * FERRY_WRITE access to the segment is open. */
-ferry_status ferry_save(ferry_segment segment, const char* path);
-/* Collective, in this job or a later one with as many ranks, on any number of nodes. Allocates a segment with the saved
- * sizes, options and bytes, for failed ranks too. It belongs to the whole job, and is not sealed. A save that is
- * missing, cut short or altered gives FERRY_ERR_DISK on every rank, and no segment. */
-ferry_status ferry_restore(const char* path, ferry_segment* segment);
 
 /* Optional local buffers that the agent can reach. They are aligned to 4096 bytes, and a get into whole pages of one
  * saves the copy through a bounce buffer. */
@@ -305,6 +293,49 @@ typedef struct ferry_tasks_report {
   uint64_t waited_ns; /* with no task left to claim: for slower ranks, and for silent ones to be expelled */
 } ferry_tasks_report;
 ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
+
+/* ---- Saves ---- */
+
+/* Collective, and a barrier. Writes every rank's part, those of failed ranks too, under the folder `path`, which is
+ * made if need be. All ranks pass the same path, all machines must reach it, and one job at a time may use it. Unless
+ * the call gives an error the save is synced to disk, and has replaced the folder's earlier one. Whatever happens, the
+ * folder holds one of the two, whole; so for a moment it needs room for both. Nothing else in the folder is touched.
+ * Like other collectives this waits for ranks that have not failed, and for their disks. It is refused during an
+ * accumulate-only phase, and while a FERRY_WRITE access to the segment is open. */
+ferry_status ferry_save(ferry_segment segment, const char* path);
+/* The same for `count` segments of one group and some of the program's own state, such as the number of the iteration,
+ * as one save: a crash leaves all of the old or all of the new. Either may be empty. The state must be the same on
+ * every rank, padding included, or every rank gets FERRY_ERR_ARGUMENT. What differs belongs in a segment. */
+ferry_status ferry_save_all(const ferry_segment* segments, int count, const void* state, size_t state_bytes,
+                            const char* path);
+/* Collective, in this job or a later one with as many ranks, on any number of nodes. Allocates a segment with the
+ * sizes, options and bytes of the one that was saved, for failed ranks too. It belongs to the whole job, and is not
+ * sealed. A save that is missing, cut short or altered gives FERRY_ERR_DISK on every rank. The segment's id is 0 unless
+ * it was made, which tells a FERRY_ERR_LOST of this memory from one that the opening fence found. */
+ferry_status ferry_restore(const char* path, ferry_segment* segment);
+
+/* An open save, which belongs to the library. Its segments are counted from 0, in the order in which they were given.
+ * It never shows a later save: once one has replaced it, reads give FERRY_ERR_DISK. */
+typedef struct ferry_saved {
+  int ranks; /* of the job that saved it */
+  int segments;
+  const void* state; /* aligned as by malloc */
+  size_t state_bytes;
+} ferry_saved;
+enum {
+  FERRY_SAVED_OPTIONAL = 1, /* a folder without a finished save gives NULL and no error; a damaged save still fails */
+  FERRY_SAVED_ALONE = 2     /* not collective, and needs no job */
+};
+/* Collective, in a job of any size: every rank gets the same save, or the same error and NULL. */
+ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** saved);
+/* Collective. ferry_restore, for one of its segments. */
+ferry_status ferry_saved_restore(const ferry_saved* saved, int index, ferry_segment* segment);
+/* The rest are local, and need no job. `rank` is one of the job that saved. Whatever is read is checked, and after
+ * FERRY_ERR_DISK the buffer holds garbage. The caller sets options->size. */
+ferry_status ferry_saved_size(const ferry_saved* saved, int index, int rank, size_t* bytes);
+ferry_status ferry_saved_options(const ferry_saved* saved, int index, ferry_alloc_options* options);
+ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, size_t offset, void* into, size_t bytes);
+void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 
 /* ---- Direct access ---- */
 

@@ -8,9 +8,9 @@ add_library(ferry SHARED
   rma/spill.cpp rma/write.cpp
   collectives/allocation.cpp collectives/rounds.cpp
   partial_sums/fold.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
-  saves/file.cpp saves/format.cpp saves/restore.cpp saves/save.cpp saves/steps.cpp
+  saves/file.cpp saves/folder.cpp saves/format.cpp saves/restore.cpp saves/save.cpp saves/steps.cpp
   tasks/attempt.cpp tasks/ledger.cpp tasks/meeting.cpp tasks/pool.cpp
-  api/collectives.cpp api/job.cpp api/memory.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp)
+  api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE_DL_LIBS})

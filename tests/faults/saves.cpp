@@ -117,6 +117,11 @@ class Saves : public testing::Test {
 
   fs::path file(const std::string& name) const { return fs::path(path.text) / name; }
   size_t folders() const { return std::ranges::distance(fs::directory_iterator(path.text)); }
+  std::set<std::string> names_in(const std::string& folder) const {
+    std::set<std::string> names;
+    for (const auto& entry : fs::directory_iterator(file(folder))) names.insert(entry.path().filename());
+    return names;
+  }
 
   Path path;
 };
@@ -188,7 +193,7 @@ TEST_F(Saves, LeaveTheEarlierOneWhenAFileCannotBeWritten) {
     EXPECT_THAT(ferry_last_error(), testing::ContainsRegex("rank-3: No space left"));
   });
   EXPECT_EQ(folders(), 2u);
-  EXPECT_TRUE(fs::is_empty(file("save-2")));
+  EXPECT_THAT(names_in("save-2"), testing::ElementsAre("ferry-2.begun"));
   expect_restored(job, 10);
 }
 
@@ -254,10 +259,60 @@ TEST_F(Saves, ThatAreMissingCutShortOrAlteredAreRefused) {
   with_damage("rank-0", cut, {"rank-0 is cut short"});
   with_damage("rank-2", remove, {"rank-2: No such file"});
   with_damage("rank-2", [&](const fs::path& victim) { fs::rename(file("older"), victim); }, {"rank-2 is altered"});
-  with_damage("manifest", flip, {"manifest is cut short or altered"});
-  with_damage("manifest", cut, {"manifest is cut short or altered"});
-  with_damage("manifest", remove, {"no finished save"});
+  with_damage("ferry-2.saved", flip, {".saved is cut short or altered"});
+  with_damage("ferry-2.saved", cut, {".saved is cut short or altered"});
+  with_damage("ferry-2.saved", remove, {"no finished save"});
   expect_restored(job, 10);
+}
+
+TEST_F(Saves, RemoveNothingThatTheyDidNotMake) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  job.on_all([=, path = path] { EXPECT_OK(ferry_save(segment, (path.text + std::string("/save-1")).c_str())); });
+  std::vector<std::string> kept = {"save-1/save-1/rank-2"};
+  const auto keep = [&](const std::string& name) {
+    fs::create_directories(file(name).parent_path());
+    std::ofstream(file(kept.emplace_back(name))) << "the user's";
+  };
+  for (const char* name : {"save-3", "save-4/rank-0", "save-4/manifest", "save-discarded/notes", "save-99/manifest"})
+    keep(name);
+  fs::create_directory(file(kept.emplace_back("save-5")));
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::copy(file("save-2"), file("save-6"));  // A spare copy, under a name that ferry might have chosen.
+  kept.push_back("save-6/rank-2");
+  keep("save-2/notes");
+
+  write(job, segment, 20);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(save(job, segment), FERRY_OK);
+  for (const std::string& name : kept) EXPECT_TRUE(fs::exists(file(name))) << name;
+  EXPECT_THAT(names_in("save-2"), testing::ElementsAre("notes"));
+  EXPECT_FALSE(fs::exists(file("save-7")));
+  expect_restored(job, 20);
+}
+
+TEST_F(Saves, AreRestoredAfterAWriteToOtherMemoryWasLost) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job), scratch = allocate(job, {.unmirrored = 1});
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.pause_agent(2);
+  job.on(0, [=] { EXPECT_OK(ferry_put({scratch, 2, 0}, "lost", 4, nullptr)); });
+  job.crash_node(2);
+  job.on_all([path = path] {
+    ferry_segment restored{};
+    EXPECT_STATUS(ferry_restore(path.text, &restored), FERRY_ERR_LOST);  // Of the opening fence.
+    ASSERT_NE(restored.id, 0u);
+    for (const int rank : {0, 2}) EXPECT_TRUE(holds_pattern({restored, rank, 0}, size_of_part(rank), 10 + rank));
+    EXPECT_PRED1(is_done, ferry_barrier());
+  });
+}
+
+TEST_F(Saves, AreNotRestoredIntoMemoryThatIsLost) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  EXPECT_EQ(save(job, allocate(job, {.unmirrored = 1})), FERRY_OK);
+  job.crash_node(2);
+  expect_refused(job, FERRY_ERR_LOST, {"rank 2"});
 }
 
 }  // namespace

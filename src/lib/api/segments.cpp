@@ -1,4 +1,4 @@
-// The C interface: the collectives that make, free, seal, open, save and restore segments.
+// The C interface: the collectives that make, free, seal and open segments.
 #include "lib/api/segments.h"
 
 #include <cmath>
@@ -6,8 +6,6 @@
 #include "lib/api/collective.h"
 #include "lib/collectives/allocation.h"
 #include "lib/partial_sums/fold.h"
-#include "lib/saves/restore.h"
-#include "lib/saves/save.h"
 
 namespace ferry {
 namespace {
@@ -46,41 +44,8 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   return status;
 }
 
-struct Kind {
-  bool unmirrored;
-  ferry_sums sums;
-  int quantum_exponent;
-  std::uint64_t backed = kMaxSegmentBytes;  // As in Allocation::create.
-};
-
-Status create(Client& client, const Team& team, Rounds& rounds, Kind kind, std::size_t bytes, Segment*& segment) {
-  SegmentId id{};
-  if (const Status status = choose_id(client, team, rounds, id)) return status;
-  if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
-  segment = &client.segments.entry(slot_of(id));
-  segment->unmirrored = kind.unmirrored;
-  segment->sums = kind.sums;
-  segment->quantum_exponent = kind.quantum_exponent;
-  segment->sealing = 0;
-  segment->seal = Seal{};
-  segment->accumulating = segment->lost = false;
-  segment->team = team;
-  const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes, kind.backed);
-  if (status == FERRY_OK) segment->id = id;
-  return status;
-}
-
 Exposure& exposure_of(Client& client, const Segment& segment) {
   return client.attachment.memory().local_rank(client.attachment.local_rank()).exposure[segment.unmirrored];
-}
-
-// Counts a new segment as the user's, and gives its handle.
-ferry_segment expose(Client& client, const Segment& segment) {
-  const std::uint64_t bytes = segment.sizes.of(client.attachment.rank());
-  client.attachment.memory().header().exposed += bytes;
-  exposure_of(client, segment).bytes += bytes;
-  exposure_of(client, segment).ever = true;
-  return {raw(segment.id.load())};
 }
 
 Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
@@ -98,23 +63,6 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
         *handle = expose(client, *segment);
         return FERRY_OK;
       });
-}
-
-// With a handle that names no segment, this rank still meets the whole job and refuses the call there. If the handle
-// was a group's there is no telling who else takes part, so that is refused at once.
-Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
-  const Status refusal = client.find(handle, segment);
-  if (refusal == FERRY_OK || (handle.id & kMarkBits) == kGroupMark) return refusal;
-  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
-    rounds.refuse(refusal);
-    return rounds.run();
-  });
-}
-
-// Stores in place reach the mirror only when their access ends, which is a put. So nothing may bar puts before then.
-void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment) {
-  if (client.accesses.is_writing(segment.id))
-    rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
 }
 
 void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
@@ -151,41 +99,50 @@ Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
   });
 }
 
-Status check_path(const char* path) { return require(path != nullptr && *path != 0, "the path is empty"); }
-std::uint64_t hash_of(const char* path) { return std::hash<std::string_view>{}(path ? path : ""); }
-
-Status save(Client& client, ferry_segment handle, const char* path) {
-  Segment* segment;
-  if (const Status status = find_together(client, handle, segment)) return status;
-  return collective(client, segment->team, signature_of("save", handle.id, hash_of(path)), [&](Rounds& rounds) {
-    rounds.refuse(check_path(path));
-    if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
-    if (segment->lost) rounds.refuse(explain(FERRY_ERR_LOST, "partial sums of the segment"));
-    refuse_while_writing(client, rounds, *segment);
-    if (const Status status = rounds.run()) return status;
-    return save_segment(client.attachment, client.rma, rounds, *segment, SaveFolder(path));
-  });
-}
-
-Status restore(Client& client, const char* path, ferry_segment* handle) {
-  return collective(client, client.world, signature_of("restore", hash_of(path)), [&](Rounds& rounds) {
-    rounds.refuse(std::max(check_path(path), require(handle, "the pointer to the segment is null")));
-    if (const Status status = rounds.run()) return status;
-    Restore restore(client.attachment, client.rma, rounds, client.world, SaveFolder(path));
-    if (const Status status = restore.open()) return status;
-
-    const auto& [saved, sizes] = restore.manifest();
-    const Kind kind{saved.unmirrored != 0, ferry_sums(saved.sums), saved.quantum_exponent};
-    Segment* segment;
-    if (const Status status = create(client, client.world, rounds, kind, sizes[ferry_rank()], segment)) return status;
-    const Status status = restore.read_into(*segment);
-    if (status == FERRY_OK) *handle = expose(client, *segment);
-    if (status != FERRY_OK && status != FERRY_ERR_EXPELLED) destroy(client, rounds, *segment);
-    return status;
-  });
-}
-
 }  // namespace
+
+Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes,
+              Segment*& segment) {
+  SegmentId id{};
+  if (const Status status = choose_id(client, team, rounds, id)) return status;
+  if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
+  segment = &client.segments.entry(slot_of(id));
+  segment->unmirrored = kind.unmirrored;
+  segment->sums = kind.sums;
+  segment->quantum_exponent = kind.quantum_exponent;
+  segment->sealing = 0;
+  segment->seal = Seal{};
+  segment->accumulating = segment->lost = false;
+  segment->team = team;
+  const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes, kind.backed);
+  if (status == FERRY_OK) segment->id = id;
+  return status;
+}
+
+ferry_segment expose(Client& client, const Segment& segment) {
+  const std::uint64_t bytes = segment.sizes.of(client.attachment.rank());
+  client.attachment.memory().header().exposed += bytes;
+  exposure_of(client, segment).bytes += bytes;
+  exposure_of(client, segment).ever = true;
+  return {raw(segment.id.load())};
+}
+
+// With a handle that names no segment, this rank still meets the whole job and refuses the call there. If the handle
+// was a group's there is no telling who else takes part, so that is refused at once.
+Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
+  const Status refusal = client.find(handle, segment);
+  if (refusal == FERRY_OK || (handle.id & kMarkBits) == kGroupMark) return refusal;
+  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
+    rounds.refuse(refusal);
+    return rounds.run();
+  });
+}
+
+// Stores in place reach the mirror only when their access ends, which is a put. So nothing may bar puts before then.
+void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment) {
+  if (client.accesses.is_writing(segment.id))
+    rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
+}
 
 Status create_hidden(Client& client, Rounds& rounds, bool unmirrored, std::size_t bytes, Segment*& segment) {
   return create(client, client.world, rounds, {unmirrored, FERRY_SUMS_SERIAL, 0}, bytes, segment);
@@ -296,12 +253,4 @@ ferry_status ferry_accumulate_begin(ferry_segment segment) {
 
 ferry_status ferry_accumulate_end(ferry_segment segment) {
   return in_job(__func__, [&](Client& client) { return set_accumulating(client, segment, false); });
-}
-
-ferry_status ferry_save(ferry_segment segment, const char* path) {
-  return in_job(__func__, [&](Client& client) { return save(client, segment, path); });
-}
-
-ferry_status ferry_restore(const char* path, ferry_segment* segment) {
-  return in_job(__func__, [&](Client& client) { return restore(client, path, segment); });
 }

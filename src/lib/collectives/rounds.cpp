@@ -34,10 +34,11 @@ Status Rounds::conclude(Status status) {
   return status;
 }
 
-Status Rounds::fence() {
+Status Rounds::fence(Status* found) {
   Status status;
   do status = rma_.flusher.flush(std::nullopt);
   while (status == FERRY_ERR_TIMEOUT);
+  if (found) *found = status;
   if (status == FERRY_ERR_EXPELLED) return status;
   warn(status);
   return FERRY_OK;

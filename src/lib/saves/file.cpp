@@ -16,11 +16,11 @@ File::File(std::filesystem::path path, int flags, const char* verb) : path_(std:
       or_throw(::open(path_.c_str(), flags | O_CLOEXEC, 0666), std::string("cannot ") + verb + ' ' + path_.string()));
 }
 
-File File::create(std::filesystem::path path, std::uint64_t bytes) {
+File File::write(std::filesystem::path path, std::uint64_t bytes, int flags) {
   // Writing beyond this limit would end the process with a signal.
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur)
     throw std::runtime_error(path.string() + " would be larger than ulimit -f allows");
-  return File(std::move(path), O_WRONLY | O_CREAT | O_EXCL, "create");
+  return File(std::move(path), O_WRONLY | flags, "write");
 }
 
 File File::open(std::filesystem::path path) { return File(std::move(path), O_RDONLY, "read"); }
@@ -29,7 +29,7 @@ void File::append(Bytes bytes) {
   const std::string complaint = "cannot write " + path_.string();
   const std::uint64_t start = written_;
   for (Bytes rest = bytes; !rest.empty();)
-    rest = rest.subspan(or_throw(TEMP_FAILURE_RETRY(write(fd_.get(), rest.data(), rest.size())), complaint));
+    rest = rest.subspan(or_throw(TEMP_FAILURE_RETRY(::write(fd_.get(), rest.data(), rest.size())), complaint));
   written_ += bytes.size();
 
   // Not every file system can do this, and it is only for speed. But an error that it takes, fsync no longer reports.
@@ -46,13 +46,14 @@ void File::append(Bytes bytes) {
 
 void File::sync() { or_throw(TEMP_FAILURE_RETRY(fsync(fd_.get())), "cannot write " + path_.string()); }
 
-std::uint64_t File::size() const { return std::filesystem::file_size(path_); }
+std::uint64_t File::size() const { return or_throw(lseek(fd_.get(), 0, SEEK_END), "cannot read " + path_.string()); }
 
-void File::read(MutableBytes into) {
+void File::read(std::uint64_t position, MutableBytes into) const {
   while (!into.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(::read(fd_.get(), into.data(), into.size()));
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(fd_.get(), into.data(), into.size(), position));
     if (or_throw(count, "cannot read " + path_.string()) == 0) reject("is cut short");
     into = into.subspan(count);
+    position += count;
   }
 }
 

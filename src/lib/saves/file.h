@@ -10,7 +10,7 @@ namespace ferry {
 
 class File {
  public:
-  static File create(std::filesystem::path path, std::uint64_t bytes);  // It must not exist, and will be that long.
+  static File write(std::filesystem::path path, std::uint64_t bytes, int flags);  // It will be that long.
   static File open(std::filesystem::path path);
 
   // The disk starts on these bytes at once, so that it works while the caller prepares the next.
@@ -18,7 +18,7 @@ class File {
   void sync();
 
   std::uint64_t size() const;
-  void read(MutableBytes into);
+  void read(std::uint64_t position, MutableBytes into) const;
 
   [[noreturn]] void reject(const std::string& fault) const { throw std::runtime_error(path_.string() + ' ' + fault); }
 

@@ -1,71 +1,65 @@
-// A save on disk.
+// What the files of a save hold. Whatever is wrong with one throws a std::runtime_error that names it.
 //
-//   PATH/save-7/manifest     the options, every rank's size, and a checksum
-//   PATH/save-7/rank-0 ...   the bytes of one part, and a checksum
+//   the manifest      a header, each segment's options, the size of each part, the program's state, and a checksum
+//   a rank's file     for each segment: the bytes of that rank's part, and then a checksum for each block of them
 //
-// Every attempt to save has a new folder with a higher number, and ends by renaming its manifest into place. The
-// highest that has a manifest is the save; lower ones are removed only then. The highest folder is never removed, so no
-// number is used twice and nothing is overwritten. A rank that was given up for dead and wakes in the middle of an old
-// attempt can therefore touch only folders that no longer count.
-//
-// Whatever goes wrong here throws a std::runtime_error with a message for the user.
+// So any range can be read and checked without the rest. A rank whose parts are all empty has no file.
 #pragma once
 
-#include <filesystem>
-#include <vector>
-
-#include "base/bytes.h"
-#include "base/ids.h"
+#include "lib/saves/file.h"
+#include "lib/saves/folder.h"
 
 namespace ferry {
 
-// Parts are written, checksummed and read in chunks of this size, so it is part of the format.
-inline constexpr std::size_t kChunkBytes = 2 * MiB;
+inline constexpr std::size_t kSavedBlockBytes = 64 * KiB;
+inline constexpr std::size_t kChunkBytes = 32 * kSavedBlockBytes;  // Written or read at a time.
 
 struct Manifest {
   struct Header {
-    std::uint64_t format = 0x31'7661'7379'7266;  // "frysav1"
+    std::uint64_t format = 0x32'7661'7379'7266;  // "frysav2"
     std::uint64_t identity;                      // Random. It ties the parts to this save.
-    std::uint32_t ranks, unmirrored, sums;
-    std::int32_t quantum_exponent;
+    std::uint32_t ranks, segments;
+    std::uint64_t state_bytes;
   } header;
-  std::vector<std::uint64_t> sizes;  // By rank. An empty part has no file.
+  struct Options {
+    std::uint32_t unmirrored, sums;
+    std::int64_t quantum_exponent;
+  };
+  std::vector<Options> options;      // By segment.
+  std::vector<std::uint64_t> sizes;  // By segment, and then by rank.
+  std::vector<std::byte> state;
+
+  static Manifest read(const std::filesystem::path& path);
+  std::vector<std::byte> encode() const;
+
+  std::uint64_t size(std::size_t segment, Rank rank) const { return sizes[segment * header.ranks + raw(rank)]; }
+  std::uint64_t start(std::size_t segment, Rank rank) const;  // In the rank's file.
+  std::uint64_t file_bytes(Rank rank) const { return start(header.segments, rank); }
+  // Appends those of the blocks that lie at `position` in a rank's file. They also differ if the right bytes are in
+  // another place, or in the file of another rank or another save.
+  void add_checksums(Bytes blocks, Rank rank, std::uint64_t position, std::vector<std::uint64_t>& checksums) const;
 };
 
-// Of one part. It also differs if the right bytes are in the file of another rank, or of another save.
-class PartChecksum {
- public:
-  PartChecksum(std::uint64_t identity, Rank rank) : value_(scramble(identity + raw(rank))) {}
-  void add(Bytes chunk);
-  std::uint64_t value() const { return value_; }
-
- private:
-  std::uint64_t value_;
+// A finished save.
+struct Saved {
+  SaveFolder folder;
+  std::uint64_t attempt = 0;
+  Manifest manifest{};
 };
 
-class SaveFolder {
+// One part of it, which must not be empty.
+class SavedPart {
  public:
-  explicit SaveFolder(const char* path) : path_(path) {}
-
-  std::filesystem::path part(std::uint64_t attempt, Rank rank) const;
-
-  std::uint64_t begin_attempt() const;
-  // Every part must have been synced. Once this returns, the attempt is the save, whatever happens.
-  void commit(std::uint64_t attempt, const Manifest& manifest) const;
-  // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
-  // two at any later time, so a round of the collective must have shown that `attempt` was the job's current one.
-  void remove_obsolete(std::uint64_t attempt) const noexcept;
-  void abandon(std::uint64_t attempt) const noexcept;  // Removes the parts of one that will never be committed.
-
-  std::uint64_t newest_save() const;
-  Manifest read_manifest(std::uint64_t attempt) const;
+  SavedPart(const Saved& saved, std::size_t segment, Rank rank);
+  void read(std::uint64_t offset, MutableBytes into) const;
 
  private:
-  std::filesystem::path folder_of(std::uint64_t attempt) const;
-  std::vector<std::uint64_t> attempts() const;  // The highest first.
-  void discard(std::uint64_t attempt) const;
+  void read_blocks(std::uint64_t offset, MutableBytes into) const;
 
-  std::filesystem::path path_;
+  const Manifest& manifest_;
+  const Rank rank_;
+  const std::uint64_t start_, size_;
+  const File file_;
 };
 
 }  // namespace ferry

@@ -1,8 +1,8 @@
 #include "lib/saves/save.h"
 
-#include <random>
+#include <fcntl.h>
 
-#include "lib/saves/file.h"
+#include <random>
 
 namespace ferry {
 namespace {
@@ -11,11 +11,10 @@ struct Attempt {
   std::uint64_t number = 0, identity = 0;
 };
 
-void write_part(Rma& rma, const Segment& segment, Rank rank, const SaveFolder& folder, Attempt attempt) {
-  const Target part{&segment, shard_of(rank, segment.unmirrored), segment.sizes.of(rank)};
-  if (part.size == 0) return;
-  File file = File::create(folder.part(attempt.number, rank), part.size + sizeof(std::uint64_t));
-  PartChecksum checksum(attempt.identity, rank);
+void append_part(Rma& rma, const Segment& segment, std::size_t index, Rank rank, const Manifest& manifest, File& file) {
+  const Target part{&segment, shard_of(rank, segment.unmirrored), manifest.size(index, rank)};
+  const std::uint64_t start = manifest.start(index, rank);
+  std::vector<std::uint64_t> checksums;
   std::vector<std::byte> buffer(std::min<std::uint64_t>(kChunkBytes, part.size));
   for (std::uint64_t at = 0; at < part.size; at += kChunkBytes) {
     const MutableBytes chunk = MutableBytes(buffer).first(std::min<std::uint64_t>(kChunkBytes, part.size - at));
@@ -24,28 +23,28 @@ void write_part(Rma& rma, const Segment& segment, Rank rank, const SaveFolder& f
       status = rma.reader.get(part, Patch(chunk.data(), at, chunk.size()), nullptr);
     if (status != FERRY_OK)
       throw StepFailure{status, "the part of rank " + std::to_string(raw(rank)) + " cannot be read"};
-    checksum.add(chunk);
+    manifest.add_checksums(chunk, rank, start + at, checksums);
     file.append(chunk);
   }
-  file.append(bytes_of(checksum.value()));
-  file.sync();
+  if (part.size > 0) file.append(std::as_bytes(std::span(checksums)));
 }
 
-Manifest describe(const Segment& segment, std::uint32_t ranks, Attempt attempt) {
-  Manifest manifest{{.identity = attempt.identity,
-                     .ranks = ranks,
-                     .unmirrored = segment.unmirrored,
-                     .sums = segment.sums,
-                     .quantum_exponent = segment.quantum_exponent}};
-  for (std::uint32_t rank = 0; rank < ranks; ++rank) manifest.sizes.push_back(segment.sizes.of(Rank{rank}));
+Manifest describe(std::span<const Segment* const> segments, Bytes state, std::uint32_t ranks, std::uint64_t identity) {
+  Manifest manifest{
+      {.identity = identity, .ranks = ranks, .segments = std::uint32_t(segments.size()), .state_bytes = state.size()}};
+  for (const Segment* segment : segments) {
+    manifest.options.push_back({segment->unmirrored, std::uint32_t(segment->sums), segment->quantum_exponent});
+    for (std::uint32_t rank = 0; rank < ranks; ++rank) manifest.sizes.push_back(segment->sizes.of(Rank{rank}));
+  }
+  manifest.state.assign(state.begin(), state.end());
   return manifest;
 }
 
 }  // namespace
 
-Status save_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment,
-                    const SaveFolder& folder) {
-  Steps steps(attachment, rounds, segment.team);
+Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, const Team& team,
+                     std::span<const Segment* const> segments, Bytes state, const SaveFolder& folder) {
+  Steps steps(attachment, rounds, team);
   for (;;) {
     steps.deal();
     Attempt attempt;
@@ -65,18 +64,25 @@ Status save_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, cons
     status = steps.together(tidy);
     if (status != FERRY_OK) return status;
 
+    Manifest manifest{};
     status = steps.together([&] {
-      for (const Rank rank : steps.parts()) write_part(rma, segment, rank, folder, attempt);
+      manifest = describe(segments, state, attachment.ranks(), attempt.identity);
+      for (const Rank rank : steps.parts()) {
+        if (manifest.file_bytes(rank) == 0) continue;
+        File file = File::write(folder.file_of(attempt.number, rank), manifest.file_bytes(rank), O_CREAT | O_EXCL);
+        for (std::size_t i = 0; i < segments.size(); ++i) append_part(rma, *segments[i], i, rank, manifest, file);
+        file.sync();
+      }
     });
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK) {
-      if (steps.is_first()) folder.abandon(attempt.number);
+      if (steps.is_first()) folder.remove_parts(attempt.number);
       return status;
     }
     if (steps.must_deal_again()) continue;
 
     status = steps.together([&] {
-      if (steps.is_first()) folder.commit(attempt.number, describe(segment, attachment.ranks(), attempt));
+      if (steps.is_first()) folder.commit(attempt.number, manifest.encode());
     });
     if (status != FERRY_OK) return status;
     if (!steps.must_deal_again()) return steps.together(tidy);

@@ -1,4 +1,4 @@
-// Writes a segment to disk. Every rank writes its own part at the same time, and the survivors those of the failed.
+// Writes segments to disk. Every rank writes its own parts at the same time, and the survivors those of the failed.
 #pragma once
 
 #include "lib/saves/format.h"
@@ -6,9 +6,8 @@
 
 namespace ferry {
 
-// Collective among the segment's ranks, after a round in which all of them fenced. If one fails meanwhile, the others
-// begin again.
-Status save_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment,
-                    const SaveFolder& folder);
+// Collective in the team, after a round in which all of it fenced. If a rank fails meanwhile, the others begin again.
+Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, const Team& team,
+                     std::span<const Segment* const> segments, Bytes state, const SaveFolder& folder);
 
 }  // namespace ferry

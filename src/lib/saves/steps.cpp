@@ -2,17 +2,19 @@
 
 namespace ferry {
 
+StepFailure outcome_of(const std::function<void()>& step) try {
+  step();
+  return {FERRY_OK};
+} catch (const StepFailure& failure) {
+  return failure;
+} catch (const std::bad_alloc&) {
+  return {FERRY_ERR_NO_MEMORY, "no room for a buffer"};
+} catch (const std::exception& error) {
+  return {FERRY_ERR_DISK, error.what()};
+}
+
 Status Steps::together(const std::function<void()>& step) {
-  StepFailure mine{FERRY_OK};
-  try {
-    step();
-  } catch (const StepFailure& failure) {
-    mine = failure;
-  } catch (const std::bad_alloc&) {
-    mine = {FERRY_ERR_NO_MEMORY, "no room for a buffer"};
-  } catch (const std::exception& error) {
-    mine = {FERRY_ERR_DISK, error.what()};
-  }
+  const StepFailure mine = outcome_of(step);
   if (mine.status == FERRY_ERR_EXPELLED) return mine.status;
   if (const Status status = rounds_.fence()) return status;
 

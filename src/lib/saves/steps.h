@@ -12,6 +12,7 @@ struct StepFailure {
   Status status;
   std::string reason;
 };
+StepFailure outcome_of(const std::function<void()>& step);  // With FERRY_OK if it threw nothing.
 
 class Steps {
  public:

@@ -1,0 +1,197 @@
+// The C interface: saving segments, and reading saves.
+#include <cmath>
+
+#include "base/checksum.h"
+#include "lib/api/collective.h"
+#include "lib/api/segments.h"
+#include "lib/saves/restore.h"
+#include "lib/saves/save.h"
+
+namespace ferry {
+namespace {
+
+struct OpenSave : ferry_saved, Saved {
+  explicit OpenSave(const char* path) : ferry_saved{}, Saved{SaveFolder(path)} {}
+};
+const Saved& opened(const ferry_saved* saved) { return *static_cast<const OpenSave*>(saved); }
+
+Status check_path(const char* path) { return require(path != nullptr && *path != 0, "the path is empty"); }
+std::uint64_t hash_of(const char* path) { return std::hash<std::string_view>{}(path ? path : ""); }
+Status missing(const char* path) {
+  return explain(FERRY_ERR_DISK, std::string("there is no finished save in ") + path);
+}
+
+Status check_part(const ferry_saved* saved, int segment, int rank) {
+  if (const Status status = require(saved, "the save is null")) return status;
+  if (const Status status = require(segment >= 0 && segment < saved->segments, "the save has no such segment"))
+    return status;
+  return require(rank >= 0 && rank < saved->ranks, "the job that saved had no such rank");
+}
+
+Status alone(const std::function<void()>& step) {
+  const StepFailure failure = outcome_of(step);
+  return failure.status == FERRY_OK ? FERRY_OK : explain(failure.status, failure.reason);
+}
+
+Status check_savable(Client& client, ferry_segment handle, const Team& team, Segment*& segment) {
+  if (const Status status = client.find(handle, segment)) return status;
+  if (segment->accumulating) return explain(FERRY_ERR_STATE, "the segment takes only accumulates");
+  if (segment->lost) return explain(FERRY_ERR_LOST, "partial sums of the segment");
+  return require(segment->team.id == team.id, "the segments belong to different groups");
+}
+
+Status save(Client& client, const char* path, const ferry_segment* handles, int count, const void* state,
+            std::size_t state_bytes) {
+  const bool is_sound = count >= 0 && (handles || count == 0) && (state || state_bytes == 0);
+  const std::span listed(handles, is_sound ? count : 0);
+  const Bytes own(static_cast<const std::byte*>(state), is_sound ? state_bytes : 0);
+  Segment* first = nullptr;
+  if (const Status status = listed.empty() ? FERRY_OK : find_together(client, listed[0], first)) return status;
+  const Team& team = first ? first->team : client.world;
+  const std::uint64_t signature =
+      signature_of("save", hash_of(path), checksum_of(std::as_bytes(listed)), checksum_of(own));
+  return collective(client, team, signature, [&](Rounds& rounds) {
+    rounds.refuse(std::max(check_path(path), require(is_sound, "a pointer is null, or the count is negative")));
+    std::vector<const Segment*> segments;
+    for (const ferry_segment handle : listed) {
+      Segment* segment;
+      rounds.refuse(check_savable(client, handle, team, segment));
+      if (segment) refuse_while_writing(client, rounds, *segment);
+      segments.push_back(segment);
+    }
+    if (const Status status = rounds.run()) return status;
+    return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
+  });
+}
+
+// Every rank has the same save.
+Status restore(Client& client, Rounds& rounds, const Saved& saved, std::size_t index, ferry_segment& handle) {
+  if (const std::uint32_t ranks = saved.manifest.header.ranks; ranks != client.attachment.ranks())
+    return explain(FERRY_ERR_ARGUMENT, "the save is of " + std::to_string(ranks) + " ranks, and this job has " +
+                                           std::to_string(ferry_size()) + "; ferry_saved_read can read it");
+  const Manifest::Options& options = saved.manifest.options[index];
+  const SegmentKind kind{options.unmirrored != 0, ferry_sums(options.sums), int(options.quantum_exponent)};
+  const std::uint64_t bytes = saved.manifest.size(index, client.attachment.rank());
+  Segment* segment;
+  if (const Status status = create(client, client.world, rounds, kind, bytes, segment)) return status;
+  const Status status = restore_segment(client.attachment, client.rma, rounds, saved, index, *segment);
+  if (status == FERRY_OK) handle = expose(client, *segment);
+  if (status != FERRY_OK && status != FERRY_ERR_EXPELLED) destroy(client, rounds, *segment);
+  return status;
+}
+
+// The collective that opens a save, and goes on with use(rounds, save).
+template <class Use>
+Status with_save(Client& client, const char* call, const char* path, int flags, Status refusal, Use use) {
+  return collective(client, client.world, signature_of(call, hash_of(path), flags), [&](Rounds& rounds) {
+    rounds.refuse(std::max(check_path(path), refusal));
+    if (const Status status = rounds.run()) return status;
+    auto saved = std::make_unique<OpenSave>(path);
+    Steps steps(client.attachment, rounds, client.world);
+    const Status status = open_together(steps, rounds, *saved);
+    return status != FERRY_OK ? status : use(rounds, std::move(saved));
+  });
+}
+
+Status hand_out(std::unique_ptr<OpenSave> saved, int flags, const ferry_saved** handle) {
+  if (saved->attempt == 0) return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->folder.path().c_str());
+  const Manifest& manifest = saved->manifest;
+  static_cast<ferry_saved&>(*saved) = {int(manifest.header.ranks), int(manifest.header.segments), manifest.state.data(),
+                                       manifest.state.size()};
+  *handle = saved.release();
+  return FERRY_OK;
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_save(ferry_segment segment, const char* path) {
+  return in_job(__func__, [&](Client& client) { return save(client, path, &segment, 1, nullptr, 0); });
+}
+
+ferry_status ferry_save_all(const ferry_segment* segments, int count, const void* state, size_t state_bytes,
+                            const char* path) {
+  return in_job(__func__, [&](Client& client) { return save(client, path, segments, count, state, state_bytes); });
+}
+
+ferry_status ferry_restore(const char* path, ferry_segment* segment) {
+  if (segment) *segment = {};
+  return in_job(__func__, [&](Client& client) {
+    const Status refusal = require(segment, "the pointer to the segment is null");
+    return with_save(client, "restore", path, 0, refusal, [&](Rounds& rounds, std::unique_ptr<OpenSave> saved) {
+      if (saved->attempt == 0) return missing(path);
+      if (saved->manifest.header.segments == 1) return restore(client, rounds, *saved, 0, *segment);
+      return explain(FERRY_ERR_ARGUMENT, "the save is not of one segment; use ferry_saved_open");
+    });
+  });
+}
+
+ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** handle) {
+  if (handle) *handle = nullptr;
+  const auto check = [&] {
+    return std::max(require(handle, "the pointer to the save is null"),
+                    require((flags & ~(FERRY_SAVED_ALONE | FERRY_SAVED_OPTIONAL)) == 0, "a flag is unknown"));
+  };
+  const auto use = [&](Rounds&, std::unique_ptr<OpenSave> saved) { return hand_out(std::move(saved), flags, handle); };
+  if ((flags & FERRY_SAVED_ALONE) == 0)
+    return in_job(__func__, [&](Client& client) { return with_save(client, "open", path, flags, check(), use); });
+  return guarded(__func__, [&] {
+    if (const Status status = std::max(check_path(path), check())) return status;
+    auto saved = std::make_unique<OpenSave>(path);
+    const Status status = alone([&] {
+      saved->attempt = saved->folder.newest_save();
+      if (saved->attempt != 0) saved->manifest = Manifest::read(saved->folder.manifest(saved->attempt));
+    });
+    return status != FERRY_OK ? status : hand_out(std::move(saved), flags, handle);
+  });
+}
+
+void ferry_saved_close(const ferry_saved* saved) { delete static_cast<const OpenSave*>(saved); }
+
+ferry_status ferry_saved_restore(const ferry_saved* saved, int index, ferry_segment* segment) {
+  if (segment) *segment = {};
+  return in_job(__func__, [&](Client& client) {
+    const std::uint64_t identity = saved ? opened(saved).manifest.header.identity : 0;
+    return collective(client, client.world, signature_of("restore one", identity, index), [&](Rounds& rounds) {
+      rounds.refuse(std::max(check_part(saved, index, 0), require(segment, "the pointer to the segment is null")));
+      if (const Status status = rounds.run()) return status;
+      return restore(client, rounds, opened(saved), index, *segment);
+    });
+  });
+}
+
+ferry_status ferry_saved_size(const ferry_saved* saved, int index, int rank, size_t* bytes) {
+  return guarded(__func__, [&] {
+    const Status status = std::max(check_part(saved, index, rank), require(bytes, "the pointer to the size is null"));
+    if (status == FERRY_OK) *bytes = opened(saved).manifest.size(index, Rank(rank));
+    return status;
+  });
+}
+
+ferry_status ferry_saved_options(const ferry_saved* saved, int index, ferry_alloc_options* options) {
+  return guarded(__func__, [&] {
+    const bool has_room = options && options->size >= sizeof *options;
+    if (const Status status = std::max(check_part(saved, index, 0), require(has_room, "options->size is not set")))
+      return status;
+    const auto [unmirrored, sums, exponent] = opened(saved).manifest.options[index];
+    const double quantum = sums == FERRY_SUMS_EXACT ? std::ldexp(1.0, int(exponent)) : 0;
+    *options = {options->size, int(unmirrored), ferry_sums(sums), quantum};
+    return FERRY_OK;
+  });
+}
+
+ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, size_t offset, void* into, size_t bytes) {
+  return guarded(__func__, [&] {
+    if (const Status status = std::max(check_part(saved, index, rank), require(into || !bytes, "the buffer is null")))
+      return status;
+    const std::uint64_t size = opened(saved).manifest.size(index, Rank(rank));
+    if (offset > size || bytes > size - offset)
+      return explain(FERRY_ERR_BOUNDS, "the saved part has " + std::to_string(size) + " bytes");
+    if (bytes == 0) return FERRY_OK;
+    return alone([&] {
+      SavedPart(opened(saved), index, Rank(rank)).read(offset, {static_cast<std::byte*>(into), bytes});
+    });
+  });
+}

@@ -1,0 +1,123 @@
+#include "lib/saves/folder.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+
+#include "lib/saves/file.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Gives false if the name was taken already. A folder that this makes outlasts a power cut.
+bool make_folder(const fs::path& folder) {
+  if (fs::exists(fs::symlink_status(folder))) return false;
+  make_folder(folder.parent_path());
+  std::error_code error;
+  const bool is_new = fs::create_directory(folder, error);
+  if (error) throw std::system_error(error, "cannot make the folder " + folder.string());
+  sync_folder(folder.parent_path());
+  return is_new;
+}
+
+// Of a name that is exactly the prefix and a number.
+std::optional<std::uint32_t> number_in(const fs::path& path, const std::string& prefix) {
+  const std::string name = path.filename();
+  std::uint32_t number = 0;
+  if (name.starts_with(prefix)) std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+  return name == prefix + std::to_string(number) ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
+
+fs::path SaveFolder::folder_of(std::uint64_t attempt) const { return path_ / ("save-" + std::to_string(attempt)); }
+
+fs::path SaveFolder::file_of(std::uint64_t attempt, Rank rank) const {
+  return folder_of(attempt) / ("rank-" + std::to_string(raw(rank)));
+}
+
+fs::path SaveFolder::proof(std::uint64_t attempt, const char* state) const {
+  return folder_of(attempt) / ("ferry-" + std::to_string(attempt) + '.' + state);
+}
+
+// The states are tried in their order, so an attempt that moves on meanwhile is not missed.
+std::vector<std::uint64_t> SaveFolder::attempts() const {
+  std::vector<std::uint64_t> found;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    const auto number = number_in(entry, "save-");
+    const auto is_in = [&](const char* state) { return fs::exists(proof(*number, state)); };
+    if (number && (is_in("begun") || is_in("saved") || is_in("discarded"))) found.push_back(*number);
+  }
+  std::ranges::sort(found, std::greater{});
+  return found;
+}
+
+std::uint64_t SaveFolder::newest_save() const {
+  if (fs::exists(path_))
+    for (const std::uint64_t attempt : attempts())
+      if (fs::exists(manifest(attempt))) return attempt;
+  return 0;
+}
+
+// A shared file system may list a new folder late, so only making one shows that its number was free.
+std::uint64_t SaveFolder::begin_attempt() const {
+  make_folder(fs::absolute(path_));
+  const std::vector<std::uint64_t> earlier = attempts();
+  std::uint64_t attempt = earlier.empty() ? 1 : earlier.front() + 1;
+  while (!make_folder(fs::absolute(folder_of(attempt)))) ++attempt;
+  File::write(proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
+  sync_folder(folder_of(attempt));  // Or a power cut could leave parts that nobody may remove.
+  return attempt;
+}
+
+void SaveFolder::commit(std::uint64_t attempt, Bytes bytes) const {
+  File file = File::write(proof(attempt, "begun"), bytes.size(), 0);  // It is gone if the attempt was discarded.
+  file.append(bytes);
+  file.sync();
+  sync_folder(folder_of(attempt));  // The names of the parts must be on the disk before that of the manifest.
+  fs::rename(proof(attempt, "begun"), manifest(attempt));
+  sync_folder(folder_of(attempt));
+}
+
+void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
+  bool has_kept_one = false;
+  for (const std::uint64_t other : attempts()) {
+    if (other > attempt) continue;
+    if (!has_kept_one && fs::exists(manifest(other))) {
+      sync_folder(folder_of(other));  // Whoever committed it may have failed before this.
+      has_kept_one = true;
+    } else if (other < attempt) {
+      discard(other);
+    }
+  }
+} catch (const std::exception&) {
+  // What is left takes room until the next save, and does no other harm.
+}
+
+void SaveFolder::remove_parts(std::uint64_t attempt) const noexcept try {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(attempt)))
+    if (number_in(entry, "rank-") && fs::is_regular_file(entry.symlink_status())) fs::remove(entry);
+} catch (const std::exception&) {
+  // The next save removes the rest.
+}
+
+// The state changes first, so that nobody can commit the attempt, or take it for a save, while it is half removed.
+void SaveFolder::discard(std::uint64_t attempt) const {
+  if (fs::is_symlink(folder_of(attempt))) return;  // The user has moved it elsewhere.
+  const fs::path discarded = proof(attempt, "discarded");
+  std::error_code ignored;
+  for (const char* state : {"begun", "saved"}) fs::rename(proof(attempt, state), discarded, ignored);
+  if (!fs::exists(discarded)) return;
+  sync_folder(folder_of(attempt));
+  remove_parts(attempt);
+  const auto is_part = [](const fs::path& file) { return number_in(file, "rank-").has_value(); };
+  if (std::ranges::any_of(fs::directory_iterator(folder_of(attempt)), is_part)) return;  // Keep the proof for them.
+  fs::remove(discarded, ignored);
+  fs::remove(folder_of(attempt), ignored);  // Only if nobody else has put anything there.
+}
+
+}  // namespace ferry

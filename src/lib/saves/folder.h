@@ -1,0 +1,54 @@
+// The folder that a program saves to.
+//
+//   PATH/save-7/ferry-7.saved   the manifest
+//   PATH/save-7/rank-0 ...      one rank's parts
+//
+// Every attempt to save has a new folder with a higher number. The name of one file in it is the attempt's state:
+//
+//   ferry-7.begun  ->  ferry-7.saved  ->  ferry-7.discarded
+//
+// The highest attempt that is saved is the save; lower ones are discarded only then. The highest is never removed, so
+// no number is used twice and nothing is overwritten. A rank that was given up for dead and wakes in the middle of an
+// old attempt can therefore touch only folders that no longer count.
+//
+// That file is also the proof that ferry made the folder. One without it is neither read nor touched, whatever its
+// name, and from one with it ferry removes only the files that are named above.
+//
+// Whatever goes wrong here throws a std::runtime_error with a message for the user.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace ferry {
+
+class SaveFolder {
+ public:
+  explicit SaveFolder(const char* path) : path_(path) {}
+
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path file_of(std::uint64_t attempt, Rank rank) const;
+  std::filesystem::path manifest(std::uint64_t attempt) const { return proof(attempt, "saved"); }
+  std::uint64_t newest_save() const;  // 0 if there is none.
+
+  std::uint64_t begin_attempt() const;
+  // Every part must have been synced. Once this returns, the attempt is the save, whatever happens.
+  void commit(std::uint64_t attempt, Bytes manifest) const;
+  // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
+  // two at any later time, so a round of the collective must have shown that `attempt` was the job's current one.
+  void remove_obsolete(std::uint64_t attempt) const noexcept;
+  void remove_parts(std::uint64_t attempt) const noexcept;  // Of one that will never be committed.
+
+ private:
+  std::filesystem::path folder_of(std::uint64_t attempt) const;
+  std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
+  std::vector<std::uint64_t> attempts() const;  // The highest first.
+  void discard(std::uint64_t attempt) const;
+
+  std::filesystem::path path_;
+};
+
+}  // namespace ferry
