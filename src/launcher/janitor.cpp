@@ -20,16 +20,18 @@ namespace {
 
 constexpr pid_t kMostPids = 1 << 22;  // Linux's PID_MAX_LIMIT.
 
+bool mentions(const std::filesystem::path& file, const std::string& text) {
+  std::ostringstream contents;
+  return contents << std::ifstream(file).rdbuf() && contents.view().find(text) != std::string::npos;
+}
+
 // Returns whether there were any. A process that has begun to exit no longer shows an environment.
 bool kill_marked(const std::string& mark) {
   bool found = false;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());
-    std::ostringstream environment;
-    if (pid > 0 && environment << std::ifstream(entry.path() / "environ").rdbuf() &&
-        environment.view().find('@' + mark) != std::string::npos)
-      found |= kill(pid, SIGKILL) == 0;
+    if (pid > 0 && mentions(entry.path() / "environ", '@' + mark)) found |= kill(pid, SIGKILL) == 0;
   }
   return found;
 }
@@ -90,13 +92,13 @@ void Janitor::clean_up(bool seek_strays) const {
   if (shared_->groups.any())
     for (pid_t group = 2; group < kMostPids; ++group)
       if (shared_->groups[group]) kill(-group, SIGKILL);
+  std::error_code ignored;
   if (!pid_file_.empty()) {
-    unlink(pid_file_.c_str());
-    unlink((pid_file_ + ".new").c_str());
+    unlink(pid_file_draft().c_str());
+    if (std::filesystem::is_regular_file(pid_file_, ignored) && mentions(pid_file_, mark_)) unlink(pid_file_.c_str());
   }
   for (int round = 0; seek_strays && round < 100 && kill_marked(mark_); ++round) std::this_thread::sleep_for(10ms);
   reap_children();
-  std::error_code ignored;
   std::filesystem::remove_all(scratch_, ignored);
 }
 

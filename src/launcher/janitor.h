@@ -19,6 +19,8 @@ class Janitor {
   const std::string& mark() const { return mark_; }
   // The name for a folder on this machine, in memory if possible, which is removed if anybody makes it.
   const std::string& scratch() const { return scratch_; }
+  // The pid file is written under this name first. It is removed only if it holds the mark, and so is this job's.
+  std::string pid_file_draft() const { return pid_file_ + '.' + mark_; }
   void add_group(pid_t group);
   void remove_group(pid_t group);  // It has been killed, and its number may be given to a stranger.
 

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/programs.h"
@@ -24,6 +25,12 @@ std::string host_name() {
   char name[256] = "";
   gethostname(name, sizeof name - 1);
   return name;
+}
+
+// A member reserves 125 MB for its logs as it starts, and dies without them.
+bool can_run_member(const std::filesystem::path& scratch) {
+  return can_use_etcd() && !find_program("etcd").empty() &&
+         std::filesystem::space(scratch.parent_path()).available >= 192 * MiB;
 }
 
 std::string names_of(const std::vector<Keeper>& keepers) {
@@ -51,8 +58,9 @@ Json decide(const Plan& plan, const std::vector<Json>& offers) {
     decision["keepers"] = Json::array({offers.front()});
     if (plan.survive)
       spdlog::warn("this job cannot outlive {}, which keeps its log; {}", names_of({offers.front().get<Keeper>()}),
-                   can_use_etcd() ? "it could with etcd installed on three of its machines"
-                                  : "this ferry was built without libcurl or OpenSSL, and so cannot use etcd");
+                   can_use_etcd()
+                       ? "it could with etcd installed on three of its machines that have 192 MiB free in /dev/shm"
+                       : "this ferry was built without libcurl or OpenSSL, and so cannot use etcd");
     return decision;
   }
   std::vector<std::string> addresses;
@@ -89,8 +97,7 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     if (!etcd_ && plan.machine == 0) throw std::runtime_error("machine 0 kept the job's log, which has gone with it");
     return;
   }
-  Keeper self{
-      .machine = plan.machine, .host = host_name(), .has_etcd = can_use_etcd() && !find_program("etcd").empty()};
+  Keeper self{.machine = plan.machine, .host = host_name(), .has_etcd = can_run_member(scratch)};
   self.address = to_string(Endpoint{address, 0});
   self.address.resize(self.address.find(':'));
   {

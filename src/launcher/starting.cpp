@@ -145,8 +145,8 @@ void Supervisor::write_pid_file() {
   nlohmann::json records = nlohmann::json::array();
   for (const auto& [id, record] : pid_records_) records.push_back(record);
 
-  const std::string draft = plan_.pid_file + ".new";
-  if (!(std::ofstream(draft) << nlohmann::json{{"nodes", records}} << std::endl) ||
+  const std::string draft = janitor_.pid_file_draft();
+  if (!(std::ofstream(draft) << nlohmann::json{{"launcher", janitor_.mark()}, {"nodes", records}} << std::endl) ||
       std::rename(draft.c_str(), plan_.pid_file.c_str()) != 0)
     spdlog::warn("cannot write {}: {}", plan_.pid_file, std::strerror(errno));
 }

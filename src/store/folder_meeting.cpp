@@ -12,8 +12,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kPollEvery = 100ms, kSayWaitingAfter = 10s, kSeeOffLimit = 10s;
+constexpr std::size_t kNameLength = 16;
 
-std::string random_name() { return Secret::random_text().substr(0, 16); }
+std::string random_name() { return Secret::random_text().substr(0, kNameLength); }
 std::uint32_t machine_of(const std::string& ticket) { return std::atoi(ticket.c_str()); }
 
 std::string disagreement(std::uint32_t one, const std::string& shape, std::uint32_t other, const std::string& others) {
@@ -33,7 +34,7 @@ struct FolderMeeting::Call {
 FolderMeeting::FolderMeeting(Terms terms)
     : terms_(std::move(terms)),
       folder_(terms_.folder),
-      job_folder_("job-" + terms_.job),
+      prefix_("job-" + terms_.job + '.'),
       ticket_(fmt::format("{}-{}", terms_.machine, random_name())) {}
 
 FolderMeeting::Json FolderMeeting::meet(const Json& offer, const Decide& decide) {
@@ -42,15 +43,14 @@ FolderMeeting::Json FolderMeeting::meet(const Json& offer, const Decide& decide)
 
 FolderMeeting::Json FolderMeeting::host(const Json& offer, const Decide& decide) try {
   Call call{.run = random_name(), .shape = terms_.shape};
-  folder_.remove(job_folder_);
-  folder_.make_folder(job_folder_);
-  folder_.make_folder(job_folder_ + '/' + call.run);
-  folder_.write(job_folder_ + "/call", Json(call).dump());
+  for (const std::string& earlier : run_folders()) remove_run(earlier);
+  folder_.make_folder(prefix_ + call.run);
   answer(call.run, offer);
+  folder_.write(run_folder() + "/.call", Json(call).dump());
 
   const std::vector<Json> offers = gather(call);
   if (call.refusal.empty()) call.decision = decide(offers);
-  folder_.write(job_folder_ + "/call", Json(call).dump());
+  folder_.write(run_folder() + "/.call", Json(call).dump());
   if (call.refusal.empty()) return call.decision;
   leave();
   see_off([](std::uint32_t) { return true; });
@@ -126,7 +126,9 @@ FolderMeeting::Json FolderMeeting::rejoin() {
 
 // One that cannot be understood is an earlier job's, from another version or cut short by a crash.
 std::optional<FolderMeeting::Call> FolderMeeting::read_call() const try {
-  return Json::parse(folder_.read(job_folder_ + "/call").value_or("")).get<Call>();
+  for (const std::string& run : run_folders())
+    if (const auto text = folder_.read(run + "/.call")) return Json::parse(*text).get<Call>();
+  return {};
 } catch (const Json::exception&) {
   return {};
 }
@@ -148,7 +150,20 @@ void FolderMeeting::see_off(const std::function<bool(std::uint32_t)>& expected) 
 }
 
 void FolderMeeting::remove() const {
-  if (const std::optional<Call> call = read_call(); call && call->run == run_) folder_.remove(job_folder_);
+  if (!run_.empty()) remove_run(run_folder());
+}
+
+// The call goes first, since an answer that arrives meanwhile may keep the folder there.
+void FolderMeeting::remove_run(const std::string& folder) const {
+  folder_.remove(folder + "/.call");
+  folder_.remove(folder);
+}
+
+std::vector<std::string> FolderMeeting::run_folders() const {
+  std::vector<std::string> names = folder_.list("");
+  std::erase_if(names,
+                [&](auto& name) { return !name.starts_with(prefix_) || name.size() != prefix_.size() + kNameLength; });
+  return names;
 }
 
 std::string FolderMeeting::absentees() const {

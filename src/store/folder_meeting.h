@@ -3,10 +3,10 @@
 // Machine 0 calls a run with a random name. The others answer in that run's own folder, each with a random ticket, and
 // machine 0 then replaces the call with its decision and the tickets that it saw. Machine 0 reads only a folder that it
 // has just made, and the others obey only a decision that shows their ticket. So nothing that an earlier job of the
-// same name left behind is ever believed.
+// same name left behind is ever believed. Runs share no file, so one that is slow to clear up cannot harm the next.
 //
-//   job-NAME/call                  the call, and later the decision
-//   job-NAME/RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
+//   job-NAME.RUN/.call             the call, and later the decision
+//   job-NAME.RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
 #pragma once
 
 #include <functional>
@@ -42,7 +42,7 @@ class FolderMeeting {
   void leave();
   // Waits a few seconds at most for the machines that are `expected` to leave.
   void see_off(const std::function<bool(std::uint32_t machine)>& expected) const;
-  void remove() const;  // For every machine, unless a later job has taken the name.
+  void remove() const;  // For every machine.
 
  private:
   struct Call;
@@ -55,11 +55,13 @@ class FolderMeeting {
   std::string never_came(const std::string& who) const;
   void pause(const std::function<std::string()>& who);
   bool is_late() const { return Clock::now() - began_ > terms_.limit; }
-  std::string run_folder() const { return job_folder_ + '/' + run_; }
+  std::string run_folder() const { return prefix_ + run_; }
+  std::vector<std::string> run_folders() const;  // Of all jobs of this name.
+  void remove_run(const std::string& folder) const;
 
   const Terms terms_;
   const PrivateFolder folder_;
-  const std::string job_folder_, ticket_;
+  const std::string prefix_, ticket_;
   const Instant began_ = Clock::now();
   std::string run_;  // The one that we have answered, if any.
   bool said_waiting_ = false;

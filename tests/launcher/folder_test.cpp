@@ -30,7 +30,7 @@ class Folder : public testing::Test {
     EXPECT_TRUE(fs::is_empty(private_folder));
   }
   nlohmann::json decision() const {
-    return nlohmann::json::parse(read_file(private_folder + "/job-job/call"))["decision"];
+    return nlohmann::json::parse(shell("cat " + private_folder + "/job-job.*/.call"))["decision"];
   }
 
   bool has_etcd = false;
@@ -159,6 +159,36 @@ TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
   start(0, "--survive --rejoin").node(0);
   EXPECT_NE(call_member(0, with_key()), 0);
   expect_success_on({1, 2, 3});
+}
+
+TEST_F(FolderWithEtcd, DoesWithoutItWhereDevShmIsSmall) {
+  if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
+  program.finish();
+  std::deque<Child> small;
+  for (int machine = 0; machine < 3; ++machine)
+    small.emplace_back(
+        fmt::format("exec unshare -rm sh -c 'mount -t tmpfs -o size=64m none /dev/shm && exec " FERRY_PROGRAM
+                    " run --meet-in {} --interface lo --job job --machines 3 --machine {} --survive "
+                    "--start-timeout 20s -- {}'",
+                    shared.path(), machine, program.command()));
+  for (Child& machine : small) EXPECT_EQ(machine.wait(), 0) << machine.output();
+  EXPECT_THAT(small[0].output(), HasSubstr("192 MiB free in /dev/shm"));
+}
+
+TEST(PidFile, IsRemovedOnlyIfThisJobWroteIt) {
+  const Scratch folder;
+  const std::string run = fmt::format(FERRY_PROGRAM " run --pid-file {} -- ", folder / "pids");
+  folder.write("pids.new", "the user's");
+  EXPECT_EQ(Child(run + "true").wait(), 0);
+  EXPECT_EQ(read_file(folder / "pids.new"), "the user's");
+
+  folder.write("pids", "another job's");
+  EXPECT_NE(Child(fmt::format(FERRY_PROGRAM " run --pid-file {} --meet-in {} --interface lo --job job --machines 2 "
+                                            "--machine 1 --start-timeout 100ms -- true",
+                              folder / "pids", folder.path()))
+                .wait(),
+            0);
+  EXPECT_EQ(read_file(folder / "pids"), "another job's");
 }
 
 TEST(EmptyEtcd, IsCalledEmpty) {
