@@ -30,6 +30,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
 | [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |
+| [fortran-sections](fortran-sections.md) | Every kind of array section, and what gfortran makes of each |
 | [counters](counters.md) | Reading a job from outside, and what that costs |
 
 | Speed | |

@@ -1,4 +1,10 @@
-add_library(ferry_fortran SHARED c_interface.f90 core.f90 typed.F90 ferry.f90)
+add_library(ferry_fortran SHARED c_interface.f90 core.f90 typed.F90 ferry.f90 sections.cpp)
+# The layout of an array's descriptor is the Fortran compiler's own, so the C++ compiler's header will not do.
+find_file(FERRY_FORTRAN_DESCRIPTORS ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH
+  PATHS ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES} ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}
+  PATH_SUFFIXES include ../include ../include/flang)
+set_source_files_properties(sections.cpp PROPERTIES
+  COMPILE_DEFINITIONS FERRY_FORTRAN_DESCRIPTORS="${FERRY_FORTRAN_DESCRIPTORS}")
 target_link_libraries(ferry_fortran PUBLIC ferry)
 set(module_dir ${CMAKE_INSTALL_LIBDIR}/fortran/ferry)
 target_include_directories(ferry_fortran PUBLIC

@@ -1,4 +1,4 @@
-! ferry.h, declaration by declaration.
+! ferry.h, declaration by declaration, but for what sections.cpp calls.
 ! Pieces are `target` here and in the wrappers: otherwise gfortran assumes that a call leaves what they point to alone.
 module ferry_c_interface
   use, intrinsic :: iso_c_binding
@@ -24,10 +24,6 @@ module ferry_c_interface
     type(ferry_segment) :: segment
     integer(c_int) :: rank
     integer(c_size_t) :: offset = 0
-  end type
-  type, bind(c) :: ferry_shape
-    integer(c_int) :: dimensions = 1
-    integer(c_size_t) :: count(8) = 0, local_stride(8) = 0, remote_stride(8) = 0
   end type
   type, bind(c) :: ferry_piece
     type(c_ptr) :: local
@@ -185,29 +181,6 @@ module ferry_c_interface
       type(c_ptr), value :: element
       type(ferry_request), optional :: request
     end function
-    integer(c_int) function c_put_strided(to, from, shape, request) bind(c, name='ferry_put_strided')
-      import
-      type(ferry_address), value :: to
-      type(c_ptr), value :: from
-      type(ferry_shape), intent(in) :: shape
-      type(ferry_request), optional :: request
-    end function
-    integer(c_int) function c_get_strided(to, from, shape, request) bind(c, name='ferry_get_strided')
-      import
-      type(c_ptr), value :: to
-      type(ferry_address), value :: from
-      type(ferry_shape), intent(in) :: shape
-      type(ferry_request), optional :: request
-    end function
-    integer(c_int) function c_accumulate_strided(to, from, shape, type, scale, request) &
-        bind(c, name='ferry_accumulate_strided')
-      import
-      type(ferry_address), value :: to
-      type(c_ptr), value :: from, scale
-      type(ferry_shape), intent(in) :: shape
-      integer(c_int), value :: type
-      type(ferry_request), optional :: request
-    end function
     integer(c_int) function c_put_vector(to, pieces, count, request) bind(c, name='ferry_put_vector')
       import
       type(ferry_address), value :: to
@@ -282,12 +255,6 @@ module ferry_c_interface
     end function
     integer(c_int) function c_barrier() bind(c, name='ferry_barrier')
       import
-    end function
-    integer(c_int) function c_allreduce(values, count, type, reduction) bind(c, name='ferry_allreduce')
-      import
-      type(c_ptr), value :: values
-      integer(c_size_t), value :: count
-      integer(c_int), value :: type, reduction
     end function
     integer(c_int) function c_rank_failed(rank) bind(c, name='ferry_rank_failed')
       import

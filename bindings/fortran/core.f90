@@ -12,9 +12,9 @@ module ferry_core
 contains
 
   ! Hands a status to the caller, or else stops on anything but the loss of the mirror.
-  subroutine report(status, stat)
-    integer(c_int), intent(in) :: status
-    integer, intent(out), optional :: stat
+  subroutine report(status, stat) bind(c, name='ferry_fortran_report')
+    integer(c_int), value :: status
+    integer(c_int), intent(out), optional :: stat
     logical, save :: warned = .false.
     if (present(stat)) then
       stat = status
@@ -65,29 +65,6 @@ contains
     integer, intent(in) :: rank
     integer(c_int64_t), intent(in) :: offset
     at = ferry_address(segment, rank, offset)
-  end function
-
-  ! Lays a local array of the shape `extents` over part of a remote array of the shape `within`, if there is one.
-  pure type(ferry_shape) function patch(element_bytes, extents, within)
-    integer, intent(in) :: element_bytes
-    integer(c_size_t), intent(in) :: extents(:)
-    integer, intent(in), optional :: within(:)
-    integer :: d
-    patch%count(1) = element_bytes*product(extents)
-    if (.not. present(within)) return
-    if (size(within) /= size(extents) .or. size(extents) > 8) then
-      patch%dimensions = 0  ! The library refuses this.
-    else if (size(extents) > 1) then
-      patch%dimensions = size(extents)
-      patch%count(:size(extents)) = [element_bytes*extents(1), extents(2:)]
-      do d = 2, size(extents)
-        patch%local_stride(d) = element_bytes*product(extents(:d - 1))
-        patch%remote_stride(d) = element_bytes*product(int(within(:d - 1), c_size_t))
-      end do
-    end if
-    if (patch%dimensions > 0) then
-      if (any(extents > within)) patch%dimensions = 0
-    end if
   end function
 
   pure integer(c_int) function word_type(type)

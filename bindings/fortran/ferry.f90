@@ -3,11 +3,15 @@
 !  - Calls are subroutines with an optional last argument `stat`. Without it, an error stops the program with a message.
 !    Only ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
 !    So do the calls of a pool of tasks, which also go on if ranks have failed.
-!  - Transfers take a scalar or an array of any rank, and learn its size and type from it.
+!  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
+!    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section
 !    of it that begins at the address.
-!  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be contiguous, and
-!    should be declared `asynchronous`.
+!  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be a variable that
+!    could be assigned to, and should be declared `asynchronous`.
+!  - Two faults of gfortran 12 remain. It cannot compile z%im as the array of a blocking call: give it an associate name.
+!    And after p => atoms%charge it takes p(2:3) to lie at the wrong address, both in q => p(2:3) and for a request:
+!    write atoms(2:3)%charge.
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.
 module ferry
   use ferry_core, only: ferry_segment, ferry_request, ferry_address, ferry_piece, ferry_bootstrap, ferry_counters, &

@@ -9,11 +9,76 @@
   ELEMENT, parameter :: sample = 0
   integer, parameter :: element_bytes = storage_size(sample)/8
 
+  ! These are in sections.cpp.
+  interface
+    subroutine c_section_put(to, values, within, stat) bind(c, name='ferry_fortran_put_'//TYPE_NAME)
+      import
+      type(ferry_address), intent(in) :: to
+      ELEMENT, intent(in) :: values(..)
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+    subroutine c_section_get(values, from, within, stat) bind(c, name='ferry_fortran_get_'//TYPE_NAME)
+      import
+      ELEMENT, intent(inout) :: values(..)
+      type(ferry_address), intent(in) :: from
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+    subroutine c_section_accumulate(to, values, scale, within, stat) &
+        bind(c, name='ferry_fortran_accumulate_'//TYPE_NAME)
+      import
+      type(ferry_address), intent(in) :: to
+      ELEMENT, intent(in) :: values(..)
+      ELEMENT, intent(in), optional :: scale
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+    subroutine c_section_allreduce(values, reduction, stat) bind(c, name='ferry_fortran_allreduce_'//TYPE_NAME)
+      import
+      ELEMENT, intent(inout) :: values(..)
+      integer(c_int), intent(in) :: reduction
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
+  ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.
+  interface ferry_start_put
+    subroutine typed_start_put(to, values, request, within, stat) &
+        bind(c, name='ferry_fortran_start_put_'//TYPE_NAME)
+      import
+      type(ferry_address), intent(in) :: to
+      ELEMENT, intent(inout), target, asynchronous :: values(..)
+      type(ferry_request), intent(out) :: request
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
+  interface ferry_start_get
+    subroutine typed_start_get(values, from, request, within, stat) &
+        bind(c, name='ferry_fortran_start_get_'//TYPE_NAME)
+      import
+      ELEMENT, intent(inout), target, asynchronous :: values(..)
+      type(ferry_address), intent(in) :: from
+      type(ferry_request), intent(out) :: request
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
+  interface ferry_start_accumulate
+    subroutine typed_start_accumulate(to, values, request, scale, within, stat) &
+        bind(c, name='ferry_fortran_start_accumulate_'//TYPE_NAME)
+      import
+      type(ferry_address), intent(in) :: to
+      ELEMENT, intent(inout), target, asynchronous :: values(..)
+      type(ferry_request), intent(out) :: request
+      ELEMENT, intent(in), optional :: scale
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
+
   interface ferry_put
     module procedure typed_put
-  end interface
-  interface ferry_fill
-    module procedure typed_fill
   end interface
   interface ferry_get
     module procedure typed_get
@@ -21,20 +86,14 @@
   interface ferry_accumulate
     module procedure typed_accumulate
   end interface
-  interface ferry_start_put
-    module procedure typed_start_put
+  interface ferry_allreduce
+    module procedure typed_allreduce
   end interface
-  interface ferry_start_get
-    module procedure typed_start_get
-  end interface
-  interface ferry_start_accumulate
-    module procedure typed_start_accumulate
+  interface ferry_fill
+    module procedure typed_fill
   end interface
   interface ferry_accumulate_vector
     module procedure typed_accumulate_vector
-  end interface
-  interface ferry_allreduce
-    module procedure typed_allreduce
   end interface
   interface ferry_access_begin
     module procedure typed_access_begin
@@ -54,31 +113,38 @@
 
 contains
 
-  type(ferry_shape) function patch_of(values, within)
-    ELEMENT, intent(in) :: values(..)
-    integer, intent(in), optional :: within(:)
-    patch_of = patch(element_bytes, shape(values, c_size_t), within)
-  end function
-
-  ! Null for a section with gaps, which the library then refuses: a packed copy would not outlive the call.
-  type(c_ptr) function lasting(values)
-    ELEMENT, intent(in), target, asynchronous :: values(..)
-    lasting = c_null_ptr
-    if (is_contiguous(values)) lasting = c_loc(values)
-  end function
-
-  type(c_ptr) function or_null(scale)
-    ELEMENT, intent(in), target, optional :: scale
-    or_null = c_null_ptr
-    if (present(scale)) or_null = c_loc(scale)
-  end function
-
+  ! These four finish with the array before they return, so the compiler is welcome to pass them a packed copy.
+  ! gfortran 12 then gets two kinds of section right that it does not for bind(c): see journal/fortran-sections.md.
   subroutine typed_put(to, values, within, stat)
     type(ferry_address), intent(in) :: to
-    ELEMENT, intent(in), target, contiguous :: values(..)
+    ELEMENT, intent(in) :: values(..)
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call report(c_put_strided(to, c_loc(values), patch_of(values, within)), stat)
+    call c_section_put(to, values, within, stat)
+  end subroutine
+
+  subroutine typed_get(values, from, within, stat)
+    ELEMENT, intent(inout) :: values(..)
+    type(ferry_address), intent(in) :: from
+    integer, intent(in), optional :: within(:)
+    integer, intent(out), optional :: stat
+    call c_section_get(values, from, within, stat)
+  end subroutine
+
+  subroutine typed_accumulate(to, values, scale, within, stat)
+    type(ferry_address), intent(in) :: to
+    ELEMENT, intent(in) :: values(..)
+    ELEMENT, intent(in), optional :: scale
+    integer, intent(in), optional :: within(:)
+    integer, intent(out), optional :: stat
+    call c_section_accumulate(to, values, scale, within, stat)
+  end subroutine
+
+  subroutine typed_allreduce(values, reduction, stat)
+    ELEMENT, intent(inout) :: values(..)
+    integer, intent(in) :: reduction
+    integer, intent(out), optional :: stat
+    call c_section_allreduce(values, reduction, stat)
   end subroutine
 
   ! Sets `count` elements to `element`, which also says what type they have.
@@ -91,53 +157,6 @@ contains
     call report(c_fill(to, count*element_bytes, TYPE_CODE, c_loc(element), request), stat)
   end subroutine
 
-  subroutine typed_get(values, from, within, stat)
-    ELEMENT, intent(inout), target, contiguous :: values(..)
-    type(ferry_address), intent(in) :: from
-    integer, intent(in), optional :: within(:)
-    integer, intent(out), optional :: stat
-    call report(c_get_strided(c_loc(values), from, patch_of(values, within)), stat)
-  end subroutine
-
-  subroutine typed_accumulate(to, values, scale, within, stat)
-    type(ferry_address), intent(in) :: to
-    ELEMENT, intent(in), target, contiguous :: values(..)
-    ELEMENT, intent(in), target, optional :: scale
-    integer, intent(in), optional :: within(:)
-    integer, intent(out), optional :: stat
-    call report(c_accumulate_strided(to, c_loc(values), patch_of(values, within), TYPE_CODE, &
-      or_null(scale)), stat)
-  end subroutine
-
-  subroutine typed_start_put(to, values, request, within, stat)
-    type(ferry_address), intent(in) :: to
-    ELEMENT, intent(in), target, asynchronous :: values(..)
-    type(ferry_request), intent(out) :: request
-    integer, intent(in), optional :: within(:)
-    integer, intent(out), optional :: stat
-    call report(c_put_strided(to, lasting(values), patch_of(values, within), request), stat)
-  end subroutine
-
-  subroutine typed_start_get(values, from, request, within, stat)
-    ELEMENT, intent(inout), target, asynchronous :: values(..)
-    type(ferry_address), intent(in) :: from
-    type(ferry_request), intent(out) :: request
-    integer, intent(in), optional :: within(:)
-    integer, intent(out), optional :: stat
-    call report(c_get_strided(lasting(values), from, patch_of(values, within), request), stat)
-  end subroutine
-
-  subroutine typed_start_accumulate(to, values, request, scale, within, stat)
-    type(ferry_address), intent(in) :: to
-    ELEMENT, intent(in), target, asynchronous :: values(..)
-    type(ferry_request), intent(out) :: request
-    ELEMENT, intent(in), target, optional :: scale
-    integer, intent(in), optional :: within(:)
-    integer, intent(out), optional :: stat
-    call report(c_accumulate_strided(to, lasting(values), patch_of(values, within), TYPE_CODE, &
-      or_null(scale), request), stat)
-  end subroutine
-
   ! `scale` also says what type the pieces hold.
   subroutine typed_accumulate_vector(to, pieces, scale, request, stat)
     type(ferry_address), intent(in) :: to
@@ -147,13 +166,6 @@ contains
     integer, intent(out), optional :: stat
     call report(c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, &
       c_loc(scale), request), stat)
-  end subroutine
-
-  subroutine typed_allreduce(values, reduction, stat)
-    ELEMENT, intent(inout), target, contiguous :: values(..)
-    integer, intent(in) :: reduction
-    integer, intent(out), optional :: stat
-    call report(c_allreduce(c_loc(values), size(values, kind=c_size_t), TYPE_CODE, reduction), stat)
   end subroutine
 
   subroutine typed_access_begin(at, count, access, values, stat)
@@ -210,3 +222,4 @@ contains
 
 #undef ELEMENT
 #undef TYPE_CODE
+#undef TYPE_NAME

@@ -17,6 +17,8 @@ program fortran_test
   call every_type()
   call fills()
   call patches()
+  call components()
+  call sections()
   call requests()
   call vectors()
   call atomics()
@@ -126,11 +128,112 @@ contains
     call expect(all(copy(4:5, :, 3) == model(1:2, :, 1)) .and. count(copy /= 0) == 8, 'getting a section')
   end subroutine
 
+  ! An atom's 40 bytes are no multiple of its phase's 16.
+  subroutine components()
+    type atom
+      real(real64) :: mass = -1, charge = -1
+      complex(real64) :: phase = -1
+      integer :: number = -1
+    end type
+    type(atom), target, asynchronous :: atoms(4)
+    complex(real64), target, asynchronous :: z(4)
+    real(real64), pointer, asynchronous :: charges(:)
+    real(real64) :: found(8)
+    type(ferry_request) :: request
+    call ferry_put(there, [1d0, 2d0, 3d0, 4d0, 5d0, 6d0, 7d0, 8d0])
+    call ferry_start_get(atoms%charge, there, request)
+    call ferry_wait(request)
+    call ferry_start_get(atoms(4:1:-1)%phase, there, request)
+    call ferry_wait(request)
+    call expect(all(atoms%charge == [1, 2, 3, 4]) .and. all(atoms%phase == [(7, 8), (5, 6), (3, 4), (1, 2)]), 'components')
+    call expect(all(atoms%mass == -1) .and. all(atoms%number == -1), 'the other components')
+    z = 0
+    call ferry_start_get(z%im, there, request)
+    call ferry_wait(request)
+    call expect(all(z == [(0, 1), (0, 2), (0, 3), (0, 4)]), 'imaginary parts')
+
+    charges => atoms%charge
+    call ferry_start_put(there, charges, request)
+    call ferry_wait(request)
+    call ferry_get(found(:4), there)
+    call expect(all(found(:4) == [1, 2, 3, 4]), 'a pointer to components')
+    call ferry_put(there, charges(4:1:-1))
+    associate (phases => atoms%phase)
+      call ferry_start_accumulate(there, phases, request, scale=(10d0, 0d0))
+      call ferry_wait(request)
+    end associate
+    call ferry_get(found, there)
+    call expect(all(found == [74, 83, 52, 61, 35, 46, 17, 28]), 'a section of that, and a name for components')
+    call ferry_get(charges(2:3), there)
+    associate (phases => atoms(2:3)%phase, parts => z%re)
+      call ferry_get(phases, there)
+      call ferry_get(parts, there)
+    end associate
+    call expect(all(atoms%charge == [1, 74, 83, 4]) .and. all(z == [(74, 1), (83, 2), (52, 3), (61, 4)]) .and. &
+      all(atoms%phase == [(7, 8), (74, 83), (52, 61), (1, 2)]), 'blocking gets into components')
+    call ferry_allreduce(atoms%charge, FERRY_SUM)
+    call expect(all(atoms%charge == 4*[1, 74, 83, 4]) .and. all(atoms%mass == -1), 'reducing components')
+  end subroutine
+
+  subroutine sections()
+    integer, parameter :: steps(*) = [1, 2, 5, -1, -3]
+    integer :: deep(3, 3, 3, 3, 3, 3, 3, 3, 3), flat(512), i, j, first
+    do i = 1, size(steps)
+      do j = 1, size(steps)
+        do first = 1, 6
+          call one_section(first - merge(0, 1, steps(i) > 0), merge(5, 1, steps(i) > 0), steps(i), &
+            merge(1, 4, steps(j) > 0), merge(4, 1, steps(j) > 0), steps(j))
+        end do
+      end do
+    end do
+    deep = reshape([(i, i=1, size(deep))], shape(deep))
+    associate (corners => deep(::2, ::2, ::2, ::2, ::2, ::2, ::2, ::2, ::2))
+      call ferry_put(there, corners)
+      call ferry_get(flat, there)
+      call expect(all(flat == pack(corners, .true.)), 'more axes than a ferry_shape has')
+    end associate
+    call ferry_put(there, flat([3, 1, 2]))
+    call ferry_accumulate(there, transpose(reshape([10, 20, 30, 40], [2, 2])))
+    call ferry_get(flat(:3), there)
+    call expect(all(flat(:3) == [17, 31, 23]), 'a vector subscript, and an expression')
+    call assumed_size(flat)
+  end subroutine
+
+  subroutine assumed_size(values)
+    integer :: values(*), stat
+    call ferry_put(there, values, stat=stat)
+    call expect(stat == FERRY_ERR_ARGUMENT, 'an array of unknown size')
+  end subroutine
+
+  ! Each call on local(a:b:c, d:e:f), which may be empty, against what an assignment does.
+  subroutine one_section(a, b, c, d, e, f)
+    integer, intent(in) :: a, b, c, d, e, f
+    integer, target, asynchronous :: local(5, 4)
+    integer :: model(5, 4), remote(6, 7), found(6, 7), i
+    type(ferry_request) :: request
+    local = reshape([(i, i=1, 20)], shape(local))
+    model = local
+    remote = reshape([(100*i, i=1, 42)], shape(remote))
+    call ferry_put(there, remote)
+    associate (section => local(a:b:c, d:e:f))
+      associate (patch => remote(:size(section, 1), :size(section, 2)))
+        call ferry_start_accumulate(there, section, request, scale=2, within=shape(remote))
+        call ferry_wait(request)
+        call ferry_get(section, there, within=shape(remote))
+        call ferry_allreduce(section, FERRY_SUM)
+        call ferry_put(there, section, within=shape(remote))
+        patch = 4*(patch + 2*model(a:b:c, d:e:f))
+        model(a:b:c, d:e:f) = patch
+      end associate
+    end associate
+    call ferry_get(found, there)
+    call expect(all(local == model) .and. all(found == remote), 'a section')
+  end subroutine
+
   subroutine requests()
     real(real64), pointer, contiguous, asynchronous :: buffer(:)
     type(ferry_request) :: request
     logical :: done
-    integer :: stat
     call ferry_buffer_alloc(512_int64, buffer)
     buffer = 1
     call ferry_start_put(there, buffer, request)
@@ -144,8 +247,10 @@ contains
       call ferry_test(request, done)
     end do
     call expect(all(buffer == 3), 'requests')
-    call ferry_start_get(buffer(::2), there, request, stat=stat)
-    call expect(stat == FERRY_ERR_ARGUMENT, 'starting on a section with gaps')
+    buffer = 0
+    call ferry_start_get(buffer(::2), there, request)
+    call ferry_wait(request)
+    call expect(all(buffer(::2) == 3) .and. all(buffer(2::2) == 0), 'starting on a section with gaps')
     call ferry_buffer_free(buffer)
   end subroutine
 

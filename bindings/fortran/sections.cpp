@@ -1,0 +1,177 @@
+// The Fortran calls that take an array, which may be any section: a(8:1:-2), atoms%charge, z%im, or a name for one.
+//
+// They are not written in Fortran because only a bind(c) procedure is sure to be told where such elements lie. To any
+// other, gfortran may pass a packed copy, which dies before a request completes.
+
+#include FERRY_FORTRAN_DESCRIPTORS
+
+#include <cstddef>
+#include <cstring>
+#include <iterator>
+#include <vector>
+
+#include "ferry.h"
+
+extern "C" void ferry_fortran_report(int status, int* stat);  // core.f90
+
+namespace {
+
+// A local section, laid over remote bytes. Axes that continue each other on both sides are joined.
+class Section {
+ public:
+  // Without `within`, the remote elements follow each other. With it, they begin an array of that shape.
+  Section(const CFI_cdesc_t& values, const CFI_cdesc_t* within) : base_(static_cast<std::byte*>(values.base_addr)) {
+    valid_ = within == nullptr || within->dim[0].extent == values.rank;
+    axes_[0] = {values.elem_len, 1, 1};
+    std::size_t remote_stride = values.elem_len;
+    for (int d = 0; valid_ && d < values.rank; ++d) {
+      const CFI_index_t count = values.dim[d].extent;  // Negative for an array of assumed size.
+      const CFI_index_t room = within != nullptr ? element_of(*within, d) : count;
+      add_axis({std::size_t(count), values.dim[d].sm, remote_stride});
+      valid_ = count >= 0 && count <= room && !__builtin_mul_overflow(remote_stride, room, &remote_stride);
+    }
+  }
+
+  bool valid() const { return valid_; }
+  std::byte* base() const { return base_; }
+
+  // A ferry_shape has no stride that runs backwards, and fewer axes than Fortran.
+  bool needs_pieces() const {
+    bool backwards = false;
+    for (std::size_t d = 0; d < used_; ++d) backwards |= axes_[d].local_stride < 0;
+    return valid_ && (backwards || used_ > std::size(ferry_shape{}.count));
+  }
+
+  // Has no dimensions, which the library refuses, unless the section is valid.
+  ferry_shape shape() const {
+    ferry_shape shape{.dimensions = valid_ ? int(used_) : 0};
+    for (int d = 0; d < shape.dimensions; ++d) {
+      shape.count[d] = axes_[d].count;
+      shape.local_stride[d] = axes_[d].local_stride;
+      shape.remote_stride[d] = axes_[d].remote_stride;
+    }
+    return shape;
+  }
+
+  std::vector<ferry_piece> pieces() const {
+    std::vector<ferry_piece> pieces;
+    list(used_ - 1, base_, 0, pieces);
+    return pieces;
+  }
+
+ private:
+  struct Axis {
+    std::size_t count;
+    std::ptrdiff_t local_stride;
+    std::size_t remote_stride;
+  };
+
+  static int element_of(const CFI_cdesc_t& list, int position) {
+    return *reinterpret_cast<const int*>(static_cast<const std::byte*>(list.base_addr) + position * list.dim[0].sm);
+  }
+
+  void add_axis(const Axis& next) {
+    Axis& last = axes_[used_ - 1];
+    const bool continues = std::size_t(next.local_stride) == last.count * last.local_stride &&
+                           next.remote_stride == last.count * last.remote_stride;
+    if (next.count == 1 || continues)
+      last.count *= next.count;
+    else
+      axes_[used_++] = next;
+  }
+
+  void list(std::size_t d, std::byte* local, std::size_t offset, std::vector<ferry_piece>& pieces) const {
+    if (d == 0) return pieces.push_back({local, offset, axes_[0].count});
+    const Axis& axis = axes_[d];
+    for (std::size_t i = 0; i < axis.count; ++i)
+      list(d - 1, local + std::ptrdiff_t(i) * axis.local_stride, offset + i * axis.remote_stride, pieces);
+  }
+
+  std::byte* base_;
+  Axis axes_[CFI_MAX_RANK + 1];  // The first counts bytes.
+  std::size_t used_ = 1;
+  bool valid_;
+};
+
+ferry_status put(ferry_address to, const Section& from, ferry_request* request) {
+  if (from.needs_pieces()) {
+    const auto pieces = from.pieces();
+    return ferry_put_vector(to, pieces.data(), pieces.size(), request);
+  }
+  const ferry_shape shape = from.shape();
+  return ferry_put_strided(to, from.base(), &shape, request);
+}
+
+ferry_status get(const Section& to, ferry_address from, ferry_request* request) {
+  if (to.needs_pieces()) {
+    const auto pieces = to.pieces();
+    return ferry_get_vector(from, pieces.data(), pieces.size(), request);
+  }
+  const ferry_shape shape = to.shape();
+  return ferry_get_strided(to.base(), from, &shape, request);
+}
+
+ferry_status accumulate(ferry_address to, const Section& from, ferry_type type, const void* scale,
+                        ferry_request* request) {
+  if (from.needs_pieces()) {
+    const auto pieces = from.pieces();
+    return ferry_accumulate_vector(to, pieces.data(), pieces.size(), type, scale, request);
+  }
+  const ferry_shape shape = from.shape();
+  return ferry_accumulate_strided(to, from.base(), &shape, type, scale, request);
+}
+
+ferry_status allreduce(const CFI_cdesc_t& values, ferry_type type, ferry_reduction reduction) {
+  const Section section(values, nullptr);
+  if (!section.valid()) return ferry_allreduce(nullptr, 1, type, reduction);  // Refused.
+  const auto pieces = section.pieces();
+  const std::size_t bytes = pieces.empty() ? 0 : pieces.back().offset + pieces.back().bytes;
+  if (pieces.size() <= 1) return ferry_allreduce(section.base(), bytes / values.elem_len, type, reduction);
+
+  std::vector<std::byte> packed(bytes + 1);  // Never null.
+  for (const ferry_piece& piece : pieces) std::memcpy(&packed[piece.offset], piece.local, piece.bytes);
+  const ferry_status status = ferry_allreduce(packed.data(), bytes / values.elem_len, type, reduction);
+  for (const ferry_piece& piece : pieces) std::memcpy(piece.local, &packed[piece.offset], piece.bytes);
+  return status;
+}
+
+using Array = const CFI_cdesc_t*;
+using Address = const ferry_address*;
+
+}  // namespace
+
+// What typed.inc declares, for one type. An optional argument that is absent is null.
+#define FERRY_EXPORT extern "C" [[gnu::visibility("default")]] void
+#define FERRY_CALLS_ON(name, type)                                                                              \
+  FERRY_EXPORT ferry_fortran_put_##name(Address to, Array values, Array within, int* stat) noexcept {           \
+    ferry_fortran_report(put(*to, {*values, within}, nullptr), stat);                                           \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_get_##name(Array values, Address from, Array within, int* stat) noexcept {         \
+    ferry_fortran_report(get({*values, within}, *from, nullptr), stat);                                         \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, const void* scale, Array within,       \
+                                               int* stat) noexcept {                                            \
+    ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, nullptr), stat);                       \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_start_put_##name(Address to, Array values, ferry_request* request, Array within,   \
+                                              int* stat) noexcept {                                             \
+    ferry_fortran_report(put(*to, {*values, within}, request), stat);                                           \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_start_get_##name(Array values, Address from, ferry_request* request, Array within, \
+                                              int* stat) noexcept {                                             \
+    ferry_fortran_report(get({*values, within}, *from, request), stat);                                         \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_start_accumulate_##name(Address to, Array values, ferry_request* request,          \
+                                                     const void* scale, Array within, int* stat) noexcept {     \
+    ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, request), stat);                       \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, const int* reduction, int* stat) noexcept {         \
+    ferry_fortran_report(allreduce(*values, type, ferry_reduction(*reduction)), stat);                          \
+  }
+
+FERRY_CALLS_ON(int32, FERRY_INT32)
+FERRY_CALLS_ON(int64, FERRY_INT64)
+FERRY_CALLS_ON(float, FERRY_FLOAT)
+FERRY_CALLS_ON(double, FERRY_DOUBLE)
+FERRY_CALLS_ON(complex_float, FERRY_COMPLEX_FLOAT)
+FERRY_CALLS_ON(complex_double, FERRY_COMPLEX_DOUBLE)
