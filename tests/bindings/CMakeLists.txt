@@ -29,8 +29,11 @@ add_test(NAME Bindings.PythonArraysSurvive COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECT
   --ranks-per-node 1 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py Survival)
 add_test(NAME Bindings.PythonInexactSums COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 1
   --ranks-per-node 3 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py InexactSums)
+add_test(NAME Bindings.PythonLostTiles COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 4 --survive
+  -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LostTiles)
 set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
-  Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive PROPERTIES
+  Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
+  Bindings.PythonLostTiles PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 if(TARGET ferry_fortran)

@@ -1,6 +1,7 @@
 """Global arrays against NumPy. Every rank runs the same tests in the same order. Name one class on the command line."""
 import contextlib
 import copy
+import operator
 import os
 import random
 import shutil
@@ -141,6 +142,78 @@ class LikeNumPy(unittest.TestCase):
         self.assertRaises(ValueError, ferry.zeros, (1,) * 8)
         self.assertRaises(ValueError, ferry.zeros, (4, 4), tile=(2,))
         self.assertRaisesRegex(ValueError, "different shapes", ferry.zeros, 8 + ferry.rank())
+
+    def test_no_update_is_lost_in_silence(self):
+        with ferry.zeros((4, 4)) as a, ferry.zeros(2, "i4, f8") as records:
+            for _ in range(50):  # Python changes the bytecode of a line that is run often.
+                for statement in "a[0, 0] += 1", "a[1:3] *= 2", "a[0][1] += 1", "a[0][1] = 1", "np.asarray(a)[0] = 1":
+                    self.assertRaises((TypeError, ValueError), exec, statement, {"a": a, "np": np})
+                with self.assertRaisesRegex(TypeError, "accumulate"):
+                    a[0, 0] += 1
+            self.assertRaises(ValueError, operator.setitem, records[0], "f0", 1)
+            total = a[0, 0]
+            total += a[0, 1]
+            a.get(0)[1] = 1
+            with a.local_tiles(write=True) as tiles:
+                pass
+            self.assertRaises(ValueError, tiles[0][1].fill, 1)
+            assert_array_equal(a, np.zeros((4, 4)))
+
+    def test_nothing_fetches_the_whole_array_unasked(self):
+        with ferry.zeros((4, 4)) as a, ferry.zeros((4, 4)) as b:
+            for misuse in (sum, list, reversed, np.mean, np.linalg.inv, ferry.array, lambda a: a == b, lambda a: a != a,
+                           lambda a: b.accumulate(..., a), lambda a: operator.setitem(b, ..., a)):
+                self.assertRaises(TypeError, misuse, a)
+
+    def test_types_that_numpy_would_complete(self):
+        for dtype in str, bytes, "datetime64":
+            self.assertRaises(TypeError, ferry.zeros, 2, dtype)
+            self.assertRaises(TypeError, ferry.alloc, 2, dtype)
+        with ferry.zeros(2, "3f4") as a:
+            self.assert_same(a[...], np.zeros(2, "3f4"))
+
+    def test_ranks_that_disagree_all_raise(self):
+        self.assertRaises(ValueError, ferry.array, [ferry.rank()] * 8)
+        with ferry.zeros(8) as a, ferry.zeros(1) as on_one_rank:
+            self.assertRaises(ValueError, a.fill, ferry.rank())
+            self.assertRaises(ValueError, (on_one_rank if ferry.rank() else a).fill, 1)
+            self.assertRaises(ferry.Error if ferry.rank() else KeyError, on_one_rank.fill_tiles, lambda _: {}[0])
+            on_one_rank.seal()
+            self.assertRaises(ferry.StateError, on_one_rank.fill, 1)
+
+    def test_gets_that_do_not_block(self):
+        model = np.arange(1200.0).reshape(30, 40)
+        with ferry.array(model, tile=(1, 3)) as a:  # More tiles than are under way at a time.
+            whole, part = a.get(wait=False), a.get(np.s_[::-2, 7], wait=False)
+            while not whole.test():
+                pass
+            self.assert_same(part.wait(), model[::-2, 7])
+            self.assert_same(whole.wait(), model)
+            self.assertRaises(TypeError, np.asarray, whole)
+
+
+class LostTiles(unittest.TestCase):
+    """On four nodes of one rank."""
+
+    def test_a_dead_ranks_tiles_are_done_or_reported(self):
+        def crash_on(rank):
+            if ferry.rank() == rank:
+                os.kill(os.getpid(), signal.SIGKILL)
+            return 3
+
+        with ferry.session():
+            a = ferry.zeros(8)
+            crash_on(3)
+            with a.local_tiles(write=True) as tiles:
+                for _, tile in tiles:
+                    tile[...] = 1
+            a.seal()
+            assert_array_equal(a, np.ones(8))
+            a.unseal()
+            with self.assertRaises(ferry.RanksFailed), a.local_tiles(write=True):
+                crash_on(2)
+            a.fill_tiles(lambda index: crash_on(1))
+            assert_array_equal(a, np.full(8, 3))
 
 
 class Survival(unittest.TestCase):

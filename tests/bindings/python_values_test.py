@@ -63,6 +63,18 @@ class Values(unittest.TestCase):
         self.assertRaises(OverflowError, self.remote[0, 0].fetch_add, 2**64 + 1)
         with ferry.alloc(1, np.int32) as narrow:
             self.assertRaises(OverflowError, narrow[0].put, 2**32 + 1)
+            self.assertRaises(OverflowError, narrow[0].swap, 2**32 + 1)
+
+    def test_a_mask_is_not_taken_for_indices(self):
+        mask = self.model % 2 == 1
+        assert_array_equal(self.remote.get_at(mask), self.model[mask])
+        assert_array_equal(self.remote[1].get_at([False, False, True]), [5])
+        self.assertRaises(IndexError, self.remote[1].put_at, [True, False], 7)
+        self.assertRaises(IndexError, self.remote.accumulate_at, ([0, 1], [True, True]), 7)
+
+    def test_rows_that_do_not_fit_another_ranks_part(self):
+        with ferry.alloc((1, 5 + ferry.rank())) as uneven:
+            self.assertRaises(ValueError, lambda: uneven[(ferry.rank() + 1) % 4])
 
     def test_handles_are_not_values(self):
         request = self.remote[0, 0].get(wait=False)

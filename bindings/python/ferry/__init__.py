@@ -17,13 +17,14 @@ from .global_array import GlobalArray, array, load, zeros
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)
 from .pool import tasks
+from .reading import Reading
 from .remote import RemoteArray
 from .request import Request
 from .segment import Segment, alloc, buffer, restore
 from .survival import agree
 
 __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "GlobalArray", "Inexact", "Lost",
-           "NoMemory", "RanksFailed", "RemoteArray", "Request", "Segment", "StateError", "TaskError", "Timeout",
-           "Unprotected", "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer",
+           "NoMemory", "RanksFailed", "Reading", "RemoteArray", "Request", "Segment", "StateError", "TaskError",
+           "Timeout", "Unprotected", "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer",
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]

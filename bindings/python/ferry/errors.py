@@ -82,8 +82,17 @@ def check(status, result=None):
     raise error
 
 
+def status_of(error):
+    """0 if it is none of ferry's."""
+    return _BY_STATUS.index(type(error)) if type(error) in _BY_STATUS else 0
+
+
+def class_of(status):
+    return _BY_STATUS[status] or Error
+
+
 def persist(call, *arguments):
     """For calls that may be repeated whichever way they timed out. A silent node is expelled in the end."""
-    while _BY_STATUS[status := call(*arguments)] in (Unreachable, Timeout):
+    while _BY_STATUS[(status := call(*arguments))] in (Unreachable, Timeout):
         pass
     return status

@@ -7,15 +7,17 @@ import contextlib
 import math
 import operator
 import os
-import zlib
-from typing import Any, Iterator, Sequence
+from typing import Any, Callable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, job, segment, survival
+from .errors import RanksFailed
+from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection
+from .statements import caller_updates_in_place
 from .tiling import Tiling, even_tile
 from .values import NoValue, converted
 
@@ -23,13 +25,13 @@ MAX_DIMENSIONS = _c.DIMENSIONS - 1
 # Each part begins with a description of the array, in text, so that a save holds all that load() needs.
 LABEL_BYTES = 4096
 LABEL_MARK = b"ferry global array "
-WINDOW = 256  # Gets under way at a time.
 
 
 class GlobalArray(NoValue):
     """An array that any rank can read, assign and add to, wherever its elements are. Make one with zeros() or array().
 
-    `a[index]` reads a copy, as it does in h5py, and `a[index] = values` assigns. Both take NumPy's basic indices.
+    `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's basic indices. The copy is read-only,
+    since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
     Other ranks see a write after the writer's next fence or collective. No call gives up on a silent node, and none
     minds that ranks have failed: their tiles are still there. In a `with` block the array is freed at the end.
     """
@@ -37,6 +39,12 @@ class GlobalArray(NoValue):
     _advice = "read it first, with a[...] or np.asarray(a)"
     __array_ufunc__ = __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = NoValue._refuse
     __truediv__ = __rtruediv__ = __matmul__ = __rmatmul__ = __pow__ = __neg__ = NoValue._refuse
+    __iter__ = __reversed__ = NoValue._refuse
+    __hash__ = NoValue.__hash__
+
+    def __eq__(self, other: object) -> bool:
+        """NumPy would compare the elements of two arrays, so even that is refused."""
+        return other is not None and self._refuse()
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
@@ -67,69 +75,94 @@ class GlobalArray(NoValue):
             raise TypeError("an array without dimensions has no length")
         return self.shape[0]
 
-    def __iter__(self) -> Iterator[Any]:
-        return (self[row] for row in range(len(self)))
-
     def __repr__(self) -> str:
         return f"<ferry.GlobalArray of {self.dtype} {self.shape} in tiles of {self.tile}>"
 
     # ---- One rank's reads and writes ----
 
-    def __getitem__(self, index: Any) -> Any:
+    def get(self, index: Any = ..., *, wait: bool = True) -> Any:
+        """A copy of a[index]. With wait=False, a Reading at once, whose wait() gives that copy."""
         selection = Selection(index, self.shape)
-        block = np.empty(selection.block_shape, self.dtype)
-        under_way = []
-        for remote, part in self._pieces(selection):
-            under_way.append((survival.started(remote.get), part))
-            if len(under_way) == WINDOW:
-                _collect(under_way, block)
-        _collect(under_way, block)
-        result = selection.result_of(block)
-        has_ellipsis = index is ... or (isinstance(index, tuple) and any(item is ... for item in index))
-        return result if has_ellipsis else result[()]
+        reading = Reading(selection, self.dtype, self._pieces(selection))
+        return reading.wait() if wait else reading
+
+    def __getitem__(self, index: Any) -> Any:
+        if caller_updates_in_place():
+            raise TypeError("arithmetic in place would lose other ranks' updates: use a.accumulate(index, values)")
+        result = self.get(index)
+        if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
+            return _read_only(np.array(result))[()]
+        return _read_only(result) if isinstance(result, np.ndarray) else result
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
-        block = selection.block_of(np.asarray(values, self.dtype))
+        block = selection.block_of(np.asarray(_local(values), self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.put, block[part]))
 
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
-        """Adds scale * values to a[index], exactly once. Unlike `a[index] += values`, it loses no other rank's sum."""
+        """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would."""
         selection = Selection(index, self.shape)
-        block = selection.block_of(converted(values, self.dtype))
+        block = selection.block_of(converted(_local(values), self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.accumulate, block[part], scale))
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
         if copy is False:
             raise ValueError("a global array cannot be read without a copy")
-        return np.asarray(self[...], dtype)
+        whole = np.asarray(self.get(), dtype)
+        return whole if copy else _read_only(whole)
+
+    def __array_function__(self, function: Callable, *_: Any) -> Any:
+        raise TypeError(f"numpy.{function.__name__} would fetch the whole array: if that is meant, pass np.asarray(a)")
+
+    # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
     @contextlib.contextmanager
     def local_tiles(self, write: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
         """Yields this rank's tiles as pairs: an index into the whole array, and those elements, normally in place.
 
         Every tile is local to one survivor, since they share out those of the ranks that have failed. Stores count as
-        writes made at the end of the block, and the arrays must not be used after it.
+        writes made at the end of the block, and the arrays must not be used after it. A block cannot be run again, so
+        if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles() finishes the work instead.
         """
+        survival.require_agreement("local_tiles", self._name)
+        workers = survival.workers_of(self._owners)
         with contextlib.ExitStack() as accesses:
             tiles = []
-            for holder in self._holders_kept_here():
+            for holder in (holder for holder, worker in enumerate(workers) if worker == job.rank()):
                 stored = accesses.enter_context(self._part(holder).access(write))
-                for position, number in enumerate(self._tiling.tiles_of(holder)):
-                    region = self._tiling.region_of(number)
-                    inside = (slice(side.stop - side.start) for side in region)
-                    tiles.append((region, stored[(position, *inside, ...)]))
+                for position, region in enumerate(self._regions(holder)):
+                    tile = stored[(position, *(slice(side.stop - side.start) for side in region), ...)]
+                    accesses.callback(_read_only, tile)
+                    tiles.append((region, tile))
             yield tiles
-
-    # ---- Collectives: every rank calls them, and each is a barrier ----
+        survival.collective(job.barrier)
+        if failed := sorted(set(workers) - set(survival.survivors())):
+            raise RanksFailed(f"the ranks {failed} failed inside local_tiles(), with any part of their work done")
 
     def fill(self, value: complex) -> None:
         """Sets every element."""
         element = np.asarray(value, self.dtype).reshape(())
-        survival.share_out(len(self._owners), lambda holder: survival.finished(
+        self._share_out(("fill", survival.fingerprint(element)), lambda holder: survival.finished(
             survival.started(self._part(holder).fill, element)))
+
+    def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
+        """Does a[index] = values_of(index) for the index of each tile, on the rank that holds it. If that rank fails,
+        another does it again. So the function must not read this array."""
+        self._fill_tiles(("fill_tiles",), values_of)
+
+    def _fill_tiles(self, description: tuple, values_of: Callable) -> None:
+        def store(holder: int) -> None:
+            for region in self._regions(holder):
+                self[region] = values_of(region)
+
+        self._share_out(description, store)
+
+    def _share_out(self, description: tuple, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
+        """Calls work(holder) for each holder of tiles, as survival.share_out does."""
+        return survival.share_out(len(self._owners), work, owners=self._owners, description=(self._name, description),
+                                  dtype=dtype)
 
     def seal(self) -> None:
         """From now on writes are refused, and each node may cache what it reads."""
@@ -164,17 +197,24 @@ class GlobalArray(NoValue):
         for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
             yield self._part(holder)[(position, *in_tile)], (*in_block, ...)
 
-    def _holders_kept_here(self) -> list[int]:
-        alive = survival.survivors()
-        failed = set(self._owners) - set(alive)
-        return [holder for holder, owner in enumerate(self._owners)
-                if (alive[holder % len(alive)] if owner in failed else owner) == job.rank()]
+    def _regions(self, holder: int) -> Iterator[tuple[slice, ...]]:
+        return map(self._tiling.region_of, self._tiling.tiles_of(holder))
+
+    @property
+    def _name(self) -> int:
+        """The same on every rank."""
+        return self._segment._handle.id
 
 
-def _collect(under_way: list, block: np.ndarray) -> None:
-    for request, part in under_way:
-        block[part] = survival.finished(request)
-    under_way.clear()
+def _read_only(values: np.ndarray) -> np.ndarray:
+    values.flags.writeable = False
+    return values
+
+
+def _local(values: Any) -> Any:
+    if isinstance(values, GlobalArray):
+        values._refuse()
+    return values
 
 
 def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int] | None = None,
@@ -190,7 +230,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
         if len(tile) != len(lengths) or min(tile, default=1) < 1:
             raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
         tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
-    _require_agreement(lengths, element.str, tile)
+    survival.require_agreement(lengths, element, tile)
 
     # A rank that fails during the allocation gets no memory, so the others then begin again without it.
     while True:
@@ -210,15 +250,9 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
 
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
-    whole = np.asarray(values, dtype)
+    whole = np.asarray(_local(values), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
-
-    def store(holder: int) -> None:
-        for number in result._tiling.tiles_of(holder):
-            region = result._tiling.region_of(number)
-            result[region] = whole[region]
-
-    survival.share_out(len(result._owners), store)
+    result._fill_tiles(survival.fingerprint(whole), whole.__getitem__)
     return result
 
 
@@ -234,11 +268,3 @@ def load(path: str | os.PathLike) -> GlobalArray:
                 return GlobalArray(memory, np.lib.format.descr_to_dtype(descr), Tiling(shape, tile, len(owners)), owners)
     survival.collective(memory.free)
     raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
-
-
-def _require_agreement(*description: Any) -> None:
-    """Ranks that tiled differently would read each other's elements at the wrong places, without any error."""
-    mine = zlib.crc32(repr(description).encode())
-    highest, negated_lowest = survival.collective(job.allreduce, [mine, -mine], "max")
-    if highest != -negated_lowest:
-        raise ValueError("the ranks passed different shapes, types or tiles for one global array")

@@ -74,7 +74,12 @@ class RemoteArray(RemoteValues):
             out = np.empty(self.shape, self.dtype)
         elif (out.shape, out.dtype) != (self.shape, self.dtype) or not (out.flags.c_contiguous and out.flags.writeable):
             raise ValueError(f"out must be a writeable, C-contiguous array of {self.dtype} {self.shape}")
-        return run(lib.ferry_get_strided, (out.ctypes.data, self._address, self._patch()), out, returns=True, wait=wait)
+        return self._get_into(out, wait=wait)
+
+    def _get_into(self, out, *, wait):
+        """`out` may have gaps, but no axis that runs backwards."""
+        arguments = (out.ctypes.data, self._address, self._patch(out.strides))
+        return run(lib.ferry_get_strided, arguments, out, returns=True, wait=wait)
 
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         """Stores `values`, which are broadcast to this view's shape."""
@@ -99,7 +104,7 @@ class RemoteArray(RemoteValues):
         arguments = (self._address, data.ctypes.data, self._patch(), _c.type_of(self.dtype), self._scale(scale))
         return run(lib.ferry_accumulate_strided, arguments, data, returns=False, wait=wait)
 
-    # ---- Scattered elements: `indices` is an integer array for each axis, and indices may repeat ----
+    # ---- Scattered elements: `indices` is an integer array for each axis, which may repeat, or one mask ----
 
     def get_at(self, indices: Any, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)
@@ -183,17 +188,18 @@ class RemoteArray(RemoteValues):
 
     # ---- Translation ----
 
-    def _patch(self):
-        """This view against a C-contiguous local array, in as few dimensions as possible."""
+    def _patch(self, local_strides=None):
+        """This view against a local array, C-contiguous unless it has strides, in as few dimensions as possible."""
         if self.size == 0:
             return _c.Shape(1)
         counts, local, remote = [self.dtype.itemsize], [1], [1]
-        for length, stride in zip(reversed(self.shape), reversed(self.strides)):
-            if length == 1 or stride == counts[-1] * remote[-1]:
+        axes = zip(self.shape, local_strides or strides_of(self.shape, self.dtype), self.strides)
+        for length, here, there in reversed(list(axes)):
+            if length == 1 or (here, there) == (counts[-1] * local[-1], counts[-1] * remote[-1]):
                 counts[-1] *= length
             else:
-                local.append(counts[-1] * local[-1])
-                remote.append(stride)
+                local.append(here)
+                remote.append(there)
                 counts.append(length)
         if len(counts) > _c.DIMENSIONS:
             raise ValueError(f"a transfer can have at most {_c.DIMENSIONS - 1} strides")
@@ -206,7 +212,11 @@ class RemoteArray(RemoteValues):
         return None if scale is None else self._operand(scale, ()).ctypes
 
     def _offsets(self, indices):
-        indices = indices if isinstance(indices, tuple) else (indices,)
+        indices = tuple(map(np.asarray, indices if isinstance(indices, tuple) else (indices,)))
+        if any(index.dtype == bool for index in indices):
+            if [index.shape for index in indices] != [self.shape] or not self.shape:
+                raise IndexError(f"a mask must be the only index, and have the shape {self.shape}")
+            indices = indices[0].nonzero()
         coordinates = np.unravel_index(np.ravel_multi_index(indices, self.shape), self.shape)
         return np.asarray(sum(coordinate * stride for coordinate, stride in zip(coordinates, self.strides)))
 
@@ -224,9 +234,14 @@ class RemoteArray(RemoteValues):
 
     def _atomic(self, call, operands, wait):
         old = np.zeros((), np.int64)
-        operands = [_c.integer(operand, ctypes.c_int64) for operand in operands]
+        word = ctypes.c_int32 if self.dtype == np.int32 else ctypes.c_int64
+        operands = [_c.integer(operand, word) for operand in operands]
         arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *operands, old.ctypes.data)
         return run(call, arguments, old, returns=True, wait=wait)
+
+
+def strides_of(shape, dtype):
+    return tuple(math.prod(shape[axis + 1:]) * dtype.itemsize for axis in range(len(shape)))
 
 
 def _repeated_word(element: bytes, nbytes: int) -> np.ndarray | None:

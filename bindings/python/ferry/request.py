@@ -7,7 +7,7 @@ from typing import Any
 
 from . import _c
 from ._c import lib
-from .errors import Error, Timeout, check
+from .errors import Error, StateError, Timeout, check
 from .values import NoValue
 
 
@@ -38,7 +38,8 @@ class Request(NoValue):
     def abandon(self) -> None:
         """Gives the arrays back. A write still goes ahead."""
         if self._handle.id:
-            self._returns = False
+            if self._returns:
+                self._failure = StateError("the request was abandoned, and has no result")
             check(lib.ferry_abandon(self._handle))
 
     def _advance(self, call, *arguments):

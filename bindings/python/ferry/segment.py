@@ -15,7 +15,7 @@ from numpy.typing import DTypeLike
 from . import _c, job
 from ._c import lib
 from .errors import check
-from .remote import RemoteArray
+from .remote import RemoteArray, strides_of
 from .values import NoValue
 
 
@@ -35,6 +35,8 @@ class Segment(NoValue):
         strides = strides_of(self._shape, self.dtype)
         shape = self._shape
         if shape and strides[0]:
+            if nbytes.value % strides[0]:
+                raise ValueError(f"rank {rank}'s {nbytes.value} bytes are not rows of {self.dtype} {shape[1:]}")
             shape = (nbytes.value // strides[0], *shape[1:])
         return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
 
@@ -73,15 +75,14 @@ class Segment(NoValue):
             self.free()
 
 
-def strides_of(shape, dtype):
-    return tuple(math.prod(shape[axis + 1:]) * dtype.itemsize for axis in range(len(shape)))
-
-
 def layout(shape, dtype):
     shape = tuple(map(operator.index, shape if np.iterable(shape) else [shape]))
     dtype = np.dtype(dtype)
     if dtype.hasobject:
         raise TypeError("Python objects cannot be shared between processes")
+    shape, dtype = shape + dtype.shape, dtype.base
+    if dtype.itemsize == 0 or (dtype.kind in "mM" and np.datetime_data(dtype)[0] == "generic"):
+        raise TypeError(f"{dtype} needs a length or a unit, as in 'U8' or 'datetime64[s]'")
     nbytes = math.prod(shape) * dtype.itemsize
     if min(shape, default=0) < 0 or nbytes >= 2**63:
         raise ValueError(f"no array can have the shape {shape}")

@@ -25,11 +25,14 @@ class Selection:
             backwards.append(chosen.step < 0)
             self.ranges.append(chosen[::-1] if chosen.step < 0 else chosen)
         self.shape = tuple(result_shape)
+        self._has_ellipsis = any(item is ... for item in (index if isinstance(index, tuple) else [index]))
         self.block_shape = tuple(map(len, self.ranges))
         self._flip = (*(slice(None, None, -1 if flipped else 1) for flipped in backwards), ...)
 
     def result_of(self, block):
-        return block[self._flip].reshape(self.shape)
+        """As in NumPy, one element is a scalar unless the index has an ellipsis."""
+        result = block[self._flip].reshape(self.shape)
+        return result if self._has_ellipsis else result[()]
 
     def block_of(self, values):
         """Broadcasts `values` as an assignment does, which also drops leading axes of length one."""

@@ -4,9 +4,13 @@ Mirrored memory outlives its rank, and a silent node either returns or is expell
 repeating, and the news that ranks have failed matters only to work that was shared out among them.
 """
 
+import zlib
+
+import numpy as np
+
 from . import job
 from ._c import lib
-from .errors import RanksFailed, Timeout, Unreachable, check, persist
+from .errors import RanksFailed, Timeout, Unreachable, check, class_of, persist, status_of
 
 
 def survivors():
@@ -45,19 +49,57 @@ def finished(request):
             continue
 
 
-def share_out(count, work):
-    """Collective. Calls work(i) on some rank for each i below `count`, and again if a rank fails meanwhile.
+def workers_of(owners):
+    """The survivor that stands for each of `owners`: itself, unless it has failed."""
+    alive = survivors()
+    failed = set(owners) - set(alive)
+    return [alive[item % len(alive)] if owner in failed else owner for item, owner in enumerate(owners)]
 
-    So `work` must be safe to repeat. It begins after every rank has entered, and its writes are visible on return.
+
+def share_out(count, work, *, owners=None, description=(), dtype=None):
+    """Collective. Calls work(i) for each i below `count`, on owners[i] if it lives, and again if its rank fails.
+
+    So `work` must be safe to repeat. It begins after every rank has entered with the same description, and its writes
+    are visible on return. If it raises on one rank, this raises on all. With a `dtype`, every rank gets the array of
+    what `work` returned, bit for bit, whoever computed it.
     """
-    collective(job.barrier)
-    while True:
-        workers = survivors()
-        for item in range(workers.index(job.rank()), count, len(workers)):
-            work(item)
-        collective(job.barrier)
-        if survivors() == workers:
-            return
+    require_agreement(count, description)
+    owners = owners or [item % job.size() for item in range(count)]
+    itemsize = 0 if dtype is None else dtype.itemsize
+    results = np.zeros(1 + -(-count * itemsize // 8), np.int64)  # The first word counts the ranks that raised.
+    left = range(count)
+    while left:
+        workers, mine, error = workers_of(owners), np.zeros_like(results), None
+        try:
+            for item in left:
+                if workers[item] == job.rank():
+                    value = work(item)
+                    if itemsize:
+                        mine[1:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
+        except Exception as raised:
+            mine[0], error = 1, raised
+        results += collective(job.allreduce, mine)  # Each byte comes from one survivor, or from none.
+        if results[0]:
+            status = collective(job.allreduce, status_of(error), "max")
+            raise error or class_of(status)("another rank could not do its share of this call")
+        alive = set(survivors())
+        left = [item for item in left if workers[item] not in alive]
+    return results[1:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
+
+
+def require_agreement(*description):
+    """Collective. Ranks with different ideas of one call would each do a share of it, and none would see an error."""
+    mine = zlib.crc32(repr(description).encode())
+    highest, negated_lowest = collective(job.allreduce, [mine, -mine], "max")
+    if highest != -negated_lowest:
+        raise ValueError("the ranks made different calls, or passed different shapes, types, tiles or values")
+
+
+def fingerprint(values):
+    """Stands for an array in a description. Records and long doubles have padding, which may differ."""
+    if values.dtype.kind == "V" or values.dtype.char in "gG":
+        return values.dtype, values.shape
+    return values.dtype, values.shape, zlib.crc32(np.ascontiguousarray(values).reshape(-1).view(np.uint8))
 
 
 def agree(condition: bool) -> bool:

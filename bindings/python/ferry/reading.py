@@ -1,0 +1,49 @@
+"""A read of a global array that is under way."""
+
+from __future__ import annotations
+
+import collections
+from typing import Any
+
+import numpy as np
+
+from . import survival
+from .values import NoValue
+
+WINDOW = 256  # Gets under way at a time.
+
+
+class Reading(NoValue):
+    """One get for each tile that an index meets. Those beyond the first WINDOW begin in test() and wait().
+
+    Nobody may write the elements, or free the array, until it is done.
+    """
+
+    _advice = "wait() gives its result, and test() says whether it is done"
+
+    def __init__(self, selection, dtype, pieces):
+        self._selection, self._block = selection, np.empty(selection.block_shape, dtype)
+        self._pieces, self._under_way = pieces, collections.deque()
+        self._next = next(pieces, None)
+        self._start_more()
+
+    def wait(self) -> Any:
+        """Returns the elements."""
+        while self._start_more():
+            survival.finished(self._under_way[0])
+            self._under_way.popleft()
+        return self._selection.result_of(self._block)
+
+    def test(self) -> bool:
+        """Whether wait() would return at once."""
+        while self._start_more() and self._under_way[0].test():
+            self._under_way.popleft()
+        return not self._under_way
+
+    def _start_more(self):
+        """Whether any get is under way. One that raises is kept, so a block with a hole in it is never returned."""
+        while self._next is not None and len(self._under_way) < WINDOW:
+            remote, part = self._next
+            self._under_way.append(survival.started(remote._get_into, self._block[part]))
+            self._next = next(self._pieces, None)
+        return bool(self._under_way)
