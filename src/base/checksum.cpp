@@ -19,9 +19,4 @@ std::uint64_t checksum_of(Bytes bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-Digest digest_of(Bytes bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.low64, hash.high64};
-}
-
 }  // namespace ferry

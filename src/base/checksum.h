@@ -10,11 +10,4 @@ namespace ferry {
 // XXH3 with 64 bits. Every processor gives the same value, with the widest vectors that it has.
 std::uint64_t checksum_of(Bytes bytes);
 
-// XXH3 with 128 bits, for taking two blocks to be equal without seeing both.
-struct Digest {
-  std::uint64_t low = 0, high = 0;
-  bool operator==(const Digest&) const = default;
-};
-Digest digest_of(Bytes bytes);
-
 }  // namespace ferry

@@ -4,9 +4,10 @@ add_library(ferry_core STATIC
   conductor/moves.cpp conductor/room.cpp
   conductor/shedding.cpp lane/link_meter.cpp
   lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/trials.cpp
-  replication/byte_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
-  replication/repair.cpp replication/replica.cpp replication/replica_gaps.cpp replication/replica_ranks.cpp
+  replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
+  replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
   replication/receipts.cpp replication/shadow.cpp
   lane/get_window.cpp lane/sealed_gets.cpp replication/sealed_copy.cpp
+  replication/partial_copy.cpp replication/waiting_streams.cpp
   view/placement.cpp view/view.cpp)
-target_link_libraries(ferry_core PUBLIC ferry_wire)
+target_link_libraries(ferry_core PUBLIC ferry_wire PRIVATE PkgConfig::sodium)

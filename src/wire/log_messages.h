@@ -4,7 +4,6 @@
 
 #include <variant>
 
-#include "base/checksum.h"
 #include "wire/stream_messages.h"
 
 namespace ferry::wire {
@@ -87,6 +86,20 @@ struct LogFilter {
   bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
 };
 
+// In a repair: a write of the sender's tail, which its filter and its blocks already have. The payload is the action's.
+struct LogTail {
+  static constexpr const char* kName = "log_tail";
+  LogPosition at;
+  NodeId origin{};
+  std::uint32_t unused = 0;
+  std::uint64_t sequence = 0, acked = 0;  // These and the rest, as in its LogWrite.
+  Result result;
+  Action action;
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
+};
+
 // In a repair: the receiver has all that it needs to follow the log.
 struct LogJoin {
   static constexpr const char* kName = "log_join";
@@ -100,12 +113,14 @@ inline bool is_chunk(const ByteRange& range) {
   return range.begin < range.end && range.end <= kMaxSegmentBytes && range.end - range.begin <= kMaxPayload;
 }
 
-// In a repair: the payload holds these bytes of the copy, or is empty if they are all zero.
+// In a repair: the payload holds these blocks of the copy, or is empty if they are all zero.
 struct LogChunk {
   static constexpr const char* kName = "log_chunk";
   LogPosition at;
   ByteRange range;
   ImageFormat format;
+  Flag is_early;  // It goes ahead of a write, and its neighbours may not follow for long.
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const {
@@ -114,12 +129,16 @@ struct LogChunk {
   }
 };
 
+struct Digest {
+  unsigned char key[32], tag[16];  // See core/replication/digest.h.
+};
+
 // In a repair: the receiver lists this entry if its old bytes are equal to these.
 struct LogDigest {
   static constexpr const char* kName = "log_digest";
   LogPosition at;
   ByteRange range;
-  Digest digest;
+  Digest digest{};
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return is_chunk(range) && payload.empty(); }
@@ -134,7 +153,8 @@ struct LogEnd {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-using LogEntry = std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogJoin, LogChunk, LogDigest, LogEnd>;
+using LogEntry =
+    std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd>;
 
 inline LogPosition position_of(const LogEntry& entry) {
   return std::visit([](const auto& body) { return body.at; }, entry);

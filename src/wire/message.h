@@ -42,7 +42,8 @@ struct BodyList {
 // clang-format off
 using Bodies = BodyList<
     Write, Get, Data, Durable, Retry,
-    LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogJoin, LogChunk, LogDigest, LogEnd, Logged, LogRetry,
+    LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
+    Logged, LogRetry,
     Ping, Pong, Probe, Echo, AskSpeed, Speed,
     Arrive, Query, Outcome>;
 // clang-format on

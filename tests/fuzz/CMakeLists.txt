@@ -23,6 +23,7 @@ file(GLOB_RECURSE shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/m
      ${root}/src/wire/*.cpp)
 list(FILTER shipped EXCLUDE REGEX "/pages.cpp$")
 add_library(core OBJECT ${shipped} ${root}/src/base/checksum.cpp input.cpp)
+target_link_libraries(core PUBLIC sodium)
 add_library(victim OBJECT ../sim/pages.cpp victim.cpp)
 foreach(target wire ops events packing)
   add_executable(${target} ${target}.cpp)

@@ -34,7 +34,7 @@ class Background : public Scenario {
     });
   }
   std::uint64_t gaps_on(NodeId node) {
-    return job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false))->gaps().bytes();
+    return job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false))->absent().bytes();
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Background, testing::Combine(kSeeds, testing::Bool()));

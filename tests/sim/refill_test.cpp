@@ -11,7 +11,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Refill, testing::Values(std::tuple(1, true)));
 TEST_P(Refill, AClaimGivesItsCellTheTrueTaskWhileTheCounterIsStillAGap) {
   start();
   Agent& agent = job->agent(n2);
-  LaneContext context(agent.memory, agent.heap, agent.lanes[0], 0, {});
+  LaneContext context(agent.memory, agent.heap, agent.lanes[0], 0, {.image_bytes = 8});
   context.view = std::make_shared<View>(job->view());
   OldCopies old_copies(context);
   const ShardId shard = shard_of(r0, false);

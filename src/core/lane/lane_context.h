@@ -24,6 +24,9 @@ struct LaneLimits {
   std::size_t pack_images_from = 4 * KiB;     // The reader of fewer bytes waits for the round trip, and not for them.
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
+
+  // A copy that is being made has all of a block, or none. So it must be whole numbers, and no more than a page.
+  std::size_t block_bytes() const { return std::min(kPageBytes, image_bytes); }
 };
 // What holding a message counts against a limit.
 constexpr std::size_t weight_of(std::size_t payload_bytes) { return payload_bytes + 256; }

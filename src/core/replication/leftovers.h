@@ -26,11 +26,13 @@ class Leftovers {
     const std::uint64_t ticket = heap_.shelve(segment.place, segment.size);
     segments_.emplace(id, Shelved{ticket, std::move(segment)});
   }
-  // The caller owns its memory from then on.
-  std::optional<Segment> take(SegmentId id) {
-    auto entry = segments_.extract(id);
-    if (!entry || !heap_.unshelve(entry.mapped().ticket)) return std::nullopt;
-    return std::move(entry.mapped().segment);
+  // Nowhere, unless there is such a segment. The caller owns its memory from then on.
+  Place take(SegmentId id, std::uint64_t size, const std::map<std::uint64_t, std::uint64_t>& backed) {
+    const auto entry = segments_.extract(id);
+    if (!entry) return {};
+    const auto& [ticket, old] = entry.mapped();
+    if (old.size != size || old.backed != backed) heap_.discard(ticket);
+    return heap_.unshelve(ticket) ? old.place : Place{};
   }
 
  private:

@@ -12,7 +12,10 @@ Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeI
       sender_(sender),
       epoch_(epoch),
       role_(role),
-      replica_(replica) {}
+      replica_(replica),
+      state_(role == Role::merger ? State::filling : State::following) {
+  if (role == Role::merger) replica.partial().begin_merge();
+}
 
 Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
   const wire::LogPosition at = position_of(entry);
@@ -25,19 +28,19 @@ Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
 
 Mirror::Step Mirror::on_invalid_entry(const wire::LogPosition& at) { return admit(at) ? fail(at) : Step::none; }
 
-// A merger may hold the only copy of some writes, so it waits for memory instead of giving up.
+// A merger may hold the only copy of some writes, so it asks for the entry again instead of giving up.
 Mirror::Step Mirror::fail(const wire::LogPosition& at) {
   if (role_ == Role::merger) {
     context_.send(sender_, retry_of(at));
     return Step::none;
   }
-  has_failed_ = true;
+  state_ = State::failed;
   return Step::failed;
 }
 
 // Whether this is the next entry to apply. One that has been applied is acknowledged again, and a gap is reported.
 bool Mirror::admit(const wire::LogPosition& at) {
-  if (has_failed_) return false;
+  if (state_ == State::failed) return false;
   if (at.index > applied_ + 1) {
     context_.send(sender_, retry_of(at));
     return false;
@@ -47,13 +50,9 @@ bool Mirror::admit(const wire::LogPosition& at) {
 }
 
 bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
-  // Bytes in gaps mean nothing before a write or after it, and are replaced by a later chunk.
-  if (!is_node(write.origin) || !replica_.back_gaps(write.action, payload)) return false;
-  if (role_ == Role::merger) return merge(write, payload);
-  // Only an atomic can carry what it finds in a gap to bytes outside, as a claim does.
-  if (is_atomic(write.action.verb) && !is_refusal(write.result.status) && !replica_.gaps().empty())
-    replica_.restore_words(write.action, write.result.value);
-  const bool differs = !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload).status);
+  if (!is_node(write.origin) || role_ == Role::merger) return false;
+  const bool differs =
+      !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload, write.result).status);
   if (!differs)
     replica_.record(write.origin, write.sequence, write.acked, write.result);
   else if (role_ != Role::mirror || !refuse_allocation(write))
@@ -63,17 +62,20 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   return true;
 }
 
-// The write is in the previous holder's copy. If the filter has it, the primary carried it out too, and so sent all its
-// bytes here. Otherwise it happens now: here for the bytes that this copy has, while the others will arrive with it in
-// them. Only the previous holder knows what came of it in those.
-bool Mirror::merge(const wire::LogWrite& write, Bytes payload) {
-  if (write.sequence != replica_.filter()[write.origin].applied + 1) return true;
-  const bool atomic = is_atomic(write.action.verb);
-  if (atomic) replica_.restore_words(write.action, write.result.value);
-  const bool touches_gaps = !atomic && replica_.touches_gaps(write.action, payload);
-  const Result here = replica_.execute(write.action, payload);
-  replica_.record(write.origin, write.sequence, write.acked, touches_gaps ? write.result : here);
+bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
+  if (!is_node(write.origin) || state_ != State::filling) return false;
+  if (role_ == Role::merger)
+    merge(write, payload);
+  else if (touches_bytes(write.action.verb) && !is_refusal(write.result.status))
+    replica_.partial().keep_for_a_merge(write, payload);
   return true;
+}
+
+// The write is in the previous holder's blocks. If the filter has it, the primary carried it out too, so it is in the
+// whole blocks as well. Otherwise it happens in those now.
+void Mirror::merge(const wire::LogTail& write, Bytes payload) {
+  if (write.sequence != replica_.filter()[write.origin].applied + 1) return;
+  replica_.record(write.origin, write.sequence, write.acked, replica_.execute(write.action, payload, write.result));
 }
 
 bool Mirror::apply(const wire::LogCutOff& cut_off, Bytes) {
@@ -86,9 +88,9 @@ bool Mirror::apply(const wire::LogBegin& begin, Bytes table) {
   std::vector<wire::TableRow> rows;
   for (std::size_t at = 0; at < table.size(); at += sizeof(wire::TableRow))
     rows.push_back(load<wire::TableRow>(&table[at]));
-  if (!replica_.lay_out(rows, old_copies_.take_leftovers(shard_).get())) return false;
+  if (!replica_.lay_out(rows, context_.limits.block_bytes(), old_copies_.take_leftovers(shard_).get())) return false;
   if (replica_.has_old_bytes()) matches_.push_back(begin.at.index);
-  has_begun_ = true;
+  state_ = State::filling;
   return true;
 }
 
@@ -97,12 +99,29 @@ bool Mirror::apply(const wire::LogDigest& digest, Bytes) {
   return true;
 }
 
-// What the previous holder did not have, it never wrote. Nor did the primary, or this copy would have it.
 bool Mirror::apply(const wire::LogEnd&, Bytes) {
-  while (const auto gap = replica_.gaps().first())
-    if (role_ != Role::merger || !replica_.close_gaps(*gap, {})) return false;
-  replica_.return_room();
-  return has_begun_ || role_ == Role::merger;
+  if (state_ != State::filling || (role_ == Role::merger && !finish_merge()) || !replica_.absent().empty())
+    return false;
+  replica_.finish_filling();
+  state_ = State::following;
+  return true;
+}
+
+// Blocks that the previous holder did not have were reserved in the primary's tail, and so began as zeros. Then comes
+// the rest of that tail. If all this is too much for one turn, it goes on when the entry is sent again.
+bool Mirror::finish_merge() {
+  const auto find = std::bind_front(&Replica::find, &replica_);
+  for (std::size_t work = 0; work < kMaxFill;) {
+    if (const auto blocks = replica_.absent().next_after({}, kMaxPayload)) {
+      if (!replica_.fill({.range = *blocks}, {})) return false;
+      work += weight_of(blocks->end - blocks->begin);
+    } else if (const auto bytes = replica_.partial().make_up_next(find)) {
+      work += weight_of(*bytes);
+    } else {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Mirror::apply(const wire::LogImage& image, Bytes payload) {
@@ -111,6 +130,10 @@ bool Mirror::apply(const wire::LogImage& image, Bytes payload) {
 
 bool Mirror::apply(const wire::LogFilter& filter, Bytes results) {
   if (!is_node(filter.origin)) return false;
+  if (role_ == Role::merger) {
+    replica_.partial().on_previous_holders_filter(filter.origin, filter.applied);
+    return true;
+  }
   Progress& progress = replica_.filter()[filter.origin];
   progress.applied = filter.applied;
   for (std::size_t at = 0; at < results.size(); at += sizeof(SavedResult))

@@ -27,6 +27,11 @@ class Mirror {
   void acknowledge();
 
  private:
+  enum class State {
+    following,  // The replica is whole, or no repair has begun.
+    filling,    // It has absent blocks, or may yet be told that it has all.
+    failed,
+  };
   struct Refusal {
     NodeId origin;
     std::uint64_t sequence, index;
@@ -40,13 +45,15 @@ class Mirror {
   bool apply(const wire::LogBegin& begin, Bytes table);
   bool apply(const wire::LogImage& image, Bytes payload);
   bool apply(const wire::LogFilter& filter, Bytes results);
-  bool apply(const wire::LogJoin&, Bytes) { return has_begun_; }
+  bool apply(const wire::LogTail& write, Bytes payload);
+  bool apply(const wire::LogJoin&, Bytes) { return state_ == State::filling; }
   bool apply(const wire::LogChunk& chunk, Bytes bytes) {
-    return replica_.close_gaps(chunk.range, wire::unpack_image(bytes, chunk.format).bytes());
+    return replica_.fill(chunk, wire::unpack_image(bytes, chunk.format).bytes());
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
-  bool merge(const wire::LogWrite& write, Bytes payload);
+  void merge(const wire::LogTail& write, Bytes payload);
+  bool finish_merge();
   bool refuse_allocation(const wire::LogWrite& write);
   bool is_node(NodeId node) const { return raw(node) < context_.view->layout().nodes(); }
 
@@ -57,10 +64,11 @@ class Mirror {
   const std::uint32_t epoch_;
   const Role role_;
   Replica& replica_;
+  State state_;
   std::uint64_t applied_ = 0;
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.
   std::vector<std::uint64_t> matches_;  // These are listed once. If that is lost, the bytes are sent after all.
-  bool has_begun_ = false, has_failed_ = false, owes_ack_ = false;
+  bool owes_ack_ = false;
 };
 
 }  // namespace ferry

@@ -33,6 +33,8 @@ bool Primary::poll() {
     if (!try_request(parked_.front())) break;
     waiting_weight_ -= weight;
   }
+  if (!waiting_for_blocks_.empty() && !must_withhold())
+    worked |= waiting_for_blocks_.advance(repair_, std::bind_front(&Primary::serve_or_park, this));
   if (parked_.empty() && retry_lock_at_ != kNever) {
     retry_lock_at_ = bar_at_ = kNever;
     lock_backoff_.reset();
@@ -215,6 +217,15 @@ void Primary::on_request(Request request) {
   const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
   const bool adds_weight = std::holds_alternative<wire::Write>(request.message) || !parked_.empty() || !held_.empty();
   if (state_ != State::serving || quiescing_ || must_withhold() || (full && adds_weight)) return refuse(request);
+  if (repair_ && repair_->sends_blocks_first()) {
+    const auto verdict = waiting_for_blocks_.admit(request, replica_.filter()[request.from].applied, *repair_);
+    if (verdict == WaitingStreams::Verdict::refused) refuse(request);
+    if (verdict != WaitingStreams::Verdict::passes) return;
+  }
+  serve_or_park(std::move(request));
+}
+
+void Primary::serve_or_park(Request request) {
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
@@ -276,7 +287,6 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
     return true;
   }
 
-  if (repair_ && !repair_->clear_way_for(write.action, payload.bytes())) return false;
   const StripeSet stripes = stripes_to_lock(write.action, payload.bytes());
   if (!lock(stripes)) return false;
   gate_.begin_write(stripes, Holder::lane);

@@ -14,17 +14,13 @@
 #include <optional>
 
 #include "core/lane/stream.h"
-#include "core/replication/repair.h"
+#include "core/replication/waiting_streams.h"
 
 namespace ferry {
 
 class Primary {
  public:
-  struct Request {
-    NodeId from;
-    std::variant<wire::Write, wire::Get> message;
-    Payload payload;
-  };
+  using Request = ShardRequest;
 
   // `own` is this node's stream to the shard, which numbers what local ranks write themselves. `tail` is that of the
   // replica: the primary empties it when it begins to serve, and adds to it when it stops.
@@ -78,7 +74,8 @@ class Primary {
   void open_to_ranks();
   void take_local_writes(Place newest);
 
-  // These return false if a stripe is locked or the repair must catch up, and otherwise have dealt with the request.
+  void serve_or_park(Request request);
+  // These return false if a stripe is locked, and otherwise have dealt with the request.
   bool try_request(Request& request);
   bool try_write(NodeId from, const wire::Write& write, Payload& payload);
   bool try_get(NodeId from, const wire::Get& get, Bytes runs);
@@ -108,6 +105,7 @@ class Primary {
   std::optional<Repair> repair_;  // Through log_, until the mirror is whole.
   std::optional<Transfer> third_copy_;
   std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
+  WaitingStreams waiting_for_blocks_{context_.limits};
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.

@@ -1,20 +1,18 @@
 #include "core/replication/repair.h"
 
 #include "base/plant.h"
+#include "core/replication/digest.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSmallChunk = 64 * KiB;
+constexpr std::size_t kSmallChunk = 64 * KiB;
 
-// What an entry counts against the window. Zeros take no room on the wire, but the receiver must find memory for them.
+// What an entry counts against the window. Zeros and digests take no room on the wire, but as much work as bytes.
 std::size_t cost_of(const wire::LogChunk& chunk) { return weight_of(chunk.range.end - chunk.range.begin); }
-std::size_t cost_of(const wire::LogDigest& digest) { return weight_of((digest.range.end - digest.range.begin) / 4); }
-
-// The start of the range, up to a multiple of `block`.
-ByteRange head_of(const ByteRange& range, std::uint64_t block) {
-  return {range.segment, range.begin, std::min(range.end, round_up(range.begin + 1, block))};
-}
+std::size_t cost_of(const wire::LogDigest& digest) { return weight_of(digest.range.end - digest.range.begin); }
+std::size_t cost_of(const wire::LogTail& write) { return weight_of(write.action.bytes); }
+std::size_t cost_of(const auto&) { return 0; }
 
 }  // namespace
 
@@ -24,120 +22,141 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
       log_(log),
       to_(to),
       progress_(context.memory.entry(owner_of(shard)).repair),
-      small_chunk_(std::min(kSmallChunk, limits_.image_bytes)) {
-  for (const wire::TableRow& row : replica.table()) unsent_.add({row.segment, row.begin, row.end});
-  unexamined_ = unsent_;
+      tail_(to == To::new_copy ? nullptr : &tail) {
+  const std::vector<wire::TableRow> table = replica.table();
+  unsent_ = BlockSet(table, limits_.block_bytes());
   progress_.total_kib = unsent_.bytes() / KiB;
   if (to != To::partial_copy) {
-    begin(tail);
-    return;
+    send(wire::LogBegin{.copy_bytes = replica.bytes()}, Payload(std::as_bytes(std::span(table))));
+    replica_.receipts().for_each_image(
+        [this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
   }
-  has_joined_ = true;
-  if (planted(Bug::merge_without_tail)) return;
-  for (const TailWrite& write : tail) log_.append(write.entry, Payload(write.payload.bytes()));
-}
-
-void Repair::begin(const Tail& tail) {
-  const std::vector<wire::TableRow> table = replica_.table();
-  log_.append(wire::LogBegin{.copy_bytes = replica_.bytes()}, Payload(std::as_bytes(std::span(table))));
-  replica_.receipts().for_each_image(
-      [this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
   if (!planted(Bug::repair_without_filter))
-    for (const auto& [origin, progress] : replica_.filter())
-      log_.append(wire::LogFilter{.origin = origin, .applied = progress.applied},
-                  Payload(std::as_bytes(std::span(progress.results))));
-  if (to_ != To::partner_of_previous || planted(Bug::join_without_tail)) return;
-  for (const TailWrite& write : tail)
-    unsent_.for_each_row_inside(write.entry.action, write.payload.bytes(), [this](const ByteRange& row) {
-      before_join_.add(widened(row, small_chunk_));
-      return true;
-    });
+    for (const auto& [origin, progress] : replica.filter())
+      send(wire::LogFilter{.origin = origin, .applied = progress.applied},
+           Payload(std::as_bytes(std::span(progress.results))));
 }
 
-// Until LogBegin is acknowledged, the receiver may decline, or not know of this epoch and drop all that comes. So
-// only a little follows it, which is enough for a small shard to be copied in one go.
-std::size_t Repair::window() const {
-  return log_.durable() == 0 ? std::min(kSmallChunk, limits_.repair_window) : limits_.repair_window;
+// Until its first acknowledgement, the receiver may decline, or not know of this log and drop all that comes. So only
+// a little is sent, which is enough for a small shard to be copied in one go.
+bool Repair::has_room() const {
+  return in_flight_ < (log_.durable() == 0 ? std::min(kSmallChunk, limits_.repair_window) : limits_.repair_window);
 }
 
 void Repair::advance() {
-  if (ended_ || !send_from(before_join_)) return;
-  if (!std::exchange(has_joined_, true)) log_.append(wire::LogJoin{});
-  if (send_from(differing_)) {
-    if (!compares_) send_from(unexamined_);
-    while (!unexamined_.empty() && in_flight_ < window()) send_digest();
+  if (stage_ == Stage::joining) send_tail();
+  if (stage_ == Stage::filling) sweep();
+}
+
+void Repair::send_tail() {
+  const bool omits = planted(to_ == To::partial_copy ? Bug::merge_without_tail : Bug::join_without_tail);
+  for (; tail_ != nullptr && tail_sent_ < tail_->size() && !omits; ++tail_sent_) {
+    if (!has_room()) return;
+    const auto& [write, payload] = (*tail_)[tail_sent_];
+    send(wire::LogTail{{}, write.origin, 0, write.sequence, write.acked, write.result, write.action},
+         Payload(payload.bytes()));
+  }
+  if (to_ != To::partial_copy) send(wire::LogJoin{});
+  stage_ = Stage::filling;
+}
+
+void Repair::sweep() {
+  while (has_room()) {
+    if (const auto blocks = take_unsent(differing_)) {
+      send_chunk(*blocks, false);
+      continue;
+    }
+    const std::size_t most = compares_ || log_.durable() == 0 ? kSmallChunk : kMaxPayload;
+    const auto blocks = unsent_.next_after(swept_, std::min(most, limits_.image_bytes));
+    if (!blocks) break;
+    swept_ = *blocks;
+    compares_ ? send_digest(swept_) : send_chunk(swept_, false);
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
   if (!unsent_.empty()) return;
-  log_.append(wire::LogEnd{});
-  ended_ = true;
-}
-
-// What a write waits for goes before the background, since it may fill the window twice.
-bool Repair::clear_way_for(const Action& write, Bytes payload) {
-  if (to_ != To::partner_of_previous || planted(Bug::write_before_copy)) return true;
-  return unsent_.for_each_row_inside(write, payload, [this](const ByteRange& row) {
-    return send_unsent(widened(row, small_chunk_), 2 * limits_.repair_window);
-  });
+  send(wire::LogEnd{});
+  stage_ = Stage::sent;
 }
 
 void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
+  const std::size_t cost = std::visit([](const auto& body) { return cost_of(body); }, entry);
+  FERRY_CHECK(cost <= in_flight_);
+  in_flight_ -= cost;
   if (std::holds_alternative<wire::LogBegin>(entry)) compares_ = listed;
-  if (std::holds_alternative<wire::LogEnd>(entry)) complete_ = true;
-  if (const auto* chunk = std::get_if<wire::LogChunk>(&entry)) in_flight_ -= cost_of(*chunk);
-  if (const auto* digest = std::get_if<wire::LogDigest>(&entry)) {
-    in_flight_ -= cost_of(*digest);
-    if (listed)
-      unsent_.remove(digest->range);
-    else
-      differing_.add(digest->range);
+  if (std::holds_alternative<wire::LogEnd>(entry)) stage_ = Stage::whole;
+  if (const auto* digest = std::get_if<wire::LogDigest>(&entry))
+    listed ? unsent_.remove(digest->range) : differing_.push_back(digest->range);
+}
+
+// ---- Ahead of a write ----
+
+bool Repair::sends_blocks_first() const { return to_ == To::partner_of_previous && !planted(Bug::write_before_copy); }
+
+Repair::Ranges Repair::unsent_blocks(const Action& write, Bytes payload) const {
+  Ranges ranges;
+  if (!touches_bytes(write.verb)) return ranges;
+  const auto add = [&](std::uint64_t offset, std::size_t, std::size_t size) {
+    const auto first = unsent_.first_in({write.segment, offset, offset + size});
+    if (!first) return;
+    if (ranges.empty() || first->begin < ranges.back().begin || first->begin > ranges.back().end)
+      ranges.push_back(*first);
+    ranges.back().end = std::max({ranges.back().end, first->end, offset + size});
+  };
+  if (write.verb == Verb::claim)
+    for (const std::uint64_t word : {write.offset, cell_of(write)}) add(word, 0, sizeof word);
+  else
+    for_each_row(write, payload, add);
+  return ranges;
+}
+
+void Repair::send_early(Ranges& ranges) {
+  for (const std::size_t before = in_flight_; has_room_for_early_blocks() && in_flight_ - before < 2 * kMaxPayload;) {
+    const auto blocks = take_unsent(ranges);
+    if (!blocks) return;
+    send_chunk(*blocks, true);
   }
 }
 
-// These two return whether all of it has been sent.
-bool Repair::send_from(ByteSet& wanted) {
-  while (const auto range = wanted.first()) {
-    const ByteRange head = head_of(*range, log_.durable() == 0 ? small_chunk_ : limits_.image_bytes);
-    if (!send_unsent(head, window())) return false;
-    wanted.remove(head);
-  }
-  return true;
+// ---- Chunks ----
+
+// At most one chunk's worth, from the front of the list. Blocks that have been sent meanwhile are skipped.
+std::optional<ByteRange> Repair::take_unsent(Ranges& ranges) {
+  for (; !ranges.empty(); ranges.pop_front())
+    if (auto blocks = unsent_.first_in(ranges.front())) {
+      blocks->end = std::min(blocks->end, blocks->begin + limits_.image_bytes);
+      ranges.front().begin = blocks->end;
+      if (blocks->end >= ranges.front().end) ranges.pop_front();
+      return blocks;
+    }
+  return std::nullopt;
 }
 
-bool Repair::send_unsent(ByteRange range, std::size_t window) {
-  while (const auto part = unsent_.first_in(range)) {
-    if (in_flight_ >= window) return false;
-    if (still_exists(*part)) send_chunk(head_of(*part, limits_.image_bytes));
-  }
-  return true;
+template <class Entry>
+void Repair::send(const Entry& entry, Payload payload) {
+  log_.append(entry, std::move(payload));
+  in_flight_ += cost_of(entry);
 }
 
 // The bytes are copied, since they may have changed by the time that the entry is sent again.
-void Repair::send_chunk(const ByteRange& range) {
-  wire::LogChunk chunk{.range = range};
-  Payload bytes = read(range);
+void Repair::send_chunk(const ByteRange& blocks, bool is_early) {
+  if (!still_exists(blocks)) return;
+  wire::LogChunk chunk{.range = blocks, .is_early = is_early};
+  Payload bytes = read(blocks);
   if (is_all_zero(bytes.bytes())) bytes = {};
   if (bytes.bytes().size() >= limits_.pack_images_from)
-    bytes = wire::pack_image(std::move(bytes), replica_.quantum_of(range.segment), chunk.format);
-  log_.append(chunk, std::move(bytes));
-  in_flight_ += cost_of(chunk);
-  unsent_.remove(range);
+    bytes = wire::pack_image(std::move(bytes), replica_.quantum_of(blocks.segment), chunk.format);
+  send(chunk, std::move(bytes));
+  unsent_.remove(blocks);
 }
 
-void Repair::send_digest() {
-  const ByteRange head = head_of(*unexamined_.first(), small_chunk_);
-  const std::optional<ByteRange> range = unsent_.first_in(head);
-  unexamined_.remove({head.segment, head.begin, range ? range->end : head.end});
-  if (!range || !still_exists(*range)) return;
-  const wire::LogDigest digest{.range = *range, .digest = digest_of(read(*range).bytes())};
-  log_.append(digest);
-  in_flight_ += cost_of(digest);
+void Repair::send_digest(const ByteRange& blocks) {
+  if (still_exists(blocks)) send(wire::LogDigest{.range = blocks, .digest = digest_of(read(blocks).bytes())});
 }
 
-// A segment may be dropped meanwhile. The receiver has then dropped it too, with its gaps.
-bool Repair::still_exists(const ByteRange& range) {
-  if (replica_.find(range.segment, range.end) != nullptr) return true;
-  unsent_.remove(range.segment);
+// A segment may be dropped meanwhile. The receiver has then dropped it too, with its absent blocks.
+bool Repair::still_exists(const ByteRange& blocks) {
+  if (replica_.find(blocks.segment, blocks.end) != nullptr) return true;
+  unsent_.remove(blocks.segment);
   return false;
 }
 

@@ -13,7 +13,7 @@ Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
 
 Replica::~Replica() {
   close_mirror();
-  return_room();
+  heap_.give_back(earmarked_);
   if (abandoned_) return;
   while (!segments_.empty()) drop(segments_.begin()->first);
   for (const MutableBytes pages : remnants_) heap_.release(memory_.place_of(pages.data()), pages.size());
@@ -41,7 +41,7 @@ Payload Replica::read(const Action& get, Bytes runs) const {
   return data;
 }
 
-Result Replica::execute(const Action& action, Bytes payload) {
+Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
   if (action.verb == Verb::define) {
     const ferry_status status = define(action.segment, action.offset);
     if (status == FERRY_OK) quanta_[action.segment] = {action.quantum_exponent, action.has(Action::exact)};
@@ -55,16 +55,23 @@ Result Replica::execute(const Action& action, Bytes payload) {
   std::byte* base = find(action.segment, reach_of(action, payload));
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
   receipts_.on_sum(action);
+  if (!absent().empty() && partial_.lacks_bytes_of(action, payload))
+    return partial_.apply(action, payload, base, elsewhere);
   if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);
   if (action.verb != Verb::reserve) return apply(action, payload, base);
   return {0, reserve(action.segment, action.offset, action.bytes)};
 }
 
 ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes) {
-  const std::uint64_t end = start + bytes;
-  if (!heap_.reserve(memory_.place_of(find(segment, end) + start), bytes, earmarked_)) return FERRY_ERR_NO_MEMORY;
-  note_backed({segment, start, end});
+  const ByteRange range{segment, start, start + bytes};
+  if (!populate(range)) return FERRY_ERR_NO_MEMORY;
+  note_backed(range);
   return FERRY_OK;
+}
+
+bool Replica::populate(const ByteRange& range) {
+  const std::uint64_t start = range.begin - range.begin % kPageBytes;
+  return heap_.reserve(memory_.place_of(find(range.segment, range.end) + start), range.end - start, earmarked_);
 }
 
 // Ranges that touch the new one become part of it.
@@ -110,7 +117,8 @@ void Replica::drop(SegmentId segment) {
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
   backed_.erase(segment);
   quanta_.erase(segment);
-  gaps_.remove(segment);
+  partial_.drop(segment);
+  unpopulated_.remove(segment);
   bytes_ -= round_up(entry.mapped(), kPageBytes);
   Extent& extent = gate_.extents[slot_of(segment)];
   extent.segment = SegmentId{};

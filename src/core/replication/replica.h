@@ -5,8 +5,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "core/replication/byte_set.h"
 #include "core/replication/leftovers.h"
+#include "core/replication/partial_copy.h"
 #include "core/replication/receipts.h"
 #include "core/replication/shadow.h"
 #include "memory/node/heap.h"
@@ -47,8 +47,8 @@ class Replica {
   }
   // The rows of a well-formed get that is within bounds, packed. Unless the payload owns them, they are the segment's.
   Payload read(const Action& get, Bytes runs) const;
-  // Carries out a well-formed write. One that is refused changes nothing.
-  Result execute(const Action& action, Bytes payload);
+  // Carries out a well-formed write. One that is refused changes nothing. `elsewhere` is as in PartialCopy::apply.
+  Result execute(const Action& action, Bytes payload, Result elsewhere = {});
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
   // Makes a logged define or reserve one that failed for lack of memory. Its result must not have been confirmed.
   void undo_allocation(const wire::LogWrite& entry);
@@ -61,21 +61,16 @@ class Replica {
   // ---- A copy that is being made ----
 
   std::vector<wire::TableRow> table() const;
-  // Gives an empty replica those segments, with all their bytes as gaps. It takes what it can from the leftovers, if
-  // any, and earmarks room for all the rest, until return_room. After a failure it is of no use.
-  [[nodiscard]] bool lay_out(std::span<const wire::TableRow> table, Leftovers* leftovers);
-  void return_room() { heap_.give_back(earmarked_); }
-  // The bytes whose true value has yet to arrive. They may hold anything, and may have no memory behind them.
-  const ByteSet& gaps() const { return gaps_; }
-  bool has_old_bytes() const { return has_old_bytes_; }  // In its gaps, from leftovers.
-  bool touches_gaps(const Action& write, Bytes payload) const;
-  [[nodiscard]] bool back_gaps(const Action& write, Bytes payload);  // So that the write can be executed.
-  // For an atomic that found `old` in another copy: closes any gap in the words that it changes, so that it runs here
-  // as it did there. Its gaps must be backed.
-  void restore_words(const Action& atomic, std::int64_t old);
-  // These two close the gaps within the range, and leave all else alone. No bytes stand for zeros.
-  [[nodiscard]] bool close_gaps(const ByteRange& range, Bytes bytes);
-  [[nodiscard]] bool keep_if_equal(const ByteRange& range, const Digest& digest);
+  // Gives an empty replica those segments, with all their blocks absent. It takes what it can from the leftovers, if
+  // any, and earmarks room for all the rest. After a failure it is of no use.
+  [[nodiscard]] bool lay_out(std::span<const wire::TableRow> table, std::uint64_t block_bytes, Leftovers* leftovers);
+  PartialCopy& partial() { return partial_; }
+  const BlockSet& absent() const { return partial_.absent(); }
+  bool has_old_bytes() const { return has_old_bytes_; }  // In its absent blocks, from leftovers.
+  // These two make the absent blocks of a range whole, and leave all others alone. No bytes stand for zeros.
+  [[nodiscard]] bool fill(const wire::LogChunk& chunk, Bytes bytes);
+  [[nodiscard]] bool keep_if_equal(const ByteRange& range, const wire::Digest& digest);
+  void finish_filling();
   // For a copy that has been given up, and that no rank is inside.
   std::unique_ptr<Leftovers> dismantle();
 
@@ -129,9 +124,8 @@ class Replica {
   void drop(SegmentId segment);
   void install(SegmentId segment, std::uint64_t bytes, Place place);
   void note_backed(const ByteRange& range);
-  bool is_backed(const ByteRange& range) const;
-  bool adopt(SegmentId segment, std::uint64_t size, Leftovers& leftovers);
-  bool back_gaps(const ByteRange& range);
+  bool populate(const ByteRange& range);
+  bool populate_huge_pages(const ByteRange& range);
 
   NodeMemory memory_;
   Heap& heap_;
@@ -141,7 +135,8 @@ class Replica {
   std::map<SegmentId, wire::Quantum> quanta_;
   std::uint64_t bytes_ = 0;
   Room earmarked_;
-  ByteSet gaps_;
+  PartialCopy partial_;
+  BlockSet unpopulated_;  // The huge pages whose backed ranges may have no memory yet, since they have absent blocks.
   bool has_old_bytes_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;

@@ -47,7 +47,7 @@ void for_each_row(const Action& action, Bytes payload, Visit visit) {
   });
 }
 
-// Carries out one row of a write on a copy of that row.
+// Carries out one row of a write, or a part of one that cuts no number in two, on a copy of those bytes.
 Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row);
 
 }  // namespace ferry

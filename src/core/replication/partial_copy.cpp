@@ -1,0 +1,100 @@
+#include "core/replication/partial_copy.h"
+
+#include "base/check.h"
+#include "core/replication/shadow.h"
+
+namespace ferry {
+namespace {
+
+// These two carry out a write on those bytes for which locate(offset) has a place. Its answer must hold up to the next
+// multiple of `step`.
+template <class Locate>
+Result apply_atomic_in_part(Action atomic, Bytes operands, Result result, Locate locate) {
+  const AtomicOperands one{.value = 1};
+  std::byte* const cell = atomic.verb == Verb::claim ? locate(cell_of(atomic)) : nullptr;
+  if (atomic.verb == Verb::claim) {
+    atomic = {.offset = atomic.offset, .bytes = sizeof one.value, .verb = Verb::fetch_add, .type = FERRY_INT64};
+    operands = bytes_of(one);
+  }
+  if (std::byte* word = locate(atomic.offset))
+    result = apply_to_row(Unpacked(atomic, operands), 0, {word, atomic.bytes});
+  const std::uint64_t task = result.value + std::uint64_t{1};
+  if (cell != nullptr) std::memcpy(cell, &task, sizeof task);
+  return result;
+}
+
+template <class Locate>
+Result apply_in_part(const Action& write, Bytes payload, Result result, std::uint64_t step, Locate locate) {
+  if (is_atomic(write.verb)) return apply_atomic_in_part(write, payload, result, locate);
+  std::optional<Unpacked> plain;
+  for_each_row(write, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+    for (std::uint64_t at = offset, next; at < offset + size; at = next) {
+      next = std::min(offset + size, round_up(at + 1, step));
+      std::byte* const bytes = locate(at);
+      if (bytes == nullptr) continue;
+      if (!plain) plain.emplace(write, payload);
+      if (const Result here = apply_to_row(*plain, packed + (at - offset), {bytes, next - at}); here != Result{})
+        result = here;
+    }
+  });
+  return result;
+}
+
+}  // namespace
+
+bool PartialCopy::lacks_bytes_of(const Action& write, Bytes payload) const {
+  bool lacks = false;
+  if (touches_bytes(write.verb))
+    for_each_row(write, payload, [&](std::uint64_t offset, std::size_t, std::size_t size) {
+      lacks = lacks || absent_.first_in({write.segment, offset, offset + size});
+    });
+  return lacks;
+}
+
+Result PartialCopy::apply(const Action& write, Bytes payload, std::byte* base, Result elsewhere) {
+  const auto locate = [&](std::uint64_t offset) -> std::byte* {
+    if (!absent_.contains(write.segment, offset)) return base + offset;
+    const auto cell = cells_.find({write.segment, offset - offset % 8});
+    return cell == cells_.end() ? nullptr : reinterpret_cast<std::byte*>(&cell->second) + offset % 8;
+  };
+  const Result result = apply_in_part(write, payload, elsewhere, cells_.empty() ? absent_.block_bytes() : 8, locate);
+  if (write.verb == Verb::claim && result.value != elsewhere.value && locate(cell_of(write)) == nullptr)
+    cells_[{write.segment, cell_of(write)}] = result.value + std::uint64_t{1};
+  return result;
+}
+
+// Pages that are zero already are left clean.
+void PartialCopy::fill(const ByteRange& blocks, Bytes bytes, std::byte* base) {
+  const MutableBytes target(base + blocks.begin, base + blocks.end);
+  FERRY_CHECK(absent_.contains(blocks.segment, blocks.begin) && (bytes.empty() || bytes.size() == target.size()));
+  if (!bytes.empty())
+    std::ranges::copy(bytes, target.begin());
+  else if (!is_all_zero(target))
+    std::ranges::fill(target, std::byte{0});
+  const auto end = cells_.lower_bound({blocks.segment, blocks.end});
+  for (auto cell = cells_.lower_bound({blocks.segment, blocks.begin}); cell != end; cell = cells_.erase(cell))
+    std::memcpy(base + cell->first.second, &cell->second, sizeof cell->second);
+  absent_.remove(blocks);
+}
+
+void PartialCopy::keep_for_a_merge(const wire::LogTail& write, Bytes payload) {
+  tail_.emplace_back(write, Payload(payload).keep());
+}
+
+// The previous holder was the primary's mirror, so it has the first part of the tail, and nothing that the primary
+// lacks.
+std::optional<std::size_t> PartialCopy::make_up_next(const std::function<std::byte*(SegmentId, std::uint64_t)>& find) {
+  FERRY_CHECK(absent_.empty());
+  if (tail_.empty()) return std::nullopt;
+  const wire::LogTail write = tail_.front().first;
+  const Bytes payload = tail_.front().second.bytes();
+  std::byte* const base = find(write.action.segment, reach_of(write.action, payload));
+  if (base != nullptr && write.sequence > previous_has_[write.origin])
+    apply_in_part(write.action, payload, write.result, merged_.block_bytes(), [&](std::uint64_t offset) {
+      return merged_.contains(write.action.segment, offset) ? base + offset : nullptr;
+    });
+  tail_.pop_front();
+  return is_atomic(write.action.verb) ? 0 : write.action.bytes;
+}
+
+}  // namespace ferry
