@@ -12,6 +12,17 @@
 #include "faults/job.h"
 #include "faults/steps.h"
 
+// This rank takes this many more steps on the disk (syncs, renames and removals), and stops before the next.
+static int steps_before_stopping = -1;
+static void take_step() {
+  if (steps_before_stopping >= 0 && steps_before_stopping-- == 0) std::raise(SIGSTOP);
+}
+
+extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
+  take_step();
+  return syscall(SYS_fsync, fd);
+}
+
 // What this rank's disk does once a save has written its first bytes. libferry finds this function before libc's.
 static enum class Disk { works, stops_process, full } disk;
 
@@ -27,11 +38,13 @@ static bool stops_before_removing;
 
 extern "C" [[gnu::visibility("default")]] int rename(const char* from, const char* to) noexcept {
   if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
+  take_step();
   return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 
 extern "C" [[gnu::visibility("default")]] int remove(const char* path) noexcept {
   if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
+  take_step();
   return unlink(path) == 0 || rmdir(path) == 0 ? 0 : -1;
 }
 
@@ -279,6 +292,7 @@ TEST_F(Saves, RemoveNothingThatTheyDidNotMake) {
     keep(name);
   fs::create_directory(file(kept.emplace_back("save-5")));
   EXPECT_EQ(save(job, segment), FERRY_OK);
+  for (const std::string& name : kept) ASSERT_TRUE(fs::exists(file(name))) << name;
   fs::copy(file("save-2"), file("save-6"));  // A spare copy, under a name that ferry might have chosen.
   kept.push_back("save-6/rank-2");
   keep("save-2/notes");

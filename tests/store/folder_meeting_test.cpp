@@ -1,6 +1,5 @@
 #include "store/folder_meeting.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 
@@ -8,16 +7,14 @@
 
 #include "store/child.h"
 
-// What happens just before this process next takes a name off the disk, as it may on a slow file system.
+// What happens just before this process next opens something in order to remove it, as it may on a slow file system.
 static std::function<void()> meanwhile;
 
-extern "C" [[gnu::visibility("default")]] int unlinkat(int folder, const char* path, int flags) noexcept {
+extern "C" [[gnu::visibility("default")]] int slow_openat(int folder, const char* path, int flags,
+                                                          mode_t mode) asm("openat");
+int slow_openat(int folder, const char* path, int flags, mode_t mode) {
   if (meanwhile) std::exchange(meanwhile, nullptr)();
-  return syscall(SYS_unlinkat, folder, path, flags);
-}
-
-extern "C" [[gnu::visibility("default")]] int remove(const char* path) noexcept {
-  return unlinkat(AT_FDCWD, path, 0) == 0 || unlinkat(AT_FDCWD, path, AT_REMOVEDIR) == 0 ? 0 : -1;
+  return syscall(SYS_openat, folder, path, flags, mode);
 }
 
 namespace ferry::test {
@@ -30,7 +27,7 @@ TEST(FolderMeeting, ThatIsSlowToClearUpLeavesTheNextJobOfItsNameAlone) {
   first.meet({}, [](auto&) { return "first"; });
   meanwhile = [&] { next.meet({}, [](auto&) { return "next"; }); };
   first.remove();
-  ASSERT_FALSE(meanwhile);
+  if (std::exchange(meanwhile, nullptr)) GTEST_SKIP() << "this C++ library removes folders without openat";
   EXPECT_EQ(FolderMeeting(terms).rejoin(), "next");
 }
 
