@@ -13,6 +13,7 @@
 !    And after p => atoms%charge it takes p(2:3) to lie at the wrong address, both in q => p(2:3) and for a request:
 !    write atoms(2:3)%charge.
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.
+!  - A save's state is an array of bytes, and its segments count from 1, as in the array that was saved (saves.f90).
 module ferry
   use ferry_core, only: ferry_segment, ferry_request, ferry_address, ferry_piece, ferry_bootstrap, ferry_counters, &
     FERRY_OK, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, FERRY_ERR_UNREACHABLE, &
@@ -28,6 +29,8 @@ module ferry
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters
+  use ferry_saves, only: ferry_saved, ferry_save_all, ferry_saved_open, ferry_saved_restore, ferry_saved_size, &
+    ferry_saved_close
   use ferry_of_int32
   use ferry_of_int64
   use ferry_of_float

@@ -135,6 +135,19 @@ ferry_status allreduce(const CFI_cdesc_t& values, ferry_type type, ferry_reducti
   return status;
 }
 
+ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size_t offset, const Section& into) {
+  if (!into.valid()) return ferry_saved_read(saved, index, rank, offset, nullptr, 1);  // Refused.
+  const auto pieces = into.pieces();
+  const std::size_t bytes = pieces.empty() ? 0 : pieces.back().offset + pieces.back().bytes;
+  if (pieces.size() <= 1) return ferry_saved_read(saved, index, rank, offset, into.base(), bytes);
+
+  std::vector<std::byte> packed(bytes + 1);  // Never null.
+  const ferry_status status = ferry_saved_read(saved, index, rank, offset, packed.data(), bytes);
+  if (status != FERRY_OK) return status;
+  for (const ferry_piece& piece : pieces) std::memcpy(piece.local, &packed[piece.offset], piece.bytes);
+  return FERRY_OK;
+}
+
 using Array = const CFI_cdesc_t*;
 using Address = const ferry_address*;
 
@@ -164,6 +177,10 @@ using Address = const ferry_address*;
   FERRY_EXPORT ferry_fortran_start_accumulate_##name(Address to, Array values, ferry_request* request,          \
                                                      const void* scale, Array within, int* stat) noexcept {     \
     ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, request), stat);                       \
+  }                                                                                                             \
+  FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,    \
+                                               Array values, int* stat) noexcept {                              \
+    ferry_fortran_report(saved_read(saved, index, rank, offset, {*values, nullptr}), stat);                     \
   }                                                                                                             \
   FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, const int* reduction, int* stat) noexcept {         \
     ferry_fortran_report(allreduce(*values, type, ferry_reduction(*reduction)), stat);                          \

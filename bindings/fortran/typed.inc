@@ -1,10 +1,11 @@
 ! The calls on arrays of ELEMENT. Each inclusion adds one procedure to every generic name.
   use ferry_core
+  use ferry_saves, only: ferry_saved, handle_of
   implicit none
   private
   public :: ferry_put, ferry_get, ferry_accumulate, ferry_start_put, ferry_start_get, ferry_start_accumulate, &
     ferry_accumulate_vector, ferry_allreduce, ferry_access_begin, ferry_access_end, ferry_pointer, &
-    ferry_buffer_alloc, ferry_buffer_free, ferry_fill
+    ferry_buffer_alloc, ferry_buffer_free, ferry_fill, ferry_saved_read
 
   ELEMENT, parameter :: sample = 0
   integer, parameter :: element_bytes = storage_size(sample)/8
@@ -32,6 +33,15 @@
       ELEMENT, intent(in) :: values(..)
       ELEMENT, intent(in), optional :: scale
       integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+    subroutine c_section_saved_read(saved, index, rank, offset, values, stat) &
+        bind(c, name='ferry_fortran_saved_read_'//TYPE_NAME)
+      import
+      type(c_ptr), value :: saved
+      integer(c_int), value :: index, rank
+      integer(c_size_t), value :: offset
+      ELEMENT, intent(inout) :: values(..)
       integer(c_int), intent(out), optional :: stat
     end subroutine
     subroutine c_section_allreduce(values, reduction, stat) bind(c, name='ferry_fortran_allreduce_'//TYPE_NAME)
@@ -89,6 +99,9 @@
   interface ferry_allreduce
     module procedure typed_allreduce
   end interface
+  interface ferry_saved_read
+    module procedure typed_saved_read
+  end interface
   interface ferry_fill
     module procedure typed_fill
   end interface
@@ -145,6 +158,15 @@ contains
     integer, intent(in) :: reduction
     integer, intent(out), optional :: stat
     call c_section_allreduce(values, reduction, stat)
+  end subroutine
+
+  subroutine typed_saved_read(saved, position, rank, offset, values, stat)
+    type(ferry_saved), intent(in) :: saved
+    integer, intent(in) :: position, rank
+    integer(c_size_t), intent(in) :: offset
+    ELEMENT, intent(inout) :: values(..)
+    integer, intent(out), optional :: stat
+    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, stat)
   end subroutine
 
   ! Sets `count` elements to `element`, which also says what type they have.

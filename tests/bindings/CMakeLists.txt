@@ -36,6 +36,10 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonLostTiles PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)
+set_tests_properties(Bindings.PythonSaves PROPERTIES LABELS unsanitized
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;PYTHONDONTWRITEBYTECODE=1")
+
 if(TARGET ferry_fortran)
   add_test(NAME Bindings.Installed COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_test.sh ${PROJECT_BINARY_DIR}
     ${PROJECT_SOURCE_DIR}/examples ${CMAKE_INSTALL_LIBDIR} ${FERRY_PYTHON_DIR} ${CMAKE_Fortran_COMPILER} ${PYTHON})

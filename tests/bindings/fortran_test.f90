@@ -1,7 +1,7 @@
 ! On two nodes of two ranks. Each rank writes to the next, so both paths are taken.
 program fortran_test
   use, intrinsic :: iso_c_binding, only: c_loc
-  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use ferry
   implicit none
   type(ferry_segment) :: segment
@@ -24,6 +24,7 @@ program fortran_test
   call atomics()
   call direct_access()
   call pools()
+  call checkpoints()
   call errors()
   call ferry_finalize()
 
@@ -294,6 +295,44 @@ contains
     call ferry_get(copy, ferry_at(unmirrored, next))
     call expect(all(copy == next), 'a lasting pointer')
     call ferry_free(unmirrored)
+  end subroutine
+
+  subroutine checkpoints()
+    type :: progress
+      integer(int64) :: iteration
+      real(real64) :: energy
+    end type
+    type(progress) :: now
+    type(ferry_segment) :: second
+    type(ferry_saved) :: saved
+    real(real64) :: values(5)
+    integer(int64) :: bytes
+    logical :: found
+    integer :: i, stat
+    call ferry_saved_open('no-such-save', saved, found)
+    call expect(.not. found, 'an optional save')
+    call ferry_alloc(80_int64, second)
+    call ferry_put(ferry_at(second, me), [(real(100*me + i, real64), i=1, 10)])
+    call ferry_save_all([segment, second], transfer(progress(7, -1.5_real64), [0_int8]), 'fortran-checkpoint ')
+    call ferry_free(second)
+
+    call ferry_saved_open('fortran-checkpoint', saved, found)
+    now = transfer(saved%state, now)
+    call expect(found .and. saved%ranks == 4 .and. saved%segments == 2, 'what a save holds')
+    call expect(now%iteration == 7 .and. now%energy == -1.5, 'saved state')
+    call ferry_saved_restore(saved, 2, second)
+    call ferry_get(values, ferry_at(second, next))
+    call expect(all(values == 100*next + [1, 2, 3, 4, 5]), 'a restored segment')
+    call ferry_saved_close(saved)
+
+    call ferry_saved_open('fortran-checkpoint', saved, alone=.true.)
+    call ferry_saved_size(saved, 2, 3, bytes)
+    values = 0
+    call ferry_saved_read(saved, 2, 3, 16_int64, values(5:1:-2))
+    call expect(bytes == 80 .and. all(values == [305, 0, 304, 0, 303]), 'part of a save')
+    call ferry_saved_read(saved, 2, 3, 48_int64, values, stat)
+    call expect(stat == FERRY_ERR_BOUNDS, 'the end of a saved part')
+    call ferry_saved_close(saved)
   end subroutine
 
   subroutine errors()

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <span>
 #include <utility>
 
 #include "faults/job.h"
@@ -276,6 +277,136 @@ TEST_F(Saves, ThatAreMissingCutShortOrAlteredAreRefused) {
   with_damage("ferry-2.saved", cut, {".saved is cut short or altered"});
   with_damage("ferry-2.saved", remove, {"no finished save"});
   expect_restored(job, 10);
+}
+
+// Two segments and the state are of one generation, whose number is the state.
+class Checkpoints : public Saves {
+ protected:
+  struct Pair {
+    ferry_segment segments[2];
+  };
+
+  void start_saving(Job& job, Pair pair, uint64_t generation) {
+    for (int i = 0; i < 2; ++i) write(job, pair.segments[i], generation + 100 * i);
+    job.on(0, [] { EXPECT_OK(ferry_fence()); });
+    job.start_all([=, path = path] { return ferry_save_all(pair.segments, 2, &generation, 8, path.text); });
+  }
+
+  // As a program without a job finds it.
+  uint64_t generation_on_disk() {
+    const ferry_saved* saved;
+    if (ferry_saved_open(path.text, FERRY_SAVED_ALONE, &saved) != FERRY_OK)
+      throw std::runtime_error(ferry_last_error());
+    const uint64_t generation = *static_cast<const uint64_t*>(saved->state);
+    EXPECT_EQ(saved->segments, 2);
+    for (int i = 0; i < 2; ++i)
+      for (int rank = 0; rank < saved->ranks; ++rank) {
+        std::vector<uint64_t> words(size_of_part(rank) / 8);
+        EXPECT_OK(ferry_saved_read(saved, i, rank, 0, words.data(), size_of_part(rank)));
+        EXPECT_TRUE(words == pattern(size_of_part(rank), generation + 100 * i + rank));
+      }
+    ferry_saved_close(saved);
+    return generation;
+  }
+};
+
+// While the rank is stopped, the folder is as a crash of the whole job would leave it. Then only its node crashes.
+TEST_F(Checkpoints, AreWholeAfterACrashAtEachStep) {
+  for (const int victim : {0, 2}) {
+    std::set<uint64_t> found;
+    for (int step = -1, steps = 0; step < steps; ++step) {
+      SCOPED_TRACE(testing::Message() << "rank " << victim << ", step " << step);
+      fs::remove_all(path.text);
+      Job job({.nodes = 3, .ranks_per_node = 1});
+      const Pair pair{{allocate(job), allocate(job)}};
+      start_saving(job, pair, 10);
+      ASSERT_EQ(finish_alike(job), FERRY_OK);
+      job.on(victim, [=] { steps_before_stopping = step < 0 ? 1000 : step; });
+      start_saving(job, pair, 20);
+      if (step < 0) {  // This run only counts them.
+        ASSERT_EQ(finish_alike(job), FERRY_OK);
+        steps = job.on(victim, [] { return 1000 - std::exchange(steps_before_stopping, -1); });
+        continue;
+      }
+      job.await_paused(victim);
+      found.insert(generation_on_disk());
+      job.crash_node(victim);
+      EXPECT_EQ(finish_alike(job), FERRY_ERR_RANKS_FAILED);
+      EXPECT_EQ(generation_on_disk(), 20u);
+
+      // The next save clears away what the crash has left.
+      job.on_all([path = path] { EXPECT_PRED1(is_done, ferry_save_all(nullptr, 0, nullptr, 0, path.text)); });
+      for (const auto& entry : fs::recursive_directory_iterator(path.text))
+        EXPECT_THAT(entry.path().filename(), testing::Not(testing::StartsWith("rank-")));
+    }
+    EXPECT_EQ(found, victim == 0 ? std::set<uint64_t>({10, 20}) : std::set<uint64_t>({10}));
+  }
+}
+
+TEST_F(Checkpoints, AreReadInAnyRangeByAJobOfAnotherSize) {
+  {
+    Job job({.nodes = 2, .ranks_per_node = 2});
+    start_saving(job, {{allocate(job), allocate(job, {.sums = FERRY_SUMS_EXACT, .quantum = 0.25})}}, 10);
+    ASSERT_EQ(finish_alike(job), FERRY_OK);
+    expect_refused(job, FERRY_ERR_ARGUMENT, {"not of one segment"});
+    job.on_all([path = path] {
+      const ferry_saved* saved;
+      ferry_segment second;
+      EXPECT_OK(ferry_saved_open(path.text, 0, &saved));
+      EXPECT_STATUS(ferry_saved_restore(saved, ferry_rank() % 2, &second), FERRY_ERR_ARGUMENT);
+      EXPECT_OK(ferry_saved_restore(saved, 1, &second));
+      EXPECT_TRUE(holds_pattern({second, 3, 0}, size_of_part(3), 113));
+      ferry_saved_close(saved);
+    });
+  }
+  Job smaller({.nodes = 3, .ranks_per_node = 1});
+  smaller.on_all([path = path] {
+    const ferry_saved* saved;
+    EXPECT_OK(ferry_saved_open(path.text, 0, &saved));
+    ferry_alloc_options options{.size = sizeof options};
+    EXPECT_OK(ferry_saved_options(saved, 1, &options));
+    EXPECT_EQ(options.quantum, 0.25);
+    size_t size;
+    EXPECT_OK(ferry_saved_size(saved, 1, 3, &size));
+    const auto words = pattern(size, 113);
+    const auto whole = std::as_bytes(std::span(words));
+    std::vector<std::byte> got(size);
+    const size_t edges[] = {0, 1, 64 * KiB - 1, 64 * KiB, 128 * KiB, 2 * MiB + 64 * KiB + 3, size - 1, size};
+    for (const size_t begin : edges)
+      for (const size_t end : edges) {
+        if (end < begin) continue;
+        EXPECT_OK(ferry_saved_read(saved, 1, 3, begin, got.data(), end - begin));
+        EXPECT_TRUE(std::equal(whole.begin() + begin, whole.begin() + end, got.begin())) << begin << " to " << end;
+      }
+    EXPECT_STATUS(ferry_saved_read(saved, 1, 3, size, got.data(), 1), FERRY_ERR_BOUNDS);
+    EXPECT_STATUS(ferry_saved_read(saved, 1, 4, 0, got.data(), 1), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(ferry_saved_read(saved, 2, 3, 0, got.data(), 1), FERRY_ERR_ARGUMENT);
+    ferry_segment segment;
+    EXPECT_STATUS(ferry_saved_restore(saved, 0, &segment), FERRY_ERR_ARGUMENT);
+
+    EXPECT_OK(ferry_save_all(nullptr, 0, "later", 5, path.text));
+    EXPECT_STATUS(ferry_saved_read(saved, 1, 3, 0, got.data(), 1), FERRY_ERR_DISK);
+    ferry_saved_close(saved);
+  });
+}
+
+TEST_F(Checkpoints, RefuseStateThatDiffersAndTellAMissingSaveFromADamagedOne) {
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  job.on_all([path = path] {
+    const int rank = ferry_rank();
+    const ferry_saved* saved;
+    EXPECT_STATUS(ferry_save_all(nullptr, 0, &rank, sizeof rank, path.text), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(ferry_save_all(nullptr, rank, nullptr, 0, path.text), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(ferry_saved_open(path.text, 0, &saved), FERRY_ERR_DISK);
+    EXPECT_OK(ferry_saved_open(path.text, FERRY_SAVED_OPTIONAL, &saved));
+    EXPECT_EQ(saved, nullptr);
+    EXPECT_OK(ferry_save_all(nullptr, 0, "state", 5, path.text));
+  });
+  fs::resize_file(file("save-1/ferry-1.saved"), 42);
+  job.on_all([path = path] {
+    const ferry_saved* saved;
+    EXPECT_STATUS(ferry_saved_open(path.text, FERRY_SAVED_OPTIONAL, &saved), FERRY_ERR_DISK);
+  });
 }
 
 TEST_F(Saves, RemoveNothingThatTheyDidNotMake) {

@@ -11,15 +11,18 @@ ferry.h says what each call guarantees.
 """
 
 from ._library import VERSION as __version__
+from .datasets import from_dataset, to_zarr
 from .errors import (ArgumentError, BoundsError, DiskError, Error, Expelled, Inexact, Lost, NoMemory, RanksFailed,
                      StateError, TaskError, Timeout, Unprotected, Unreachable)
-from .global_array import GlobalArray, array, load, zeros
+from .global_array import GlobalArray, array, zeros
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)
 from .pool import tasks
 from .reading import Reading
 from .remote import RemoteArray
 from .request import Request
+from .saved import SavedArray, SavedSegment
+from .saves import load, open_save, save
 from .segment import Segment, alloc, buffer, restore
 from .survival import agree
 
@@ -28,3 +31,4 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "Timeout", "Unprotected", "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer",
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]
+__all__ += ["SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_zarr"]

@@ -60,6 +60,13 @@ class AllocOptions(Structure):
     _fields_ = [("size", c_size_t), ("unmirrored", c_int), ("sums", c_int), ("quantum", c_double)]
 
 
+SUMS = ("serial", "exact", "relaxed")
+
+
+class Saved(Structure):
+    _fields_ = [("ranks", c_int), ("segments", c_int), ("state", c_void_p), ("state_bytes", c_size_t)]
+
+
 COUNTERS = ("agent_cpu_ns", "requests_served", "bytes_sent", "cache_hits", "cache_misses", "merges", "retries",
             "failovers", "shards_at_risk", "bytes_received")
 
@@ -90,6 +97,13 @@ _PARAMETERS = {
     "free": [Handle],
     "save": [Handle, c_char_p],
     "restore": [c_char_p, _handle],
+    "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
+    "saved_open": [c_char_p, c_int, POINTER(POINTER(Saved))],
+    "saved_restore": [POINTER(Saved), c_int, _handle],
+    "saved_size": [POINTER(Saved), c_int, c_int, POINTER(c_size_t)],
+    "saved_options": [POINTER(Saved), c_int, POINTER(AllocOptions)],
+    "saved_read": [POINTER(Saved), c_int, c_int, c_size_t, c_void_p, c_size_t],
+    "saved_close": [POINTER(Saved)],
     "tasks_begin": [c_int64, _handle, c_int, _handle],
     "tasks_next": [Handle, POINTER(c_int64)],
     "tasks_give_back": [Handle],
@@ -144,5 +158,5 @@ def _after_ending_pools(collective):
 
 
 for _name in ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
-              "restore", "tasks_begin", "barrier", "allreduce"):
+              "save_all", "restore", "tasks_begin", "barrier", "allreduce"):
     setattr(lib, "ferry_" + _name, _after_ending_pools(getattr(lib, "ferry_" + _name)))

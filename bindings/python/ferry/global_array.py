@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ast
 import contextlib
 import math
 import operator
@@ -22,9 +21,6 @@ from .tiling import Tiling, even_tile
 from .values import NoValue, converted
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
-# Each part begins with a description of the array, in text, so that a save holds all that load() needs.
-LABEL_BYTES = 4096
-LABEL_MARK = b"ferry global array "
 
 
 class GlobalArray(NoValue):
@@ -173,7 +169,8 @@ class GlobalArray(NoValue):
 
     def save(self, path: str | os.PathLike) -> None:
         """Writes the array under a folder that all machines share, in place of its last save. load() reads it."""
-        survival.collective(self._segment.save, path)
+        from .saves import write  # It imports this file.
+        write(path, self)
 
     def free(self) -> None:
         survival.collective(self._segment.free)
@@ -190,7 +187,7 @@ class GlobalArray(NoValue):
     def _part(self, holder: int) -> Any:
         """One holder's tiles, as a remote array whose first axis counts them."""
         shape = (len(self._tiling.tiles_of(holder)), *self.tile)
-        address = _c.Address(self._segment._handle, self._owners[holder], LABEL_BYTES)
+        address = _c.Address(self._segment._handle, self._owners[holder], 0)
         return RemoteArray(address, self.dtype, shape, segment.strides_of(shape, self.dtype))
 
     def _pieces(self, selection: Selection) -> Iterator[tuple[Any, tuple]]:
@@ -236,14 +233,9 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
     while True:
         owners = survival.survivors()
         tiling = Tiling(lengths, even_tile(lengths, len(owners)) if tile is None else tile, len(owners))
-        label = LABEL_MARK + repr((lengths, np.lib.format.dtype_to_descr(element), tiling.tile)).encode()
-        if len(label) > LABEL_BYTES:
-            raise TypeError("that type is too complicated for a global array")
         mine = len(tiling.tiles_of(owners.index(job.rank()))) * math.prod(tiling.tile) * element.itemsize
-        memory = survival.collective(segment.alloc, LABEL_BYTES + mine, np.uint8, mirrored=mirrored, sums=sums,
-                                     quantum=quantum)
+        memory = survival.collective(segment.alloc, mine, np.uint8, mirrored=mirrored, sums=sums, quantum=quantum)
         if survival.survivors() == owners:
-            survival.finished(survival.started(memory[job.rank()][:len(label)].put, np.frombuffer(label, np.uint8)))
             return GlobalArray(memory, element, tiling, owners)
         survival.collective(memory.free)
 
@@ -254,17 +246,3 @@ def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> 
     result = zeros(whole.shape, whole.dtype, **options)
     result._fill_tiles(survival.fingerprint(whole), whole.__getitem__)
     return result
-
-
-def load(path: str | os.PathLike) -> GlobalArray:
-    """Collective, in a job of as many ranks as the one that saved it. The array that a.save(path) wrote."""
-    memory = survival.collective(segment.restore, path, dtype=np.uint8)
-    owners = [part.rank for part in memory if part.size > 0]
-    for owner in owners:  # One that failed early may have left no label, or half of one.
-        label = survival.finished(survival.started(memory[owner][:LABEL_BYTES].get)).tobytes().rstrip(b"\0")
-        if label.startswith(LABEL_MARK):
-            with contextlib.suppress(SyntaxError, ValueError):
-                shape, descr, tile = ast.literal_eval(label[len(LABEL_MARK):].decode())
-                return GlobalArray(memory, np.lib.format.descr_to_dtype(descr), Tiling(shape, tile, len(owners)), owners)
-    survival.collective(memory.free)
-    raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")

@@ -98,7 +98,7 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     shape, dtype, nbytes = layout(shape, dtype)
     segment = Segment(shape, dtype)
     options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored,
-                              _c.choice(sums, ("serial", "exact", "relaxed")), quantum)
+                              _c.choice(sums, _c.SUMS), quantum)
     if group is None:
         return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
     ranks = (ctypes.c_int * len(group))(*map(_c.integer, group))

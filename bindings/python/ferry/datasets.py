@@ -1,0 +1,85 @@
+"""Global arrays to and from the files of other libraries. Each rank moves its own share, a piece at a time."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import os
+import secrets
+from typing import Any, Iterator
+
+import numpy as np
+
+from . import job, survival
+from .errors import DiskError
+from .global_array import GlobalArray, zeros
+from .tiling import Tiling
+
+PIECE_BYTES = 32 << 20
+
+
+def from_dataset(source: Any, **options: Any) -> GlobalArray:
+    """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
+    which every rank has opened for itself. Each reads only its own tiles. The options are zeros()'s."""
+    result = zeros(source.shape, source.dtype.newbyteorder("="), **options)
+
+    def copy(holder: int) -> None:
+        for region in result._regions(holder):
+            for piece in _pieces(region, result.dtype.itemsize):
+                result[piece] = source[piece]
+
+    try:
+        result._share_out(("from_dataset",), copy)
+    except DiskError:  # Every rank gets it.
+        result.free()
+        raise
+    return result
+
+
+def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
+    """Collective, and needs the package zarr. Writes a new Zarr array in a folder that all machines share. The options,
+    such as `chunks` and `compressor`, go to Zarr. Each chunk is written by one rank, and again if that rank fails.
+
+    Zarr takes a missing chunk for zeros, so the folder is called PATH.partial-... until it is complete. An error leaves
+    that behind. Zarr does not sync its files: a checkpoint belongs in save().
+    """
+    import zarr
+
+    path = os.path.abspath(path)
+
+    def choose_draft(_: int) -> int:
+        if os.path.lexists(path):
+            raise FileExistsError(f"{path} exists already")
+        return secrets.randbits(63)
+
+    def create(_: int) -> None:
+        with contextlib.suppress(zarr.errors.ContainsArrayError):  # A rank did it, and then failed.
+            zarr.create(a.shape, dtype=a.dtype, store=draft, **options)
+
+    def write(share: int) -> None:
+        target = zarr.open_array(draft, mode="r+")
+        chunks = Tiling(a.shape, getattr(target, "shards", None) or target.chunks, job.size())
+        for region in map(chunks.region_of, chunks.tiles_of(share)):
+            target[region] = a.get(region)
+
+    def publish(_: int) -> None:
+        if os.path.exists(draft) or not os.path.exists(path):  # Or else a rank did it, and then failed.
+            os.rename(draft, path)
+
+    token, = survival.share_out(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
+    draft = f"{path}.partial-{token:016x}"
+    survival.share_out(1, create)
+    survival.share_out(job.size(), write)
+    survival.share_out(1, publish)
+
+
+def _pieces(region: tuple[slice, ...], itemsize: int) -> Iterator[tuple[slice, ...]]:
+    """Cuts a region across its slowest axes, until each piece is small."""
+    lengths = [side.stop - side.start for side in region]
+    axis = next((axis for axis, length in enumerate(lengths) if length > 1), None)
+    if axis is None or math.prod(lengths) * itemsize <= PIECE_BYTES:
+        yield region
+        return
+    start, stop = region[axis].start, region[axis].stop
+    for half in slice(start, (start + stop) // 2), slice((start + stop) // 2, stop):
+        yield from _pieces((*region[:axis], half, *region[axis + 1:]), itemsize)

@@ -1,0 +1,110 @@
+"""Arrays that lie in a save. Reading them needs no job."""
+
+from __future__ import annotations
+
+import ctypes
+import math
+import os
+import weakref
+from typing import Any, Sequence
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from . import _c
+from ._c import lib
+from .errors import check
+from .remote import strides_of
+from .segment import Segment
+from .selection import Selection
+from .tiling import Tiling
+from .values import NoValue
+
+OPTIONAL, ALONE = 1, 2  # The flags of ferry_saved_open.
+MOST_AT_ONCE = 4 << 20  # Bytes, the gaps between the elements included.
+LONG_GAP = 256 << 10  # One that is quicker to skip than to read.
+
+
+class OpenSave:
+    """A ferry_saved, which is closed with the last array that reads from it."""
+
+    def __init__(self, pointer: Any) -> None:
+        weakref.finalize(self, lib.ferry_saved_close, pointer).atexit = False
+        self.pointer, self.ranks = pointer, pointer.contents.ranks
+        self.state = ctypes.string_at(pointer.contents.state, pointer.contents.state_bytes)
+
+    @staticmethod
+    def open(path: str | os.PathLike, optional: bool, alone: bool) -> OpenSave | None:
+        pointer = ctypes.POINTER(_c.Saved)()
+        status = lib.ferry_saved_open(os.fsencode(path), optional * OPTIONAL | alone * ALONE, pointer)
+        return check(status, OpenSave(pointer) if pointer else None)
+
+
+class SavedArray(NoValue):
+    """`a[index]` reads those elements from the disk, and checks them. It takes NumPy's basic indices. Once a later save
+    has replaced this one, it raises DiskError."""
+
+    _advice = "read it first, with a[...] or np.asarray(a)"
+    __array_ufunc__ = __iter__ = NoValue._refuse
+
+    def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
+        self._saved, self._index, self._tiling, self._owners = saved, index, tiling, owners
+        self.dtype, self.shape, self.ndim, self.size = dtype, tiling.shape, len(tiling.shape), math.prod(tiling.shape)
+
+    def __repr__(self) -> str:
+        return f"<ferry.SavedArray of {self.dtype} {self.shape}>"
+
+    def __getitem__(self, index: Any) -> Any:
+        selection = Selection(index, self.shape)
+        block = np.empty(selection.block_shape, self.dtype)
+        tile_bytes, *strides = strides_of((1, *self._tiling.tile), self.dtype)
+        for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
+            offset = position * tile_bytes + sum(side.start * stride for side, stride in zip(in_tile, strides))
+            steps = [side.step * stride for side, stride in zip(in_tile, strides)]
+            self._read(self._owners[holder], offset, steps, block[(*in_block, ...)])
+        return selection.result_of(block)
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
+        if copy is False:
+            raise ValueError("a saved array cannot be read without a copy")
+        return np.asarray(self[...], dtype)
+
+    def _read(self, rank: int, offset: int, strides: list[int], into: np.ndarray) -> None:
+        """Reads from the first element to the last in one go, or else in two halves."""
+        span = into.itemsize + sum((length - 1) * stride for length, stride in zip(into.shape, strides))
+        axis = next((axis for axis, length in enumerate(into.shape) if length > 1), None)
+        if axis is not None and (span > MOST_AT_ONCE or (span - into.nbytes) // (into.shape[axis] - 1) > LONG_GAP):
+            half = into.shape[axis] // 2
+            for start, part in zip((0, half), np.split(into, [half], axis)):
+                self._read(rank, offset + start * strides[axis], strides, part)
+            return
+        raw = np.empty(span, np.uint8)
+        check(lib.ferry_saved_read(self._saved.pointer, self._index, rank, offset, raw.ctypes.data, span))
+        into[...] = np.ndarray(into.shape, into.dtype, raw, strides=strides)
+
+    def _options(self) -> dict:
+        options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions))
+        check(lib.ferry_saved_options(self._saved.pointer, self._index, options))
+        return {"mirrored": not options.unmirrored, "sums": _c.SUMS[options.sums], "quantum": options.quantum}
+
+
+class SavedSegment:
+    """segment[r] is the SavedArray of rank r of the job that saved it, and len(segment) is that job's size."""
+
+    def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, shape: tuple[int, ...]) -> None:
+        self._saved, self._index, self.dtype, self._shape = saved, index, dtype, shape
+
+    def __len__(self) -> int:
+        return self._saved.ranks
+
+    def __getitem__(self, rank: int) -> SavedArray:
+        rank, nbytes, shape = range(len(self))[rank], ctypes.c_size_t(), self._shape
+        check(lib.ferry_saved_size(self._saved.pointer, self._index, rank, nbytes))
+        if shape and all(shape[1:]):
+            shape = (nbytes.value // strides_of(shape, self.dtype)[0], *shape[1:])
+        one_tile = Tiling(shape, tuple(max(length, 1) for length in shape), 1)
+        return SavedArray(self._saved, self._index, self.dtype, one_tile, [rank])
+
+    def _restore(self) -> Segment:
+        segment = Segment(self._shape, self.dtype)
+        return check(lib.ferry_saved_restore(self._saved.pointer, self._index, segment._handle), segment)

@@ -1,0 +1,143 @@
+"""Checkpoints: several arrays and some of the program's state, saved in one step, for a job of any size or for none.
+
+The library saves the segments, and beside them a description in JSON of what was passed. Nothing is pickled, so
+loading a save runs no code from it.
+"""
+
+from __future__ import annotations
+
+import base64
+import io
+import json
+import os
+from typing import Any, Callable
+
+import numpy as np
+
+from . import _c, job, survival
+from ._c import lib
+from .datasets import from_dataset
+from .errors import ArgumentError, DiskError, NoMemory, check
+from .global_array import GlobalArray
+from .saved import OpenSave, SavedArray, SavedSegment
+from .segment import Segment
+from .tiling import Tiling, even_tile
+
+MARK = b"ferry Python save 1\n"
+PLAIN = (type(None), bool, int, float, str)
+
+
+def save(path: str | os.PathLike, /, **items: Any) -> None:
+    """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
+    happens, the folder holds all of the old items or all of the new.
+
+    An item is a global array, a segment, or state that is the same on every rank: None, a number, a string, bytes or
+    a NumPy array. Lists, tuples and dicts of all these will do too.
+    """
+    write(path, items)
+
+
+def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
+    """Collective, in a job of any size. The dict of items that save() wrote, or the array that a.save() wrote.
+
+    With `missing_ok`, a folder without a save gives None; a damaged save always raises DiskError. Arrays keep their
+    options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
+    """
+    survival.collective(job.barrier)
+    saved = survival.collective(OpenSave.open, path, optional=missing_ok, alone=False)
+    if saved is None:
+        return None
+    made = []
+
+    def bring_back(stored: SavedArray | SavedSegment) -> GlobalArray | Segment:
+        made.append(_load_array(stored) if isinstance(stored, SavedArray) else survival.collective(stored._restore))
+        return made[-1]
+
+    try:
+        return _contents(path, saved, bring_back)
+    except (ArgumentError, DiskError, NoMemory):  # Every rank gets these.
+        for item in made:
+            survival.collective(item.free)
+        raise
+
+
+def open_save(path: str | os.PathLike) -> Any:
+    """Needs no job, and is not collective. What load() would give, but with a SavedArray for each global array, which
+    reads from the disk only what is indexed, and a SavedSegment for each segment."""
+    return _contents(path, OpenSave.open(path, optional=False, alone=True), lambda stored: stored)
+
+
+def write(path: str | os.PathLike, contents: Any) -> None:
+    stored: list = []
+    tree = _encode(contents, stored)
+    state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
+    handles = (_c.Handle * len(stored))(*(getattr(item, "_segment", item)._handle for item in stored))
+    survival.collective(lambda: check(lib.ferry_save_all(handles, len(stored), state, len(state), os.fsencode(path))))
+
+
+def _load_array(stored: SavedArray) -> GlobalArray:
+    tiling = stored._tiling
+    was_default = tiling.tile == even_tile(tiling.shape, tiling.holders)
+    return from_dataset(stored, tile=None if was_default else tiling.tile, **stored._options())
+
+
+def _describe(item: GlobalArray | Segment) -> dict:
+    dtype = _encode(np.empty(0, item.dtype), [])
+    if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
+        return {"dtype": dtype, "shape": (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape}
+    return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners)}
+
+
+def _contents(path: Any, saved: OpenSave, use: Callable) -> Any:
+    if not saved.state.startswith(MARK):
+        raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
+    descriptions, tree = json.loads(saved.state[len(MARK):])
+    stored = []
+    for index, description in enumerate(descriptions):
+        dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
+        if "tile" in description:
+            tiling = Tiling(shape, tuple(description["tile"]), len(description["owners"]))
+            stored.append(use(SavedArray(saved, index, dtype, tiling, description["owners"])))
+        else:
+            stored.append(use(SavedSegment(saved, index, dtype, shape)))
+    return _decode(tree, stored)
+
+
+def _encode(value: Any, stored: list) -> Any:
+    """Plain values stand for themselves, and any other for a pair of its kind and its contents. A subclass is refused,
+    since it would come back as something else."""
+    kind = type(value)
+    if kind in PLAIN:
+        return value
+    if kind in (GlobalArray, Segment):
+        if not any(item is value for item in stored):
+            stored.append(value)
+        return ["stored", [item is value for item in stored].index(True)]
+    if kind in (list, tuple):
+        return [kind.__name__, [_encode(item, stored) for item in value]]
+    if kind is dict:
+        return ["dict", [_encode(pair, stored) for pair in value.items()]]
+    if kind is complex:
+        return ["complex", [value.real, value.imag]]
+    if kind is bytes:
+        return ["bytes", base64.b64encode(value).decode()]
+    if kind is np.ndarray or isinstance(value, np.generic):
+        np.save(file := io.BytesIO(), np.array(value, order="C"), allow_pickle=False)
+        return ["array" if kind is np.ndarray else "scalar", base64.b64encode(file.getvalue()).decode()]
+    raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
+
+
+def _decode(tree: Any, stored: list) -> Any:
+    if not isinstance(tree, list):
+        return tree
+    kind, contents = tree
+    if kind == "stored":
+        return stored[contents]
+    if kind in ("list", "tuple", "dict"):
+        return {"list": list, "tuple": tuple, "dict": dict}[kind](_decode(item, stored) for item in contents)
+    if kind == "complex":
+        return complex(*contents)
+    if kind == "bytes":
+        return base64.b64decode(contents)
+    values = np.load(io.BytesIO(base64.b64decode(contents)), allow_pickle=False)
+    return values if kind == "array" else values[()]

@@ -1,0 +1,184 @@
+"""Checkpoints in Python. Each test runs jobs of several sizes, whose ranks are this file with the name of a function."""
+import collections
+import importlib.util
+import os
+import pathlib
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import unittest
+
+import ferry
+import numpy as np
+from ferry import datasets, saved
+from global_array_test import random_index
+from numpy.testing import assert_array_equal, assert_equal, assert_raises
+
+CUBE = np.arange(7 * 9 * 11, dtype=np.complex64).reshape(7, 9, 11)
+SQUARE = np.arange(300.0 * 200).reshape(300, 200)
+RECORDS = np.array([(1, b"one"), (2, b"two")], [("number", "i2"), ("name", "S3")])
+STATE = {"iteration": 7, "energy": np.float64(-76.1), "path": [None, True, (1j, b"\0", float("inf"), 2**80)],
+         "overlaps": {(0, 1): np.eye(3, dtype=np.float32)}}
+
+
+def run(ranks, program):
+    job = subprocess.run([sys.executable, "-m", "ferry", "run", "--nodes", str(ranks), "--survive", "--",
+                          sys.executable, __file__, "--rank", program.__name__], capture_output=True, text=True)
+    assert job.returncode == 0 and "Traceback" not in job.stderr, job.stderr
+
+
+def crash_in(owner, name, rank):
+    """That rank's node crashes as soon as it has made the call."""
+    call = getattr(owner, name)
+    if ferry.rank() == rank:
+        setattr(owner, name, lambda *arguments: (call(*arguments), os.killpg(0, signal.SIGKILL)))
+
+
+def save_everything():
+    assert ferry.load("save", missing_ok=True) is None
+    cube = ferry.array(CUBE, tile=(2, 4, 5), mirrored=False)
+    square = ferry.array(SQUARE, sums="exact", quantum=0.25)
+    odd = [ferry.array(RECORDS), ferry.array(3), ferry.zeros((0, 4))]
+    assert_raises(TypeError, ferry.save, "save", history=collections.deque())
+    assert_raises(ferry.ArgumentError, ferry.save, "save", rank=ferry.rank())
+    ferry.save("save", cube=cube, square=square, odd=odd, again={"cube": cube}, **STATE)
+
+
+def load_everything():
+    datasets.PIECE_BYTES = 50_000
+    items = ferry.load("save")
+    cube, square, odd = items.pop("cube"), items.pop("square"), items.pop("odd")
+    assert items.pop("again")["cube"] is cube
+    assert repr(items) == repr(STATE) and type(items["energy"]) is np.float64
+    for array, model in zip([cube, square, *odd], [CUBE, SQUARE, RECORDS, np.array(3), np.zeros((0, 4))]):
+        assert (array.dtype, array.shape) == (model.dtype, model.shape)
+        assert_array_equal(np.asarray(array), model)
+    assert cube.tile == (2, 4, 5) and square.tile == ferry.zeros(SQUARE.shape).tile
+    square.accumulate((0, 0), 0.3)
+    ferry.barrier()
+    assert square[0, 0] == 0.25 * ferry.size()
+
+
+def load_damaged():
+    assert_raises(ferry.DiskError, ferry.load, "save", missing_ok=True)
+
+
+def save_through_crashes():
+    if ferry.rank() == 0:
+        os.killpg(0, signal.SIGKILL)
+    square = ferry.array(SQUARE)
+    if ferry.rank() == 2:
+        os.kill(os.getpid(), signal.SIGKILL)
+    square.save("save")
+
+
+def load_through_a_crash():
+    crash_in(saved.SavedArray, "__getitem__", rank=1)
+    assert_array_equal(np.asarray(ferry.load("save")), SQUARE)
+    assert ferry.failed_ranks() == [1]
+
+
+def save_a_segment():
+    rows = ferry.alloc((ferry.rank(), 3), np.int32)
+    rows[ferry.rank()].put(ferry.rank())
+    ferry.save("save", rows=rows)
+    assert_array_equal(ferry.load("save")["rows"][2], np.full((2, 3), 2))
+
+
+def load_a_segment():
+    assert_raises(ferry.ArgumentError, ferry.load, "save")
+
+
+def write_zarr_through_a_crash():
+    import zarr
+    for name, values in ("scalar", 3), ("empty", np.zeros((0, 4))), ("records", RECORDS):
+        ferry.to_zarr(ferry.array(values), name)
+    square = ferry.array(SQUARE)
+    assert_raises((FileExistsError, ferry.Error), ferry.to_zarr, square, "scalar")
+    crash_in(zarr.Array, "__setitem__", rank=0)
+    ferry.to_zarr(square, "square", chunks=(64, 70))
+    assert ferry.failed_ranks() == [0]
+
+
+def read_zarr():
+    import zarr
+    assert_array_equal(np.asarray(ferry.from_dataset(zarr.open_array("square", mode="r"), tile=(50, 50))), SQUARE)
+
+
+def read_hdf5():
+    import h5py
+
+    class Counted(h5py.Dataset):
+        elements = 0
+
+        def __getitem__(self, index):
+            values = super().__getitem__(index)
+            Counted.elements += values.size
+            return values
+
+    with h5py.File("file.h5", "r") as file:
+        assert_array_equal(np.asarray(ferry.from_dataset(Counted(file["square"].id))), SQUARE)
+    assert Counted.elements == SQUARE.size // ferry.size()
+
+
+class Saves(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(folder.name)
+
+    def test_a_save_fits_any_job_or_none(self):
+        run(3, save_everything)
+        for ranks in 1, 2, 4:
+            run(ranks, load_everything)
+
+        items, chance = ferry.open_save("save"), random.Random(1)
+        assert_equal(items["overlaps"], STATE["overlaps"])
+        for saved.MOST_AT_ONCE in 5_000, 1 << 22:
+            for array, model in [(items["cube"], CUBE), (items["square"], SQUARE)] * 50:
+                index = random_index(chance, model.shape)
+                self.assertIs(type(array[index]), type(model[index]))
+                assert_array_equal(array[index], model[index], strict=True)
+
+        with pathlib.Path("save/save-1/rank-1").open("r+b") as file:
+            file.seek(100_000)
+            file.write(b"damage")
+        self.assertRaises(ferry.DiskError, np.asarray, items["square"])
+        assert_array_equal(items["square"][0], SQUARE[0])
+        run(2, load_damaged)
+
+    def test_ranks_fail_before_a_save_and_during_a_load(self):
+        run(4, save_through_crashes)
+        run(3, load_through_a_crash)
+
+    def test_segments(self):
+        run(3, save_a_segment)
+        run(2, load_a_segment)
+        assert_equal([part[...] for part in ferry.open_save("save")["rows"]], [np.full((r, 3), r) for r in range(3)])
+
+    @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
+    def test_zarr(self):
+        import zarr
+        run(3, write_zarr_through_a_crash)
+        self.assertEqual(sorted(os.listdir()), ["empty", "records", "scalar", "square"])
+        for name, model in ("square", SQUARE), ("scalar", 3), ("records", RECORDS):
+            assert_array_equal(zarr.open_array(name, mode="r")[...], model)
+        run(2, read_zarr)
+
+    @unittest.skipUnless(importlib.util.find_spec("h5py"), "needs h5py")
+    def test_hdf5(self):
+        import h5py
+        with h5py.File("file.h5", "w") as file:
+            file.create_dataset("square", data=SQUARE.astype(">f8"), compression="gzip")
+        run(4, read_hdf5)
+
+
+if __name__ == "__main__":
+    if sys.argv[1:2] == ["--rank"]:
+        with ferry.session():
+            globals()[sys.argv[2]]()
+    else:
+        unittest.main()
