@@ -96,6 +96,14 @@ TEST_P(Blame, OnlyTheLargestCollectiveMessagesAreDamaged) {
   expect_only_failure_of(r2);
 }
 
+// As the sizes of an allocation among a dozen ranks are.
+TEST_P(Blame, CollectiveMessagesOfModestSizeAreDamaged) {
+  start_ring_with_small_probes();
+  job->half_fail(n2, damages_large, Cluster::kForGood, {});
+  job->give_all({.what = allreduce, .padding = 64});
+  expect_only_failure_of(r2);
+}
+
 TEST_P(Blame, OnlyTheLargestRepliesAreDamaged) {
   start_ring_with_small_probes();
   job->half_fail(n0, damages_large, Cluster::kForGood, {});

@@ -6,7 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kFanOut = 8;
-constexpr std::size_t kLargeFrom = 256;  // With less, a message fits the smallest packet that IP must carry.
+constexpr std::size_t kLargeFrom = 96;  // With less, a message is not much larger than the pings that vouch for it.
 
 std::vector<RankRun> read_runs(Bytes bytes) {
   std::vector<RankRun> runs;

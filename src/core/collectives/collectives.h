@@ -40,7 +40,7 @@ class Collectives {
   // This node arrives only once the view's failures are `settled`: nothing that the failed do can matter here any more.
   void poll(Instant now, bool settled);
   void add_partners(std::set<NodeId>& partners) const;
-  // Those that have been sent more than a small packet holds, since the last call, and the most that each was sent.
+  // Those that have been sent much more than a ping, since the last call, and the most that each was sent.
   std::map<NodeId, std::size_t> take_large_receivers() { return std::exchange(large_receivers_, {}); }
 
  private:
