@@ -1,12 +1,13 @@
 # Objects, so that the linker takes pages.cpp before it looks in ferry_memory.
 add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
-  process_pools.cpp process_transfers.cpp store.cpp world.cpp)
+  process_transfers.cpp store.cpp world.cpp)
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
 add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp repair_faults.cpp)
 target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)
+add_subdirectory(library)
 # One seed in four aims at repairs, which leaves 300 or 5,000 for all other faults.
 if(FERRY_SANITIZE)
   set(seeds 1..400)
@@ -15,7 +16,12 @@ else()
 endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
-add_test(NAME sim.pools COMMAND ferry-sim --seeds ${seeds} -j 4 --pools)
+# A seed of the whole library takes five times as long. ThreadSanitizer knows nothing of its fibers.
+if(NOT FERRY_SANITIZE)
+  add_test(NAME sim.pools COMMAND ferry-sim --seeds 1..2000 -j 4 --pools)
+elseif(NOT FERRY_SANITIZE MATCHES thread)
+  add_test(NAME sim.pools COMMAND ferry-sim --seeds 1..200 -j 4 --pools)
+endif()
 
 add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
                stalled_ranks_test.cpp traps_test.cpp)

@@ -8,13 +8,14 @@ namespace {
 
 constexpr std::size_t kCongestedAt = 6;  // Replies in flight.
 
-NodeShape shape_of(const Layout& layout, NodeId node) {
+NodeShape shape_of(const Surroundings& around, NodeId node) {
+  const Layout& layout = around.store.view().layout();
   return {.node = node,
           .ranks = layout.ranks(),
           .nodes = layout.nodes(),
           .local_ranks = std::uint32_t(layout.ranks_on(node).size()),
-          .ops_per_rank = kOpsPerRank,
-          .staging_bytes = kOpsPerRank * kStagingPerOp,
+          .ops_per_rank = around.config.library_ops.value_or(kOpsPerRank),
+          .staging_bytes = around.config.library_ops ? MiB : kOpsPerRank * kStagingPerOp,
           .cache_bytes = 9 * Cache::kLineBytes,  // One set.
           .heap_bytes = 64 * MiB};
 }
@@ -102,6 +103,7 @@ void LaneThread::offer(std::shared_ptr<const View> view) {
 
 void LaneThread::step() {
   memory_is_short = around_.world.now() < agent_.machine().full_until;
+  around_.has_been_short_of_memory |= memory_is_short;
   if (offered_) {
     view_ = std::move(offered_);
     around_.world.trace("  n{} lane {} has view {}", raw(agent_.node), index_, view_->version());
@@ -184,9 +186,8 @@ Agent::Agent(Surroundings& around, NodeId node)
     : around(around),
       node(node),
       incarnation{around.world.random.next()},
-      mapping(-1, NodeMemory::bytes_needed(shape_of(around.store.view().layout(), node))),
-      memory(NodeMemory::format(mapping.base(), shape_of(around.store.view().layout(), node),
-                                around.store.view().layout())),
+      mapping(-1, NodeMemory::bytes_needed(shape_of(around, node))),
+      memory(NodeMemory::format(mapping.base(), shape_of(around, node), around.store.view().layout())),
       heap(memory, around.config.memory.empty() ? 16 * MiB : around.config.memory[raw(node)]),
       on_done([](Op&) {}),
       conductor(*this) {

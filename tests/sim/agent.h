@@ -28,6 +28,7 @@ struct Surroundings {
   Store store{world, config};
   std::vector<Machine> machines;
   std::function<void(Agent&)> on_expelled;
+  bool has_been_short_of_memory = false;  // Some lane has run on a machine that was full.
 };
 
 class AgentThread : public Actor, public Outbox, protected Network::Receiver {

@@ -185,6 +185,7 @@ void Cluster::finish() {
   for (const Process& process : processes) survivors |= process.is_halted() ? 0 : set_of(process.rank);
   audit_collectives(survivors);
   audit_copies(survivors);
+  on_audit(survivors);
   if (survivors != 0) wind_up();
 }
 

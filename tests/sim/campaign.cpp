@@ -1,5 +1,6 @@
 #include "sim/campaign.h"
 
+#include "sim/library/pool_load.h"
 #include "sim/nemesis.h"
 #include "sim/repair_faults.h"
 
@@ -51,29 +52,13 @@ class Programs {
 
   void write(Duration length) {
     for (std::uint32_t slot = 0, slots = random_.between(1, 3); slot < slots; ++slot)
-      allocate(segments_.emplace_back(SegmentId{slot + 1}));
+      allocate(segments_.emplace_back(Segment{SegmentId{slot + 1}}));
     const std::uint32_t phases = random_.between(1, 6);
     for (std::uint32_t phase = 0; phase < phases; ++phase) {
       for (Process& process : cluster_.processes)
         random_.one_in(5) ? add_watching(process, length / phases)
                           : add_transfers(process, length / phases, 12 / phases);
       add_collective();
-    }
-  }
-
-  void write_pools(Duration length) {
-    const std::uint32_t pools = random_.between(1, 3);
-    for (std::uint32_t pool = 1; pool <= pools; ++pool) {
-      const Segment segment{SegmentId{pool * kSegmentSlots + 1}, false, kPoolBytes};
-      const std::uint32_t tasks = random_.between(1, kMostPoolTasks);
-      const Duration think = length * std::int64_t(cluster_.processes.size()) / (pools * tasks);
-      cluster_.give_all({Order::alloc, segment});
-      cluster_.give_all({.what = Order::pool,
-                         .segment = segment,
-                         .target = hot_,
-                         .which = tasks,
-                         .duration = random_.one_of({think, think / 8})});
-      cluster_.give_all({Order::free, segment});
     }
   }
 
@@ -149,6 +134,7 @@ class Programs {
 // Trouble on one node costs no mirrored memory, and no other node its ranks. Of two, nobody can tell which it was;
 // nor if it lay between the node and one `peer`.
 void require_contained(Cluster& cluster, NodeId victim, NodeId peer = kNoNode) {
+  if (cluster.nodes() == 1) return;  // It has no mirrors.
   const View& view = cluster.view();
   cluster.world.require(view.failures() <= 1, "one fault made {} nodes fail", view.failures());
   for (const Process& process : cluster.processes) {
@@ -174,7 +160,7 @@ void add_up(Cluster& cluster, Coverage& total) {
     total.cache_hits += process.cache_hits;
     total.pools_checked += process.pools_checked;
     total.tasks_repeated += process.tasks_repeated;
-    total.parts_dropped += process.parts_dropped;
+    total.tasks_given_back += process.tasks_given_back;
     for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
     total.lost_shards += cluster.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
   }
@@ -214,6 +200,7 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
   drawn.rules.waits_for_repairs = repairs.one_in(8);
   const bool aims_at_repairs = repairs.one_in(4);
   if (aims_at_repairs) RepairFaults::slow_down_repairs(drawn, repairs);
+  if (pools) PoolLoad::adapt(drawn, seed);
   Cluster cluster(drawn, seed, tracing);
   const Config& config = cluster.config;
   cluster.world.trace("ranks on nodes {}; {} lanes; lease {} ms, expel {} ms; window {}, quota {}",
@@ -221,7 +208,8 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
                       config.limits.stream_window, config.limits.shard_quota);
   const Duration length = random.between(3, aims_at_repairs ? 4 : 14) * kLease;
   Programs programs(cluster, random);
-  pools ? programs.write_pools(length) : programs.write(length);
+  std::optional<PoolLoad> pool_load;
+  pools ? void(pool_load.emplace(cluster, seed, length)) : programs.write(length);
   if (aims_at_repairs) {
     run_with_faults_in_repairs(cluster, length);
     add_up(cluster, coverage);

@@ -10,7 +10,7 @@ namespace ferry::sim {
 struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
   std::uint64_t failovers, failures, lost_shards;
-  std::uint64_t pools_checked, tasks_repeated, parts_dropped;
+  std::uint64_t pools_checked, tasks_repeated, tasks_given_back;
 };
 
 // With `pools` the ranks run pools of tasks, and otherwise transfers of every kind.

@@ -17,7 +17,8 @@ Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
     launchers_.emplace_back(store, node, nullptr);
     restart(node);
     agent(node).on_done = [this, node, memory = agent(node).memory](Op& op) {
-      process(view().layout().ranks_on(node)[memory.local_rank_of(op)]).on_done();
+      Process& issuer = process(view().layout().ranks_on(node)[memory.local_rank_of(op)]);
+      issuer.program ? issuer.program->wake(&op.state) : issuer.on_done();
     };
   }
   for (std::uint32_t rank = 0; rank < layout.ranks(); ++rank) {
@@ -30,7 +31,7 @@ Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
 }
 
 // A lane may finish ops or send as it closes, so all close while everything else is still there.
-Cluster::~Cluster() {
+void Cluster::close_lanes() {
   world.on_moment = [](Moment) {};
   for (Machine& machine : machines)
     for (const auto& agent : machine.agents)

@@ -8,7 +8,8 @@ namespace ferry::sim {
 class Cluster : public Surroundings {
  public:
   Cluster(const Config& config, std::uint64_t seed, bool tracing = false);
-  ~Cluster();
+  ~Cluster() { close_lanes(); }
+  void close_lanes();
 
   const View& view() const { return store.view(); }
   std::uint32_t nodes() const { return machines.size(); }
@@ -53,6 +54,7 @@ class Cluster : public Surroundings {
   Model model{world, config.exact_sums};
   std::deque<Process> processes;
   std::function<void(const Placement&)> on_placement = [](const Placement&) {};  // It has just changed.
+  std::function<void(RankSet survivors)> on_audit = [](RankSet) {};
 
  private:
   void end_agent(Agent& agent, Agent::End how, Duration lingering);

@@ -25,6 +25,7 @@ struct Config {
   std::vector<std::uint64_t> memory;  // FERRY_MEMORY of each node. Empty gives them plenty.
   // Accumulates are packed exact sums, and not integers. Any story can be told both ways.
   bool exact_sums = std::getenv("SIM_EXACT_SUMS") != nullptr;
+  std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
   bool may_expel_the_living = true;
   bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
 };

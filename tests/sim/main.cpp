@@ -79,8 +79,8 @@ void print_totals(const Board& board, Duration elapsed) {
              total(&Coverage::retries), total(&Coverage::failovers), total(&Coverage::failures),
              total(&Coverage::lost_shards));
   if (total(&Coverage::pools_checked) == 0) return;
-  fmt::print("{} checks of a pool's sums, {} tasks run again, {} of their parts dropped\n",
-             total(&Coverage::pools_checked), total(&Coverage::tasks_repeated), total(&Coverage::parts_dropped));
+  fmt::print("{} checks of a pool's sums, {} tasks run again, {} given back\n",
+             total(&Coverage::pools_checked), total(&Coverage::tasks_repeated), total(&Coverage::tasks_given_back));
 }
 
 }  // namespace

@@ -65,7 +65,10 @@ Nemesis::Nemesis(Cluster& cluster, Duration length)
     awaited_.reset();
     world_.after(random_.any_scale_up_to(4 * cluster_.config.latency), [this] { strike(any_node()); });
   };
-  for (Process& process : cluster.processes) process.on_point = [this, &process](Point) { on_point(process); };
+  for (Process& process : cluster.processes)
+    process.on_point = [this, &process](Point point) {
+      point == Point::rare_code ? on_rare_code(process) : on_point(process);
+    };
 }
 
 void Nemesis::arm() {
@@ -100,6 +103,17 @@ void Nemesis::on_point(Process& process) {
         random_.one_of({Duration{1}, random_.up_to(duration), duration + cluster_.config.reaction / 2});
     world_.after(delay, [this, &process] { cluster_.kill(process.rank); });
   }
+}
+
+// The rank's node goes on for a moment, in which only some of the others hear it, and then it crashes.
+void Nemesis::on_rare_code(Process& process) {
+  if (deaths_left_ == 0 || world_.now() >= end_ || random_.one_in(2)) return on_point(process);
+  --deaths_left_;
+  const NodeId home = cluster_.view().layout().home(process.rank);
+  const Duration moment = random_.up_to(4 * (cluster_.config.latency + cluster_.config.reaction));
+  for (NodeId other{0}; raw(other) < cluster_.nodes(); other = NodeId{raw(other) + 1})
+    if (other != home && random_.one_in(2)) cluster_.cut(home, other, moment + 1ns);
+  world_.after(moment, [=, this] { cluster_.crash(home, true); });
 }
 
 void Nemesis::inject(Fault fault, NodeId node) {

@@ -50,6 +50,7 @@ class Nemesis {
   void partition();
   void maybe_restart(NodeId node);
   void on_point(Process& process);
+  void on_rare_code(Process& process);
   NodeId any_node() { return NodeId{random_.below(cluster_.nodes())}; }
   Duration any_duration();
 

@@ -31,7 +31,7 @@ void Network::request(Port& from, NodeId to, Port* listener, const Message& mess
   auto& connection = from.dialled[raw(to)];
   if (!connection) {
     const bool heard = listener != nullptr && !listener->closed && has_descriptor(from.node) && has_descriptor(to);
-    connection = std::make_shared<Connection>(&from, heard ? listener : nullptr, to);
+    connection = std::make_shared<Connection>(Connection{&from, heard ? listener : nullptr, to});
     connection->broken = !heard;
     if (heard) listener->accepted.push_back(connection);
   }

@@ -14,9 +14,6 @@ struct Segment {
   std::uint64_t bytes() const { return start + sizeof(Words); }
 };
 
-inline constexpr std::uint32_t kMostPoolTasks = 32;
-inline constexpr std::uint64_t kPoolBytes = 512;  // The `start` of a segment for a pool.
-
 struct Order {
   enum What {
     // On the target's part. A rank skips those that the library would refuse, such as a write to a sealed segment.
@@ -37,7 +34,6 @@ struct Order {
     free,
     seal,
     unseal,
-    pool,  // Of `which` tasks, which think for up to `duration` and favour the target.
   };
 
   What what;
@@ -53,6 +49,20 @@ struct Order {
 };
 
 // Where a rank can be stopped or killed on the shared-memory path.
-enum class Point { found_gate, locked, logged, half_applied, applied, reading, half_copied, copied, holding, stored };
+enum class Point {
+  found_gate,
+  locked,
+  logged,
+  half_applied,
+  applied,
+  reading,
+  half_copied,
+  copied,
+  holding,
+  stored,
+  // In the shipped library.
+  any_block,
+  rare_code
+};
 
 }  // namespace ferry::sim

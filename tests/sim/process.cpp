@@ -8,7 +8,7 @@ namespace {
 
 constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",   "compare_swap", "put",       "get",
                                    "access",     "stray",     "think",  "fence",        "allreduce", "alloc",
-                                   "free",       "seal",      "unseal", "pool"};
+                                   "free",       "seal",      "unseal"};
 constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "half applied", "applied",
                                    "begun reading",  "half copied", "copied", "a hold",       "stored"};
 
@@ -41,6 +41,7 @@ void Process::give(const Order& order) {
 }
 
 std::string Process::what_it_waits_for() const {
+  if (program) return program->what_it_waits_for();
   std::string text = program_.empty() ? "nothing" : kOrders[program_.front().what];
   for (const Slot& slot : slots_)
     if (slot.busy) text += fmt::format(", verb {} on {}", raw(slot.op->action.verb), describe(slot.op->shard));
@@ -48,7 +49,7 @@ std::string Process::what_it_waits_for() const {
 }
 
 bool Process::waits_only_for_ranks(const std::vector<Claim>& claims) const {
-  if (in_collective_) return true;
+  if (in_collective_ || program) return true;  // A program needs all ranks, sooner or later.
   const auto is_blocked = [&](const Slot& slot) {
     return slot.busy && std::ranges::any_of(claims, [&](const Claim& claim) {
              return claim.shard == slot.op->shard && claim.range.overlaps(range_of(slot.op->action, payload_of(slot)));
@@ -116,8 +117,6 @@ Task Process::execute(Order order) {
     co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK, order.padding);
   if (order.what == Order::alloc) co_await allocate(order.segment);
   if (order.what == Order::free) co_await release(order.segment);
-  if (order.what == Order::pool && allocation != nullptr && allocation->holders != 0)
-    co_await run_pool(order, allocation->holders);
   if (order.what == Order::seal || order.what == Order::unseal) {
     co_await agree(everybody_, 0, FERRY_OK);
     if (allocation == nullptr) co_return;

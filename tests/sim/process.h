@@ -21,11 +21,24 @@ struct Outcome {
 
 class Process : public Actor {
  public:
+  // What a rank can run in place of orders. See library/threads.h.
+  class Program {
+   public:
+    virtual Time step() = 0;                     // Returns when the next one is due.
+    virtual void wake(const void* address) = 0;  // Those who sleep on that word.
+    virtual bool has_ended() const = 0;
+    virtual std::string what_it_waits_for() const = 0;
+
+   protected:
+    ~Program() = default;
+  };
+
   Process(Agent& agent, Rank rank, Model& model);
+  Program* program = nullptr;
 
   void give(const Order& order);
   void on_done() { waiting_ ? wake_at(world_.now() + world_.random.up_to(agent_.around.config.reaction)) : void(); }
-  bool is_idle() const { return program_.empty() && is_fenced(); }
+  bool is_idle() const { return program ? program->has_ended() : program_.empty() && is_fenced(); }
   std::string what_it_waits_for() const;
 
   // The bytes of a write without a log.
@@ -44,7 +57,7 @@ class Process : public Actor {
   std::map<RankSet, std::size_t> rounds_entered;
   std::function<void(RankSet team, const Outcome&)> on_outcome;
   std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
-  std::uint64_t pools_checked = 0, tasks_repeated = 0, parts_dropped = 0;
+  std::uint64_t pools_checked = 0, tasks_repeated = 0, tasks_given_back = 0;
 
   struct Allocation {
     Segment segment;
@@ -69,7 +82,7 @@ class Process : public Actor {
   };
 
   // process.cpp
-  void step() override { resume_at_.resume(); }
+  void step() override { program ? wake_at(program->step()) : resume_at_.resume(); }
   Pause sleep(Duration duration);
   Pause wait(Time until = kForever);
   Pause reach(Point point);
@@ -103,16 +116,6 @@ class Process : public Actor {
   Task allocate(Segment segment);
   Task release(Segment segment);
   Task manage(Segment segment, Verb verb, ferry_status& status);
-
-  // process_pools.cpp
-  struct Pool;
-  Task run_pool(Order order, RankSet holders);
-  Task call(Pool& pool, ShardId shard, Action action, Bytes payload = {});
-  Task run_task(Pool& pool, std::uint64_t task, std::set<std::uint32_t> counted);
-  Task read_cells(Pool& pool);
-  Task sweep(Pool& pool, std::uint64_t claimed);
-  Task adopt(Pool& pool, std::uint32_t cell);
-  Task check_pool(Pool& pool);
 
   Agent& agent_;
   World& world_;

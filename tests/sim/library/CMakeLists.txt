@@ -1,0 +1,16 @@
+# libferry from its own sources, with system_calls.cpp in place of the kernel. They are compiled with a call in each basic
+# block, so that a thread can be stopped there; and so is the arithmetic, so that it can be stopped in mid-write.
+get_target_property(sources ferry SOURCES)
+list(TRANSFORM sources PREPEND ${PROJECT_SOURCE_DIR}/src/lib/)
+list(APPEND sources ${PROJECT_SOURCE_DIR}/src/memory/ops/arithmetic.cpp)
+set_source_files_properties(${sources} PROPERTIES COMPILE_OPTIONS "-O1;-fsanitize-coverage=trace-pc")
+
+add_library(ferry_simulated SHARED system_calls.cpp ${sources})
+target_include_directories(ferry_simulated PRIVATE ../..)
+get_target_property(libraries ferry LINK_LIBRARIES)
+target_link_libraries(ferry_simulated PRIVATE ${libraries})
+target_compile_definitions(ferry_simulated PRIVATE FERRY_INSTALLED_PROGRAMS="")
+target_link_options(ferry_simulated PRIVATE -Wl,--version-script=${PROJECT_SOURCE_DIR}/src/lib/exports.map)
+
+target_sources(ferry-sim PRIVATE fiber.cpp pool_load.cpp pool_script.cpp pool_user.cpp threads.cpp variables.cpp)
+target_link_libraries(ferry-sim PRIVATE ferry_simulated)

@@ -1,0 +1,69 @@
+#include "sim/library/pool_load.h"
+
+#include "base/check.h"
+
+namespace ferry::sim {
+namespace {
+
+bool has_long_tasks(std::uint64_t seed) { return Random(seed + 1).one_in(8); }
+
+}  // namespace
+
+// Hidden segments take hundreds of KiB, where the other loads have one page.
+void PoolLoad::adapt(Config& config, std::uint64_t seed) {
+  Random random(seed + 2);
+  if (random.one_in(12)) config.node_of.assign(random.between(2, 4), 0);  // No lane sees the writes of such a job.
+  config.library_ops = random.one_of({16, 1024});
+  config.limits.image_bytes = random.one_of<std::size_t>({16 * KiB, 64 * KiB});
+  for (std::uint64_t& bytes : config.memory) bytes *= 32;
+  if (!has_long_tasks(seed)) return;
+  config.library_ops = 1024;
+  config.limits.stream_window = config.limits.shard_quota = MiB;
+}
+
+PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : cluster_(cluster) {
+  Random random(seed + 3);
+  const int pools = has_long_tasks(seed) ? 1 : random.between(1, 3);
+  for (int pool = 0; pool < pools; ++pool) {
+    const PoolScript script(random, cluster.processes.size(), length / pools, has_long_tasks(seed));
+    const std::vector<std::uint32_t> never(script.tasks.size());
+    pools_.push_back({.script = script, .begun = never, .given_back = never});
+  }
+  const std::vector<std::string> settings{
+      random.one_of({"FERRY_TIMEOUT=10ms", "FERRY_TIMEOUT=100ms", "FERRY_TIMEOUT=10s"}),
+      random.one_of({"FERRY_PHASE_NODES=2", "FERRY_PHASE_NODES=100"}),
+      random.one_of({"FERRY_MERGE=on", "FERRY_MERGE=on", "FERRY_MERGE=off"}),
+      random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}), "FERRY_SPIN=0"};
+  for (Process& process : cluster.processes)
+    ranks_.emplace_back(cluster.agent(cluster.view().layout().home(process.rank)), process, settings, [this, &process] {
+      for (PoolRecord& pool : pools_)
+        if (!PoolUser(cluster_, process, ranks_[raw(process.rank)], pool).run()) return;
+    });
+  cluster.on_audit = [this](RankSet survivors) { audit(survivors); };
+}
+
+// The dead run once more, and no lane must be there to see that.
+PoolLoad::~PoolLoad() {
+  cluster_.close_lanes();
+  for (Threads& rank : ranks_) rank.expel();
+  FERRY_CHECK(Variables::are_large_arrays_untouched());
+}
+
+// Each rank has checked the sums by itself. What is left is that all were told the same.
+void PoolLoad::audit(RankSet survivors) const {
+  for (const PoolRecord& pool : pools_) {
+    std::set<ferry_status> statuses;
+    std::set<std::int64_t> claimed;
+    int ranks = 0;
+    for (const auto& [rank, ending] : pool.endings) {
+      if (!(survivors & set_of(rank))) continue;
+      ++ranks;
+      statuses.insert(ending.status);
+      if (ending.claimed) claimed.insert(*ending.claimed);
+    }
+    const bool agree = statuses.size() <= 1 && claimed.size() <= 1 && (ranks == 0 || ranks == std::popcount(survivors));
+    cluster_.world.require(agree, "the survivors disagree about the end of a pool");
+  }
+}
+
+}  // namespace ferry::sim

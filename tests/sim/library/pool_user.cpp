@@ -1,0 +1,211 @@
+#include "sim/library/pool_user.h"
+
+namespace ferry::sim {
+namespace {
+
+constexpr std::uint32_t kMostAttempts = 3;  // As ferry.h says.
+constexpr std::size_t kHalfRow = sizeof(PoolScript::Row) / 2;
+
+std::int64_t to_word(std::int64_t value, ferry_type type) {
+  return type == FERRY_DOUBLE ? std::bit_cast<std::int64_t>(double(value)) : value;
+}
+
+double from_word(std::int64_t word, ferry_type type) {
+  return type == FERRY_DOUBLE ? std::bit_cast<double>(word) : double(word);
+}
+
+}  // namespace
+
+// ---- Calls, and their statuses ----
+
+// Makes the call again for as long as ferry.h says to. Warnings become FERRY_OK.
+template <class Call>
+ferry_status PoolUser::call(const char* name, Call body, Retry retry) {
+  threads_.note_call(name);
+  ferry_status status;
+  do status = body();
+  while (status == FERRY_ERR_UNREACHABLE || (status == FERRY_ERR_TIMEOUT && retry == Retry::after_any_timeout));
+  if (status != FERRY_OK && !threads_.is_run_over()) world_.trace("rank {} gets {}", rank_, ferry_last_error());
+  world_.require(is_out() || has_cause(status), "rank {} got {}", rank_, status == FERRY_OK ? "" : ferry_last_error());
+  expelled_ |= status == FERRY_ERR_EXPELLED;
+  const bool is_done =
+      status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNPROTECTED || status == FERRY_ERR_RANKS_FAILED;
+  return is_done ? FERRY_OK : status;
+}
+
+bool PoolUser::has_cause(ferry_status status) const {
+  const View& view = cluster_.view();
+  const auto has_lost_memory = [&](const Process& owner) {
+    const auto is_lost = [&](bool unmirrored) {
+      return view.placement(shard_of(owner.rank, unmirrored)).state == PlacementState::lost;
+    };
+    return is_lost(false) || (is_lost(true) && script_.has_unmirrored_output());
+  };
+  switch (status) {
+    case FERRY_OK:
+    case FERRY_ERR_TIMEOUT:
+    case FERRY_ERR_UNPROTECTED:
+      return true;
+    case FERRY_ERR_RANKS_FAILED:
+      return view.failures() > 0;
+    case FERRY_ERR_NO_MEMORY:
+      return !cluster_.config.memory.empty() || cluster_.has_been_short_of_memory;
+    case FERRY_ERR_LOST:
+      return std::ranges::any_of(cluster_.processes, has_lost_memory);
+    case FERRY_ERR_EXPELLED:
+      return !cluster_.machines[raw(view.layout().home(process_.rank))].agents.front()->is_running();
+    case FERRY_ERR_TASK:
+      return may_leave_tasks_undone();
+    default:
+      return false;
+  }
+}
+
+// The job has gone on without this rank, and may have freed what it still uses.
+bool PoolUser::is_out() const { return threads_.is_run_over() || cluster_.view().failed_at(process_.rank) != 0; }
+
+// A rank that fails may have been handed a task that its program never saw, and each may have held the same one.
+bool PoolUser::may_leave_tasks_undone() const {
+  const auto failed = std::ranges::count_if(
+      cluster_.processes, [this](const Process& some) { return cluster_.view().failed_at(some.rank) != 0; });
+  const std::uint32_t allowed = script_.has_unmirrored_output() ? 1 : kMostAttempts;
+  if (std::ranges::any_of(record_.given_back, [&](std::uint32_t times) { return times + failed >= allowed; }))
+    return true;
+  return std::ranges::all_of(cluster_.processes, [this](const Process& some) {
+    return cluster_.view().failed_at(some.rank) != 0 || (record_.left & set_of(some.rank));
+  });
+}
+
+// ---- The program ----
+
+bool PoolUser::run() {
+  for (const PoolScript::Output& output : script_.outputs) {
+    ferry_segment segment;
+    const std::size_t bytes = output.start + sizeof(PoolScript::Row);
+    if (call("ferry_alloc", [&] { return ferry_alloc(bytes, &output.options, &segment); }) != FERRY_OK) break;
+    outputs_.push_back(segment);
+  }
+  if (outputs_.size() == script_.outputs.size()) run_pool();
+  for (const ferry_segment output : outputs_) call("ferry_free", [&] { return ferry_free(output); });
+  call("ferry_barrier", ferry_barrier);
+  return !expelled_;
+}
+
+void PoolUser::run_pool() {
+  const auto begin = [this] {
+    return ferry_tasks_begin(script_.tasks.size(), outputs_.data(), outputs_.size(), &pool_);
+  };
+  call("ferry_tasks_begin", begin);
+  if (pool_.id == 0) return;
+  threads_.run_together(std::vector<std::function<void()>>(script_.threads[rank_], [this] { work(); }));
+  if (!stayed_) record_.left |= set_of(process_.rank);
+
+  PoolRecord::Ending ending;
+  ferry_tasks_report report{.size = sizeof report};
+  if (stayed_ && ferry_tasks_progress(pool_, &report) == FERRY_OK) ending.claimed = report.claimed;
+  ending.status = call("ferry_tasks_end", [this] { return ferry_tasks_end(pool_); });
+  if (is_out() || expelled_) return;
+  record_.endings[process_.rank] = ending;
+  check_ending(ending);
+  for (std::uint32_t output = 0; output < outputs_.size(); ++output)
+    for (std::uint32_t target = 0; target < cluster_.processes.size(); ++target)
+      if (has_part(output, target)) check_sums(output, target, ending.status == FERRY_OK);
+  process_.pools_checked += ending.status == FERRY_OK;
+}
+
+// One thread's loop.
+void PoolUser::work() {
+  Random& random = world_.random;
+  for (bool stays = true; stays;) {
+    std::int64_t task;
+    const ferry_status status = call("ferry_tasks_next", [&] { return ferry_tasks_next(pool_, &task); });
+    if (status == FERRY_OK && task < 0) return void(stayed_ = true);
+    if (status != FERRY_OK) return void(call("ferry_tasks_give_back", [this] { return ferry_tasks_give_back(pool_); }));
+    world_.require(task < std::ssize(script_.tasks), "there is no task {}", task);
+    if (task >= std::ssize(script_.tasks)) return;
+    if (!threads_.is_run_over()) world_.trace("rank {} begins task {}", rank_, task);
+    process_.tasks_repeated += record_.begun[task]++ > 0;
+
+    if (random.one_in(script_.stop_odds)) {
+      record_.stopped |= set_of(process_.rank);
+      call("ferry_tasks_stop", [this] { return ferry_tasks_stop(pool_); });
+    }
+    stays = !random.one_in(script_.leaving_odds);
+    const bool means_to_finish = stays && !random.one_in(script_.give_back_odds);
+    const std::size_t terms = script_.tasks[task].size();
+    if (run_task(task, means_to_finish ? terms : random.between(0, terms)) && means_to_finish) continue;
+
+    if (!threads_.is_run_over()) world_.trace("rank {} leaves task {} unfinished", rank_, task);
+    ++record_.given_back[task], ++process_.tasks_given_back;
+    if (!stays && script_.threads[rank_] == 1 && random.one_in(2)) return;  // The end of the pool gives it back.
+    call("ferry_tasks_give_back", [this] { return ferry_tasks_give_back(pool_); });
+  }
+}
+
+// Makes its first so many accumulates. Returns false if one is refused for lack of memory, and the task must end.
+bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
+  for (const PoolScript::Term& term : std::span(script_.tasks[task]).first(terms)) {
+    // The job's time limits are for getting nowhere, and do not run while a task moves on.
+    world_.note_thinking(term.thinking + 4 * (cluster_.config.latency + cluster_.config.reaction));
+    if (term.thinking != Duration{}) threads_.sleep(term.thinking);
+    if (!has_part(term.output, term.target)) continue;
+    const ferry_status status = call(
+        "ferry_accumulate", [&] { return add(task, term); }, Retry::after_refusal);
+    world_.require(status != FERRY_ERR_TASK || is_out(), "task {} is said to differ from its last run", task);
+    if (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_EXPELLED) return false;
+  }
+  return true;
+}
+
+ferry_status PoolUser::add(std::int64_t task, const PoolScript::Term& term) {
+  const PoolScript::Output& output = script_.outputs[term.output];
+  PoolScript::Row row{};
+  row[task] = row[PoolScript::kMostTasks + task] = to_word(term.value, output.type);
+  ferry_address to{outputs_[term.output], int(term.target), output.start};
+  if (term.as_whole_row) return ferry_accumulate(to, &row, sizeof row, output.type, nullptr, nullptr);
+  to.offset += task * sizeof row[0];
+  const ferry_shape two_words{2, {sizeof row[0], 2}, {0, kHalfRow}, {0, kHalfRow}};
+  return ferry_accumulate_strided(to, &row[task], &two_words, output.type, nullptr, nullptr);
+}
+
+// Not if that rank had failed before the allocation.
+bool PoolUser::has_part(std::uint32_t output, std::uint32_t target) const {
+  std::size_t bytes = 0;
+  ferry_segment_size(outputs_[output], target, &bytes);
+  return bytes > 0;
+}
+
+// ---- The audit ----
+
+std::int64_t PoolUser::tasks_handed_out() const {
+  std::int64_t count = record_.begun.size();
+  while (count > 0 && record_.begun[count - 1] == 0) --count;
+  return count;
+}
+
+void PoolUser::check_ending(const PoolRecord::Ending& ending) {
+  if (ending.status != FERRY_OK) return;
+  const std::int64_t handed_out = tasks_handed_out();
+  world_.require(handed_out == std::ssize(script_.tasks) || record_.stopped != 0,
+                 "a pool that nobody stopped ended after {} of {} tasks", handed_out, script_.tasks.size());
+  world_.require(ending.claimed.value_or(handed_out) == handed_out, "{} tasks were handed out, but the report says {}",
+                 handed_out, ending.claimed.value_or(0));
+}
+
+// Whatever became of the pool, no term may count twice. If it ended well, none may be missing.
+void PoolUser::check_sums(std::uint32_t output, std::uint32_t target, bool complete) {
+  const PoolScript::Output& kind = script_.outputs[output];
+  const ferry_address from{outputs_[output], int(target), kind.start};
+  PoolScript::Row row;
+  if (call("ferry_get", [&] { return ferry_get(&row, from, sizeof row, nullptr); }) != FERRY_OK || is_out()) return;
+  const std::vector<std::int64_t> sums = script_.sums(output, target);
+  const std::int64_t handed_out = tasks_handed_out();
+  for (std::size_t word = 0; word < row.size(); ++word) {
+    const std::int64_t task = word % PoolScript::kMostTasks, due = task < handed_out ? sums[task] : 0;
+    const double sum = from_word(row[word], kind.type);
+    world_.require(sum == due || (!complete && sum < due), "task {} added {:.0f} to rank {} in place of {}: {}", task,
+                   sum, target, due, sum > due ? "some of it counted twice" : "some of it is missing");
+  }
+}
+
+}  // namespace ferry::sim

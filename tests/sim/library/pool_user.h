@@ -1,0 +1,65 @@
+// One rank's part in one pool. It knows only ferry.h, and holds the library to what that promises: every status must
+// have a cause, and every task counts exactly once.
+#pragma once
+
+#include "sim/cluster.h"
+#include "sim/library/pool_script.h"
+#include "sim/library/threads.h"
+
+namespace ferry::sim {
+
+// What all ranks have done with one pool, and what each was told at its end.
+struct PoolRecord {
+  struct Ending {
+    ferry_status status;                  // Without warnings.
+    std::optional<std::int64_t> claimed;  // If the rank stayed until it was given -1.
+  };
+
+  PoolScript script;
+  std::vector<std::uint32_t> begun, given_back;  // How often, by task.
+  RankSet stopped = 0, left = 0;                 // Left: all its threads quit the loop before they were given -1.
+  std::map<Rank, Ending> endings;
+};
+
+class PoolUser {
+ public:
+  PoolUser(Cluster& cluster, Process& process, Threads& threads, PoolRecord& record)
+      : cluster_(cluster), world_(cluster.world), process_(process), threads_(threads), record_(record) {}
+
+  // From allocating the outputs to freeing them. Returns whether the rank is still in the job.
+  bool run();
+
+ private:
+  enum class Retry { after_refusal, after_any_timeout };
+
+  void run_pool();
+  void work();
+  bool run_task(std::int64_t task, std::size_t terms);
+  ferry_status add(std::int64_t task, const PoolScript::Term& term);
+
+  void check_ending(const PoolRecord::Ending& ending);
+  void check_sums(std::uint32_t output, std::uint32_t target, bool complete);
+  std::int64_t tasks_handed_out() const;
+  bool may_leave_tasks_undone() const;
+
+  template <class Call>
+  ferry_status call(const char* name, Call body, Retry retry = Retry::after_any_timeout);
+  bool has_cause(ferry_status status) const;
+  bool is_out() const;
+  bool has_part(std::uint32_t output, std::uint32_t target) const;
+
+  Cluster& cluster_;
+  World& world_;
+  Process& process_;
+  Threads& threads_;
+  PoolRecord& record_;
+  const PoolScript& script_ = record_.script;
+  const std::uint32_t rank_ = raw(process_.rank);
+
+  std::vector<ferry_segment> outputs_;
+  ferry_tasks pool_{};
+  bool stayed_ = false;  // Some thread has been given -1.
+  bool expelled_ = false;
+};
+
+}  // namespace ferry::sim
