@@ -24,6 +24,7 @@ enum class Bug {
   serve_past_a_failure,
   stale_bytes_kept,
   move_without_draining,
+  alone_without_lease,
   reuse_lent_buffer
 };
 

@@ -32,11 +32,12 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     // A move never costs a shard its service or its mirror, whether it ends well or not.
     const Placement was = before.placement(shard);
     const bool is_about_a_move =
-        event.kind == EventKind::invite || event.kind == EventKind::quiesced ||
+        event.kind == EventKind::invite || event.kind == EventKind::ready || event.kind == EventKind::quiesced ||
         (was.invited != kNoNode && (event.author == was.invited || event.subject == was.invited) &&
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
                   "a move cost s{} its service or its mirror", rank);
+    if (event.kind == EventKind::forget) holders_[rank].resize(1);  // Only the primary is left.
     check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
     on_placement(placement);
   }
@@ -51,6 +52,8 @@ void Cluster::check_holders(Rank rank, const Placement& placement, bool has_merg
     holders.push_back({agent_of(placement.mirror)});
   if (placement.state == PlacementState::copying && placement.previous != kNoNode)
     holders.push_back({agent_of(placement.mirror), agent_of(placement.previous)});
+  if (placement.serves() && placement.dormant && placement.partial == kNoNode)
+    holders.push_back({agent_of(placement.previous)});
   if (has_merged) holders.push_back({agent_of(placement.previous)});
   if (placement.state != PlacementState::lost) return;
   for (const Agents& agents : holders)

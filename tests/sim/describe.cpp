@@ -12,9 +12,9 @@ std::string describe(ShardId shard) {
 
 std::string describe(const Placement& placement) {
   constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost", "copying"};
-  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}", placement.epoch,
+  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}{}", placement.epoch,
                      kStates[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
-                     describe(placement.previous),
+                     describe(placement.previous), placement.dormant ? " (dormant)" : "",
                      placement.partial == kNoNode ? "" : ", partial " + describe(placement.partial),
                      placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
                      placement.frozen ? ", frozen" : "");
@@ -53,10 +53,10 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",     "expel",     "rank_failed",  "node_done", "promote",
-                                    "remirror", "hand_over", "invite",       "quiesced",  "repaired",
-                                    "decline",  "offer",     "agent_exited", "node_gone", "abort",
-                                    "deserted", "joined",    "merged",       "vacate",    "reoccupy"};
+  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
+                                    "ready",        "invite",    "quiesced",    "repaired",  "decline", "offer",
+                                    "agent_exited", "node_gone", "abort",       "deserted",  "joined",  "merged",
+                                    "forget",       "rejoin",    "vacate",      "reoccupy"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

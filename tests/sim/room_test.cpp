@@ -88,6 +88,7 @@ TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
   all(Order::alloc);
   job->pause(n0, 3 * kLease);
   job->machines[0].full_until = job->world.now() + 4 * kLease;
+  for (Rank target : {r0, r2}) issue(r1, put, target);  // Unchanged copies would need no room.
   await([&] { return job->view().node(n0).too_large == 0; });
   pass(3 * kLease);
   EXPECT_TRUE(all_are_mirrored());

@@ -55,14 +55,20 @@ TEST_P(Trap, RankKilledHalfwayThroughAnAccumulateLeavesNoDamage) {
   EXPECT_EQ(placement(r0).epoch, 1) << "the lane completes the write, so no repair is needed";
 }
 
-TEST_P(Trap, RankKilledInAWriteAccessMakesItsCopyGiveWay) {
+TEST_P(Trap, RankKilledInAWriteAccessLeavesNoStoreInEitherCopy) {
   start();
   issue(r0, Order::access);
   run_to(r0, Point::stored);
+  const auto note_on = [&](NodeId node) {
+    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
+    return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
+  };
+  ASSERT_NE(note_on(n0), 0u);
   job->kill(r0);
-  await([&] { return placement(r0).epoch > 1; });
+  await([&] { return note_on(n0) == 0; });
   complete(r1, accumulate);
   complete(r2, get);
+  EXPECT_EQ(note_on(n1), 0u);
 }
 
 TEST_P(Trap, FetchAddHandsOutNothingThatAFailoverTakesBack) {

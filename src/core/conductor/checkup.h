@@ -14,7 +14,7 @@ class Checkup {
   void poll(Instant now, Duration elapsed);
   void on_descriptor_refused(Instant now) { refused_at_ = now; }
 
-  // Every lane answers a roll call in its next turn. A sleeping one must be woken for that.
+  // A lane answers a roll call between any two pieces of work. A sleeping one must be woken for that.
   void call_roll(Instant now);
   bool take_roll_call() { return std::exchange(called_, false); }
 

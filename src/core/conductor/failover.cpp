@@ -21,6 +21,8 @@ void Failover::on_view() {
         (shard.successor() == kNoNode || shard.state == PlacementState::orphaned))
       sole_holders_.insert(shard.state == PlacementState::orphaned ? shard.previous : shard.primary);
     if (shard.previous != self_ || shard.mirror == self_) continue;
+    // A primary that serves alone trusts the store's word that it is in the job, for as long as a lease.
+    if (shard.dormant && shard.state == PlacementState::orphaned) liveness_.assume_grant(shard.primary);
     const auto found = known.find(Rank{rank});
     const bool same = found != known.end() && found->second.epoch == shard.epoch;
     // A primary leaves it to a rival with only copies to go on alone.
@@ -168,7 +170,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   if (!shard.led_by(self_)) {
     if (shard.successor() != self_) {
       // Only the new mirror can tell the previous holder that a repair has stopped. It also has the latest writes.
-      if (shard.previous == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
+      if (shard.successor() == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
       proposed_[rank] = {shard.epoch, kNoNode};
       return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
     }
@@ -189,7 +191,8 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   if (!trusted || shard.state != PlacementState::serving) return;
   if (shard.mirror != kNoNode) return moves_.consider(rank, shard, now);
   // The way home is to become the mirror first. The two change places when that copy is whole.
-  const NodeId mirror = moves_.may_go_home(rank, now) ? view_.layout().home(rank) : choose_mirror(rank, now);
+  const bool goes_home = !shard.dormant && moves_.may_go_home(rank, now);
+  const NodeId mirror = goes_home ? view_.layout().home(rank) : choose_mirror(rank, now);
   if (mirror != kNoNode) propose(EventKind::remirror, mirror);
 }
 
@@ -202,6 +205,8 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
+  const Placement shard = view_.placement(shard_of(rank, false));
+  if (shard.dormant && shard.previous != self_ && !liveness_.is_silent(shard.previous, now)) return shard.previous;
   const NodeId any = view_.choose_mirror(rank, self_, [&](NodeId node) { return moves_.can_take(node, rank, now); });
   if (any == kNoNode || !view_.is_vacating(any)) return any;
   const NodeId instead = moves_.choose_replacement(rank, any, now);

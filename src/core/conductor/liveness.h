@@ -38,6 +38,7 @@ class Liveness {
 
   // After a takeover, a grant is good only for a node that knows which shards it has lost.
   void took_shard_from(NodeId node) { peer(node).must_have_seen = view_.version(); }
+  void assume_grant(NodeId node) { peer(node).granted_at = outbox_.now(); }
   bool grant_has_lapsed(NodeId node, Instant now) { return now >= peer(node).granted_at + view_.rules().lease; }
 
   Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.

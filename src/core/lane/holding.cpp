@@ -7,7 +7,8 @@ namespace ferry {
 namespace {
 
 bool relies_on(const Placement& placement, NodeId node) {
-  return placement.led_by(node) || placement.successor() == node || placement.partial == node;
+  return placement.led_by(node) || placement.successor() == node || placement.previous == node ||
+         placement.partial == node;
 }
 
 }  // namespace
@@ -51,12 +52,15 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   else if (primary_)
     primary_->on_view();
   if (new_transfer) begin_transfer();
+  if (placement.call > (new_epoch ? 0 : old.call) && (placement.mirror == self || placement.invited == self))
+    context_.outbox.propose(
+        {.kind = EventKind::ready, .rank = owner_of(shard_), .epoch = placement.epoch, .status = placement.call});
 }
 
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
   if (placement_.led_by(context_.self))
     primary_ = std::make_unique<Primary>(context_, shard_, placement_, *replica_, tail_, own());
-  if (placement_.mirror == context_.self) {
+  if (placement_.mirror == context_.self && !placement_.is_rejoining()) {
     Replica& copy = placement_.state == PlacementState::serving ? *replica_ : begin_fresh_copy();
     mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, copy);
   }
@@ -112,6 +116,12 @@ Mirror* Holding::follower_of(NodeId from, std::uint32_t epoch) const {
 
 bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) {
   const std::uint32_t epoch = position_of(entry).epoch;
+  if (placement_.is_rejoining() && is_from_primary(from, epoch)) {
+    // The primary sends an entry only if its copy has nothing that this one lacks.
+    const bool has_more = !tail_.empty() || replica_->has_writer() || replica_->is_damaged();
+    propose(has_more ? EventKind::forget : EventKind::rejoin, epoch);
+    return true;
+  }
   Mirror* follower = follower_of(from, epoch);
   const auto* begin = std::get_if<wire::LogBegin>(&entry);
   if (follower) on_step(follower->on_entry(entry, payload), epoch, begin ? begin->copy_bytes : 0);
@@ -153,6 +163,18 @@ void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (merge_ && merge_->log.listens_to(from, logged.epoch)) merge_->on_logged(logged, listed);
 }
 
+bool Holding::is_from_primary(NodeId from, std::uint32_t epoch) const {
+  return placement_.mirror == context_.self && from == placement_.primary && epoch == placement_.epoch;
+}
+
+bool Holding::answer_refetch(NodeId from, const wire::Get& get, Bytes runs) {
+  if (!is_from_primary(from, get.epoch) || !replica_ || !replica_->can_read(get.action, runs)) return false;
+  if (!context_.outbox.congested(from))
+    context_.send(from, wire::Data{.shard = shard_, .epoch = get.epoch, .tag = get.tag},
+                  replica_->read(get.action, runs));
+  return true;
+}
+
 void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large) {
   context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .too_large = too_large});
 }
@@ -162,7 +184,7 @@ void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_lar
 void Holding::evict(std::uint32_t local_rank) {
   if (primary_ && replica_->gate().held_by(holder_in(local_rank)) != 0) primary_->bar_gate();
   if (replica_) replica_->evict(local_rank);
-  if (primary_) primary_->poll();
+  if (primary_) primary_->take_local_log();
 }
 
 bool Holding::poll() {

@@ -21,6 +21,8 @@ class Holding {
   [[nodiscard]] bool on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload);
   [[nodiscard]] bool on_invalid_entry(NodeId from, const wire::LogPosition& at);
   void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
+  // Returns false unless this node is the mirror, and the get is its primary's (core/replication/refetch.h).
+  [[nodiscard]] bool answer_refetch(NodeId from, const wire::Get& get, Bytes runs);
   void evict(std::uint32_t local_rank);
   bool poll();  // As Primary::poll.
 
@@ -42,6 +44,7 @@ class Holding {
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   Replica& begin_fresh_copy();
   Mirror* follower_of(NodeId from, std::uint32_t epoch) const;
+  bool is_from_primary(NodeId from, std::uint32_t epoch) const;  // To this node as the mirror.
   void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes);
   void install_fresh_copy();
   void give_up(std::unique_ptr<Replica>& copy);

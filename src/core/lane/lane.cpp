@@ -60,6 +60,7 @@ const Replica* Lane::copy_of(ShardId shard) const {
 // ---- Messages ----
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
+  trials_.answer_roll_call();  // However long the turn, a lane that gets work done is not stuck.
   if (!context_.view->is_live(from)) return;
   payload.set_checksum(message.payload_checksum);
   message.visit([&]<class Body>(const Body& body) {
@@ -78,12 +79,15 @@ void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
 
 void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
   if (get.epoch == kAnyEpoch) return answer_sealed_get(context_, copy_of(get.shard), from, get, payload.bytes());
+  if (Holding* mine = holding(get.shard); mine && mine->answer_refetch(from, get, payload.bytes())) return;
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
 }
 
 void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
   if (data.format.is_packed()) payload = wire::unpack_image(payload.bytes(), data.format);
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
+  if (Holding* mine = holding(data.shard); mine && mine->primary() && from == mine->placement().mirror)
+    return mine->primary()->refetch().on_data(data, payload.bytes());
   if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
 }
 
@@ -157,6 +161,7 @@ bool Lane::poll(Instant now) {
   clear_exited_ranks();
   worked |= deliver_loopback();
   for (auto& [shard, holding] : holdings_) {
+    trials_.answer_roll_call();
     worked |= holding.poll();
     if (holding.replica() && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica()->bytes());
   }
@@ -180,6 +185,7 @@ bool Lane::read_inbox() {
 }
 
 void Lane::submit(Op& op) {
+  trials_.answer_roll_call();
   const auto work = context_.accept(op);
   if (!work || sealed_gets_.submit(*work)) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
@@ -252,12 +258,15 @@ std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(Node
   };
   for (const auto& [shard, stream] : streams_) add(stream);
   for_each_log(add);
+  for (const auto& [shard, holding] : holdings_)
+    if (holding.primary()) add(holding.primary()->refetch());
   return by_node;
 }
 
 bool Lane::awaits_peers() const {
   bool awaits = context_.has_unfinished();
   for_each_log([&](const ReplicationLog& log) { awaits |= log.weight() > 0; });
+  for (const auto& [shard, holding] : holdings_) awaits |= holding.primary() && holding.replica()->is_damaged();
   return awaits;
 }
 

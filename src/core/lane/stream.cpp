@@ -39,6 +39,7 @@ void Stream::submit(const Work& work) {
     if (!share_fetch(work)) transmit(gets_.emplace_back(Request{work}));
     return;
   }
+  puts_begun_ += work.action.verb == Verb::put;
   // Whatever this rank has waiting must now go first, unless this op can join it.
   const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.local_rank); });
   if (earlier != held_.end() && earlier->work.action != work.action)
@@ -98,7 +99,7 @@ void Stream::pump() {
     }
     if (is_retrying()) return;  // That write may be blocked again, and so would be all behind it.
     const bool is_get = next.work.action.verb == Verb::get;
-    if (!is_get && in_flight_ >= context_.limits.stream_window) return;
+    if (!is_get && is_full()) return;
     if (next.needs_deposit()) deposit_receipts(next);
     if (next.wants_packing) next.work.pack(context_.scratch.get());
     if (!is_get) in_flight_ += next.work.weight();
@@ -130,6 +131,7 @@ void Stream::deposit_receipts(const Request& sum) {
 
 std::uint64_t Stream::adopt(const Work& work) {
   FERRY_CHECK(held_.empty());
+  puts_begun_ += work.action.verb == Verb::put;
   in_flight_ += work.weight();
   writes_.push_back({.work = work, .sequence = ++numbered_, .acked = acked_});
   return numbered_;
@@ -301,6 +303,7 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
   if (request->was_blocked) blocked_backoff_.reset();
+  puts_finished_ += request->work.action.verb == Verb::put;
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
   for (const Work& joined : request->merged) context_.finish(joined, result);
   if (!request->is_deposit()) context_.finish(request->work, result);

@@ -39,6 +39,10 @@ class Stream {
   MutableBytes landing(NodeId from, const wire::Data& data, std::size_t bytes);
 
   std::uint64_t acked() const { return acked_; }
+  bool is_full() const { return in_flight_ >= context_.limits.stream_window; }
+  // To mirrored memory, puts finish in the order in which they began.
+  std::uint64_t puts_begun() const { return puts_begun_; }
+  std::uint64_t puts_finished() const { return puts_finished_; }
   // Whether a copy whose filter has reached `applied` holds every write submitted so far.
   bool is_covered_by(std::uint64_t applied) const {
     return held_.empty() && ready_.empty() && returned_.empty() && applied == numbered_;
@@ -112,6 +116,7 @@ class Stream {
   // Every write up to this number is put off, once one before it has been. Nothing is sent until all are back.
   std::uint64_t put_off_until_ = 0;
   std::uint64_t acked_ = 0, numbered_ = 0, last_tag_ = 0;
+  std::uint64_t puts_begun_ = 0, puts_finished_ = 0;
   std::size_t in_flight_ = 0;  // The weight of writes_.
 
   std::uint32_t attempt_ = 0;

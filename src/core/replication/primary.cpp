@@ -3,6 +3,11 @@
 #include "base/plant.h"
 
 namespace ferry {
+namespace {
+
+constexpr int kParkedPerTurn = 64;
+
+}  // namespace
 
 Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Tail& tail,
                  Stream& own)
@@ -21,14 +26,13 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
 bool Primary::poll() {
   if (state_ == State::starting) start();
   if (state_ == State::waiting && repair_) repair_->advance();
-  if (state_ == State::serving && must_hand_over()) stop_and_propose(EventKind::hand_over);
   if (state_ != State::serving) return false;
 
   bool worked = has_local_writes();
   take_local_log();
   mark_cut_off();
   if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
-  for (; !parked_.empty(); parked_.pop_front(), worked = true) {
+  for (int left = kParkedPerTurn; left > 0 && !parked_.empty(); --left, parked_.pop_front(), worked = true) {
     const std::size_t weight = weight_of(parked_.front().payload.bytes().size());
     if (!try_request(parked_.front())) break;
     waiting_weight_ -= weight;
@@ -41,15 +45,17 @@ bool Primary::poll() {
     gate_.wanted = 0;
   }
   send_confirmations();
+  poll_at_ = kNever;
   follow_invitation();
+  if (replica_.is_damaged()) mend();
   if (repair_) repair_->advance();
   if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
-  retry_quiesce_at_ = kNever;
-  if (should_move()) {
-    quiesce();
+  if (should_move()) poll_at_ = move_backoff_.after(context_.outbox.now());
+  if (should_move() && context_.is_in_job()) {
+    move();
   } else {
-    quiescing_ = false;
+    move_ = {};
     open_to_ranks();
   }
   return worked;
@@ -57,7 +63,9 @@ bool Primary::poll() {
 
 void Primary::start() {
   state_ = State::waiting;
-  if (placement_.is_being_repaired() && is_logged()) {
+  if (placement_.is_rejoining()) {
+    tail_.empty() ? log_.append(wire::LogJoin{}) : forget_dormant_copy();
+  } else if (placement_.is_being_repaired() && is_logged()) {
     const bool has_partner = placement_.previous != kNoNode && !placement_.frozen;
     repair_.emplace(context_, shard_, replica_, log_,
                     has_partner ? Repair::To::partner_of_previous : Repair::To::new_copy, tail_);
@@ -69,6 +77,7 @@ void Primary::on_view() {
   placement_ = context_.view->placement(shard_);
   if (placement_.state == PlacementState::serving) repair_.reset();
   if (state_ == State::waiting && placement_.serves()) serve();
+  if (state_ == State::serving && !placement_.dormant) tail_.clear();
   if (must_withhold()) gate_.opening = 0;
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
@@ -86,10 +95,9 @@ void Primary::mark_cut_off() {
     replica_.set_cut_off(failures_marked_);
 }
 
-// Everything in this copy is durable now: it is with the mirror, or else with the previous holder.
+// Everything in this copy is durable now: it is with the mirror or the previous holder, or else there is no other copy.
 void Primary::serve() {
   state_ = State::serving;
-  tail_.clear();
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
   gate_.mirror = placement_.mirror;
@@ -105,29 +113,36 @@ void Primary::stop() {
         tail_.push_back({*write, Payload(entry.payload.bytes()).keep()});
   gate_.opening = 0;
   gate_.wanted = 0;
-  retry_lock_at_ = retry_quiesce_at_ = kNever;
+  retry_lock_at_ = poll_at_ = kNever;
   bar_gate();
 }
 
-// Stopping comes first, so that the successor need not wait out our lease.
-void Primary::stop_and_propose(EventKind kind, std::uint32_t transfer) {
-  stop();
-  context_.outbox.propose(
-      {.kind = kind, .rank = owner_of(shard_), .epoch = placement_.epoch, .status = std::int32_t(transfer)});
+void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) {
+  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .status = status});
 }
 
-// A damaged copy gives way to the one that is not, as soon as that is whole.
-bool Primary::must_hand_over() const {
-  if (!is_logged()) replica_.accept_damage();
-  return replica_.is_damaged() && placement_.state == PlacementState::serving;
-}
-
-// Once a rank has been reported, nothing more from it may appear. But a merge would bring back any write of it that
-// only the previous holder has. So if there may be one, nobody is shown its absence while a merge can happen.
+// Once a rank has been reported, nothing more from it may appear. But the previous holder would bring back any write of
+// it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts. Nor is anybody
+// shown a write that a dormant copy may lack.
 bool Primary::must_withhold() const {
-  const bool may_merge = placement_.state == PlacementState::copying && placement_.previous != kNoNode;
+  const bool may_return = placement_.serves() && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  return replica_.is_damaged() || (may_merge && may_reappear);
+  const bool may_be_ahead = placement_.dormant && (placement_.frozen || !tail_.empty());
+  return replica_.is_damaged() || (may_return && may_reappear) || may_be_ahead;
+}
+
+void Primary::forget_dormant_copy() {
+  if (!std::exchange(is_forgetting_, true)) propose(EventKind::forget, placement_.epoch);
+}
+
+// Requests are refused meanwhile, so the log drains. Without another copy the stores stand, as a put that was cut
+// short.
+void Primary::mend() {
+  if (!is_logged() && !placement_.dormant) return replica_.accept_damage();
+  abandon_third_copy();  // It may have been sent those stores.
+  bar_gate();
+  if (placement_.state == PlacementState::serving && is_logged() && parked_.empty() && log_.weight() == 0)
+    poll_at_ = refetch_.advance();
 }
 
 // ---- Moving ----
@@ -141,32 +156,40 @@ void Primary::follow_invitation() {
 }
 
 void Primary::abandon_third_copy() {
-  if (!third_copy_) return;
-  context_.outbox.propose(
-      {.kind = EventKind::decline, .rank = owner_of(shard_), .epoch = third_copy_->name, .status = kOutOfTouch});
+  if (third_copy_) propose(EventKind::decline, third_copy_->name, kOutOfTouch);
   third_copy_.reset();
 }
 
 bool Primary::should_move() const {
-  if (placement_.state != PlacementState::serving || !is_logged()) return false;
+  if (placement_.state != PlacementState::serving || !is_logged() || replica_.is_damaged()) return false;
   return has_third_copy() || context_.view->should_swap(owner_of(shard_));
 }
 
-// Makes all copies equal. The move is optional, so requests are served for as long as a local rank has a
-// write access open. The gate is closed first: once no writer has been seen, none can come.
-void Primary::quiesce() {
+// Makes all copies equal, and stops. That comes before the proposal, so that the successor need not wait out our lease.
+void Primary::move() {
   gate_.opening = 0;
-  if (!quiescing_ && replica_.has_writer()) {
-    retry_quiesce_at_ = quiesce_backoff_.after(context_.outbox.now());
-    return;
-  }
-  quiescing_ = true;
+  move_.is_quiescing = move_.is_quiescing || may_quiesce();
+  if (!move_.is_quiescing) return;
   bar_gate();
   if (!parked_.empty() || log_.weight() > 0) return;
-  if (!has_third_copy())
-    stop_and_propose(EventKind::quiesced);
-  else if (third_copy_->log.weight() == 0 || planted(Bug::move_without_draining))
-    stop_and_propose(EventKind::quiesced, third_copy_->name);
+  if (has_third_copy() && third_copy_->log.weight() > 0 && !planted(Bug::move_without_draining)) return;
+  stop();
+  propose(EventKind::quiesced, placement_.epoch, has_third_copy() ? third_copy_->name : 0);
+}
+
+// The move is optional, so requests are served until nothing can hold it up. With the gate closed, no write access can
+// begin once none has been seen. Only the store can end a stop, so every holder must just have shown that it can use
+// it.
+bool Primary::may_quiesce() {
+  if (const Instant now = context_.outbox.now(); now >= move_.call_ends) {
+    if (replica_.has_writer()) return false;
+    move_.call_ends = now + context_.view->rules().lease;
+    propose(EventKind::ready, placement_.epoch, ++calls_);
+  }
+  if (placement_.call != calls_ || !placement_.mirror_is_ready) return false;
+  // The puts that ended those accesses have reached the stream by now. Some copies have their stores, and some do not.
+  if (!move_.puts_due) move_.puts_due = own_.puts_begun();
+  return own_.puts_finished() >= *move_.puts_due && (placement_.invited_is_ready || !has_third_copy());
 }
 
 // ---- The ranks of this node ----
@@ -194,9 +217,9 @@ void Primary::open_to_ranks() {
   const std::uint64_t opening = gate_.opening.load(std::memory_order_relaxed);
   const bool closed = opening == 0 || (opening & Gate::kBarred) != 0;
   if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
-  if (barred_ || log_.durable() < uncounted_index_ || must_withhold()) return;
+  if (barred_ || log_.durable() < uncounted_index_ || must_withhold() || placement_.dormant) return;
   if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
-  if (ranks_log_writes() && !repair_ && !third_copy_) gate_.log.open();
+  if (ranks_log_writes() && !repair_ && !third_copy_ && !own_.is_full()) gate_.log.open();
   if (closed) gate_.opening = context_.heap.next_opening();
 }
 
@@ -213,10 +236,23 @@ void Primary::take_local_writes(Place newest) {
 
 // ---- Requests ----
 
+// Every node gets its turn: the local log gives way to another node's writes once it has used up a stream's window, and
+// the quota never keeps out a node that has no write in the log.
+bool Primary::admit(const Request& request) {
+  if (state_ != State::serving || move_.is_quiescing) return false;
+  const bool is_write = std::holds_alternative<wire::Write>(request.message);
+  if (must_withhold() || (is_write && placement_.dormant)) {
+    if (placement_.dormant) forget_dormant_copy();
+    return false;
+  }
+  if (is_write && own_.is_full()) close_local_log();
+  if (log_.weight() + waiting_weight_ < context_.limits.shard_quota) return true;
+  const Progress& progress = replica_.filter()[request.from];
+  return parked_.empty() && (is_write ? progress.durable == progress.applied : held_.empty());
+}
+
 void Primary::on_request(Request request) {
-  const bool full = log_.weight() + waiting_weight_ >= context_.limits.shard_quota;
-  const bool adds_weight = std::holds_alternative<wire::Write>(request.message) || !parked_.empty() || !held_.empty();
-  if (state_ != State::serving || quiescing_ || must_withhold() || (full && adds_weight)) return refuse(request);
+  if (!admit(request)) return refuse(request);
   if (repair_ && repair_->sends_blocks_first()) {
     const auto verdict = waiting_for_blocks_.admit(request, replica_.filter()[request.from].applied, *repair_);
     if (verdict == WaitingStreams::Verdict::refused) refuse(request);
@@ -327,7 +363,7 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   if (!stable && !lock(stripes)) return false;
 
   // The bytes cannot change while we hold their stripes, so they are those of this instant.
-  if (is_logged() && context_.outbox.now() >= context_.memory.entry(placement_.mirror).lease.load()) {
+  if (!holds_lease()) {
     context_.send(from, retry_of(get));
   } else if (!found) {
     context_.send(from, reply);
@@ -345,6 +381,12 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   }
   gate_.unlock(stripes);
   return true;
+}
+
+// A dormant copy serves again only after this node has failed, so membership of the job is then the lease.
+bool Primary::holds_lease() const {
+  if (is_logged()) return context_.outbox.now() < context_.memory.entry(placement_.mirror).lease.load();
+  return !placement_.dormant || context_.is_in_job() || planted(Bug::alone_without_lease);
 }
 
 // ---- Durability ----

@@ -1,6 +1,6 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (quiesced, damaged or deposed)
+//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (quiesced or deposed)
 //
 // While it serves, it may be repairing its mirror, or making a third copy (core/replication/repair.h). Local ranks then
 // write through the lane, like remote ones.
@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "core/lane/stream.h"
+#include "core/replication/refetch.h"
 #include "core/replication/waiting_streams.h"
 
 namespace ferry {
@@ -23,7 +24,7 @@ class Primary {
   using Request = ShardRequest;
 
   // `own` is this node's stream to the shard, which numbers what local ranks write themselves. `tail` is that of the
-  // replica: the primary empties it when it begins to serve, and adds to it when it stops.
+  // replica: the primary empties it once another copy has it or none is left, and adds to it when it stops.
   Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Tail& tail, Stream& own);
   Primary(const Primary&) = delete;
   ~Primary() { stop(); }
@@ -47,7 +48,8 @@ class Primary {
   // Does what has become possible, and returns whether there was anything.
   bool poll();
   bool has_local_writes() const { return gate_.log.has_ops(); }
-  Instant next_poll() const { return std::min(retry_lock_at_, retry_quiesce_at_); }
+  Instant next_poll() const { return std::min(retry_lock_at_, poll_at_); }
+  Refetch& refetch() { return refetch_; }
 
  private:
   enum class State { starting, waiting, serving, stopped };
@@ -62,18 +64,21 @@ class Primary {
   void serve();
   void stop();
   void mark_cut_off();
-  bool must_hand_over() const;
+  void propose(EventKind kind, std::uint32_t epoch, std::int32_t status = 0);
   bool must_withhold() const;
+  void forget_dormant_copy();
+  void mend();
   void follow_invitation();
   void abandon_third_copy();
   bool has_third_copy() const { return third_copy_ && third_copy_->repair.is_complete(); }
   bool should_move() const;
-  void quiesce();
-  void stop_and_propose(EventKind kind, std::uint32_t transfer = 0);
+  void move();
+  bool may_quiesce();
   void unbar_gate();
   void open_to_ranks();
   void take_local_writes(Place newest);
 
+  bool admit(const Request& request);
   void serve_or_park(Request request);
   // These return false if a stripe is locked, and otherwise have dealt with the request.
   bool try_request(Request& request);
@@ -83,6 +88,7 @@ class Primary {
   StripeSet stripes_to_lock(const Action& action, Bytes payload) const;
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
                                  Bytes payload);
+  bool holds_lease() const;
   bool is_durable(StripeSet stripes) const;
 
   void commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes);
@@ -106,6 +112,8 @@ class Primary {
   std::optional<Transfer> third_copy_;
   std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
   WaitingStreams waiting_for_blocks_{context_.limits};
+  Refetch refetch_{context_, shard_, placement_, replica_};
+  bool is_forgetting_ = false;
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.
@@ -125,9 +133,14 @@ class Primary {
   Instant retry_lock_at_ = kNever;
   Backoff lock_backoff_{2us, 2ms};
 
-  bool quiescing_ = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
-  Instant retry_quiesce_at_ = kNever;
-  Backoff quiesce_backoff_{20us, 20ms};
+  struct Move {
+    Instant call_ends{};                    // Later answers to the last call prove nothing.
+    std::optional<std::uint64_t> puts_due;  // As Stream::puts_finished.
+    bool is_quiescing = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
+  } move_;
+  std::int32_t calls_ = 0;
+  Backoff move_backoff_{20us, 20ms};
+  Instant poll_at_ = kNever;
 };
 
 }  // namespace ferry

@@ -93,10 +93,11 @@ class Replica {
   // For a copy that has been given up: frees all memory that no local rank can still touch.
   void shrink();
   // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
-  // stores that the log does not describe, and the copy is damaged.
+  // stores that the log does not describe. Those bytes are in doubt, and the copy is damaged.
   void evict(std::uint32_t local_rank);
-  bool is_damaged() const { return damaged_; }
-  void accept_damage() { damaged_ = false; }
+  std::vector<ByteRange>& doubts() { return doubts_; }
+  bool is_damaged() const { return !doubts_.empty(); }
+  void accept_damage() { doubts_.clear(); }
 
  private:
   struct LocalWrite {
@@ -144,7 +145,8 @@ class Replica {
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.
-  bool damaged_ = false, abandoned_ = false;
+  std::vector<ByteRange> doubts_;
+  bool abandoned_ = false;
 };
 
 constexpr bool is_refusal(std::int64_t status) { return status != FERRY_OK && status < FERRY_ERR_TIMEOUT; }

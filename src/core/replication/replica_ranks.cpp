@@ -164,13 +164,14 @@ void Replica::evict(std::uint32_t local_rank) {
   if (memory_.shape().nodes == 1) take_over_tasks(memory_.local_rank(local_rank).unlogged_tasks);
   drop_shadows([local_rank](const StalledWrite& write) { return write.local_rank == local_rank; });
   const std::uint64_t place = raw(memory_.place_of(&gate_));
-  for (auto& hold : memory_.local_rank(local_rank).holds) {
+  LocalRank& dead = memory_.local_rank(local_rank);
+  for (auto& hold : dead.holds) {
     if ((hold & ~LocalRank::kHoldForWriting) != place) continue;
-    damaged_ |= (hold & LocalRank::kHoldForWriting) != 0;
+    if (hold != place) doubts_.push_back(dead.held_ranges[&hold - dead.holds].load());
     hold = 0;
   }
-  // Readers must not see stores that the mirror lacks. The primary hands over before it next serves.
-  if (damaged_ && gate_.mirror != kNoNode) gate_.opening = 0;
+  // Readers must not see stores that the mirror lacks.
+  if (is_damaged() && gate_.mirror != kNoNode) gate_.opening = 0;
   const StripeSet stripes = gate_.held_by(holder_in(local_rank));
   gate_.end_write(stripes);
   gate_.unlock(stripes);

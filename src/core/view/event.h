@@ -20,7 +20,7 @@ enum class EventKind : std::uint32_t {
   node_done,    // Every rank of the author has gone. The job is over once every live node has said so.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
-  hand_over,    // The author, its primary, has stopped serving and gives way to the mirror, which copies it back.
+  ready,        // The author, its primary, is about to move it; or another holder answers that call. Both in `status`.
   invite,       // The author, its primary, wants a third copy on `subject`. The shard goes on serving.
   quiesced,     // The author, its primary, has stopped serving, and the mirror's copy equals its own. So does the
                 // third one, if `status` names its transfer. The best two of them become the holders.
@@ -37,6 +37,8 @@ enum class EventKind : std::uint32_t {
   // Appended by agents.
   joined,    // The author, its mirror, has the shard's table of segments and its filter, and can follow the log.
   merged,    // The author's copy alone has every durable write, so it becomes the previous holder.
+  forget,    // The author, its primary or the dormant holder, gives up the dormant copy.
+  rejoin,    // The author's dormant copy equals the primary's, so it is the mirror again.
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
   reoccupy,  // That reason no longer holds.
 };

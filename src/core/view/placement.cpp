@@ -18,9 +18,10 @@ void Placement::lose_mirror() {
     ++transfers;
     frozen = true;
   }
-  previous = successor();
+  if (!dormant) previous = successor();
   frozen = frozen && previous != kNoNode;
   mirror = invited = kNoNode;
+  call = 0;
   state = PlacementState::repairing;
   ++epoch;
 }
@@ -30,12 +31,22 @@ void Placement::promote_successor() {
   lose_mirror();
   primary = previous;
   previous = deposed;
+  dormant = false;
   frozen = frozen && previous != kNoNode;
+}
+
+void Placement::forget_dormant_copy() {
+  *this = {.epoch = epoch + 1, .state = state, .primary = primary, .transfers = transfers};
 }
 
 void Placement::set_mirror(NodeId node) {
   mirror = node;
-  frozen = frozen || node == previous;
+  if (node == kNoNode) {
+    state = PlacementState::serving;
+    dormant = previous != kNoNode;
+  } else if (node == previous && !dormant) {
+    frozen = true;
+  }
 }
 
 bool Placement::lose_holder(NodeId node) {
@@ -44,8 +55,8 @@ bool Placement::lose_holder(NodeId node) {
   if (was_primary) state = PlacementState::orphaned;
   if (invited == node) invited = kNoNode;
   // Neither is of any use without the other.
-  if (previous == node || partial == node) previous = partial = kNoNode;
-  if (was_mirror && previous == kNoNode) frozen = false;
+  if (previous == node || partial == node) previous = partial = kNoNode, dormant = false;
+  if (mirror == kNoNode && previous == kNoNode) frozen = false;
   if (state == PlacementState::orphaned && previous == kNoNode) *this = {.epoch = epoch + 1};
   return was_primary || was_mirror;
 }

@@ -6,6 +6,9 @@
 // In `copying` the shard serves as ever, while its bytes are copied to the new mirror. Every write goes to that mirror
 // together with the bytes around it. So the mirror has all that changed since the `previous` holder was left behind,
 // and the previous holder has the rest. If the copying breaks off, the two are merged into a whole copy.
+//
+// If no new mirror can be had, the primary serves alone, and the previous holder's copy is `dormant`. It stays on
+// record until the primary has something to show that it lacks, and serves again if the primary fails before that.
 #pragma once
 
 #include "base/ids.h"
@@ -35,10 +38,20 @@ struct Placement {
   // The two copies have been apart for too long to be merged again, or `previous` is itself the new mirror, or the job
   // wants it so. This repair then skips `copying`, and nothing is served until it ends.
   bool frozen = false;
+  // The primary may be answering gets without a lease from any mirror, so `previous` must wait for it to fail.
+  bool dormant = false;
+  // The primary's latest call before a move, and whether the mirror and the invited node have answered it.
+  std::int32_t call = 0;
+  bool mirror_is_ready = false, invited_is_ready = false;
   std::uint32_t transfers = 0;  // How often `partial` or `invited` has been set. They are never set together.
 
   // The one node whose copy can stand in for the primary's, perhaps after a merge.
-  NodeId successor() const { return state == PlacementState::serving ? mirror : previous; }
+  NodeId successor() const {
+    if (state == PlacementState::serving) return mirror;
+    return dormant && state != PlacementState::orphaned ? kNoNode : previous;
+  }
+  // Nothing is copied or served in such an epoch. It ends with `rejoin` if the two copies are equal, or else `forget`.
+  bool is_rejoining() const { return dormant && !frozen && mirror == previous; }
   bool may_take_over(NodeId node) const {
     return successor() == node && state != PlacementState::copying && partial == kNoNode;
   }
@@ -56,14 +69,15 @@ struct Placement {
 
   // ---- Each of these begins an epoch. ----
 
-  // For two copies that are known to be equal, or for a primary that goes on without a mirror.
+  // For two copies that are known to be equal.
   void serve_on(NodeId new_primary, NodeId new_mirror);
   // The mirror's place becomes empty. All that the invariant relies on is kept.
   void lose_mirror();
   // The successor becomes the primary, as yet without a mirror.
   void promote_successor();
+  void forget_dormant_copy();
 
-  // Right after one of the last two.
+  // Right after lose_mirror or promote_successor. Without a node, the primary serves alone.
   void set_mirror(NodeId node);
   // Returns whether the shard's service was interrupted.
   bool lose_holder(NodeId node);

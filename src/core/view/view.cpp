@@ -48,8 +48,10 @@ bool View::apply(const Event& event) {
       return effective;
     case EventKind::promote:
     case EventKind::remirror:
-    case EventKind::hand_over:
+    case EventKind::forget:
+    case EventKind::rejoin:
     case EventKind::invite:
+    case EventKind::ready:
     case EventKind::quiesced:
     case EventKind::repaired:
     case EventKind::joined:
@@ -128,15 +130,12 @@ bool View::move_shard(const Event& event) {
   const auto take_choice = [&] {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
-    const bool comes_second = event.status == kOutOfTouch && is_live(shard.previous) && holds_only_copy(shard.previous);
-    if (mirror == kNoNode && !comes_second) {
-      shard = {.epoch = shard.epoch, .state = PlacementState::serving, .primary = author, .transfers = shard.transfers};
-    } else if (mirror != author && is_live(mirror)) {
-      shard.set_mirror(mirror);
-      // Even if there is a previous holder: it is silent, and may have crashed.
-      if (rules_.waits_for_repairs != 0) shard.frozen = true;
-    }
-    // Otherwise the choice has failed meanwhile, which leaves the shard waiting for another, and not unprotected.
+    const NodeId rival = shard.successor();
+    const bool comes_second = event.status == kOutOfTouch && is_live(rival) && holds_only_copy(rival);
+    // A choice that has failed meanwhile leaves the shard waiting for another, and not unprotected.
+    if (mirror == kNoNode ? !comes_second : mirror != author && is_live(mirror)) shard.set_mirror(mirror);
+    // Even if there is a previous holder: it is silent, and may have crashed.
+    if (rules_.waits_for_repairs != 0 && shard.mirror != kNoNode && !shard.is_rejoining()) shard.frozen = true;
   };
   switch (event.kind) {
     case EventKind::promote:
@@ -151,16 +150,27 @@ bool View::move_shard(const Event& event) {
       shard.lose_mirror();
       take_choice();
       return true;
-    case EventKind::hand_over:
-      if (!serves_with_mirror) return false;
-      shard.promote_successor();
-      shard.set_mirror(author);
+    case EventKind::forget:
+      if (!shard.dormant || !shard.led_by(shard.primary) || !shard.needs(author)) return false;
+      shard.forget_dormant_copy();
+      return true;
+    case EventKind::rejoin:
+      if (!shard.is_rejoining() || shard.mirror != author) return false;
+      shard.serve_on(shard.primary, author);
       return true;
     case EventKind::invite:
       if (!serves_with_mirror || shard.invited != kNoNode) return false;
       if (!is_live(mirror) || mirror == author || mirror == shard.mirror) return false;
       shard.invited = mirror;
+      shard.invited_is_ready = false;
       ++shard.transfers;
+      return true;
+    case EventKind::ready:
+      if (author == shard.mirror) return event.status == shard.call && !std::exchange(shard.mirror_is_ready, true);
+      if (author == shard.invited) return event.status == shard.call && !std::exchange(shard.invited_is_ready, true);
+      if (!serves_with_mirror || event.status <= shard.call) return false;
+      shard.call = event.status;
+      shard.mirror_is_ready = shard.invited_is_ready = false;
       return true;
     case EventKind::quiesced:
       if (!serves_with_mirror) return false;
@@ -169,17 +179,20 @@ bool View::move_shard(const Event& event) {
     case EventKind::joined:
       if (shard.mirror != author || shard.state != PlacementState::repairing || shard.frozen) return false;
       shard.state = PlacementState::copying;
+      shard.dormant = false;
       return true;
     case EventKind::repaired:
       if (shard.mirror != author || !shard.is_being_repaired()) return false;
       shard.state = PlacementState::serving;
       shard.previous = shard.partial = kNoNode;
-      shard.frozen = false;
+      shard.frozen = shard.dormant = false;
       return true;
     case EventKind::decline:
       if (shard.mirror != author) return false;
       if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
       shard.lose_mirror();
+      // It has no room for a new copy beside the old one, so that must go if the shard is ever to have a mirror.
+      if (shard.dormant && shard.previous == author) shard.forget_dormant_copy();
       return true;
     default:
       return false;

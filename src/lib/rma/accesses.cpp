@@ -24,13 +24,14 @@ std::byte* Accesses::open_in_place(Access& access) {
   if (!path) return nullptr;
   if (is_unmirrored(access.target.shard)) return path->base() + access.offset;  // Never replaced, and never mirrored.
 
-  const std::uint64_t mark =
-      raw(attachment_.memory().place_of(&path->gate())) | (access.mode == FERRY_WRITE ? LocalRank::kHoldForWriting : 0);
+  const std::uint64_t mark = raw(attachment_.memory().place_of(&path->gate()));
   LocalRank& local_rank = attachment_.memory().local_rank(attachment_.local_rank());
   for (Hold& hold : local_rank.holds) {
     if (std::uint64_t unused = 0; !hold.compare_exchange_strong(unused, mark)) continue;
     // The hold comes first: either the lane sees it, or we see the gate closed.
     local_rank.describe(hold, {access.segment, access.offset, access.offset + access.bytes});
+    // Only now, since the bytes of a dead writer are restored, and those of an earlier access may be another's by now.
+    if (access.mode == FERRY_WRITE) hold = mark | LocalRank::kHoldForWriting;
     const StripeSet stripes = path->is_logged() ? stripes_of(access.segment, access.offset, access.bytes) : 0;
     if (path->begin_read(stripes, access.target.segment->sealing != 0) && path->may_trust(Clock::now)) {
       access.hold = &hold;

@@ -1,0 +1,179 @@
+// Who keeps a copy of a shard: after a pause in a full job, after a death in an access, and during a move.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+class Holders : public Scenario {
+ protected:
+  // The shard of r0 is on n0 and n1, and no node has room for a third copy of anything.
+  void start_full() {
+    start({.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+           .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
+    complete(r2, accumulate);
+    pass(kLease / 4);
+  }
+  // Pauses either holder, and returns the other once that serves alone.
+  NodeId pause_a_holder(Duration duration) {
+    const NodeId paused{seed() % 2u}, other{1 - raw(paused)};
+    job->pause(paused, duration);
+    await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror == kNoNode; });
+    return other;
+  }
+  // Calls `act` once, as soon as an event of the log has made `is_time` true.
+  void when(std::function<bool(const Event&)> is_time, std::function<void()> act) {
+    job->store.on_change = [=, this, earlier = job->store.on_change, done = false](const Event& event,
+                                                                                   const View& before) mutable {
+      earlier(event, before);
+      if (!done && is_time(event)) done = true, job->world.after(1ns, act);
+    };
+  }
+  // The mirror of r0 is to leave n1, and the copying takes a round trip for every word.
+  void begin_slow_move() {
+    start({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+           .limits = {.repair_window = 1, .image_bytes = 8},
+           .latency = 1ms});
+    job->drain(n1, true);
+    await([&] { return placement(r0).invited != kNoNode; });
+    pass(kLease / 4);
+  }
+  void expect_service_for(Duration duration) {
+    for (const Time end = job->world.now() + duration; job->world.now() < end;) {
+      for (const Order::What what : {put, get}) issue(r4, what);
+      pass(kLease);
+      ASSERT_TRUE(is_idle(r4));
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Holders, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(Holders, APausedNodesCopyServesAgainIfTheOtherWasOnlyReadBeforeItCrashed) {
+  start_full();
+  const NodeId alone = pause_a_holder(5 * kLease);
+  complete(r2, get);
+  job->crash(alone, true);
+  complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, APausedNodesCopyNeverServesAgainOnceAWriteWasConfirmedWithoutIt) {
+  start_full();
+  const NodeId alone = pause_a_holder(5 * kLease);
+  complete(r2, put);
+  job->crash(alone, true);
+  complete(r2, get);
+  EXPECT_EQ(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, AnUnchangedCopyStaysWholeWhileItBecomesTheMirrorAgain) {
+  start_full();
+  const NodeId alone = pause_a_holder(5 * kLease);
+  when([&](const Event&) { return placement(r0).mirror != kNoNode; }, [&] { job->crash(alone, true); });
+  await([&] { return !job->view().is_live(alone); });
+  complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// Its rank goes on reading, and the model objects if it misses the put.
+TEST_P(Holders, ANodeThatServedAloneAndWasExpelledAnswersNoGetOnceTheOldCopyServes) {
+  start_full();
+  const NodeId alone = pause_a_holder(5 * kLease);
+  const Rank reader{raw(alone)};
+  complete(reader, get);
+  job->isolate(alone, kLong);
+  job->store.cut_off(alone, kLong);
+  job->agent(n2).conductor.propose(
+      {.kind = EventKind::expel, .subject = alone, .subject_incarnation = job->agent(alone).incarnation});
+  complete(r2, put);
+  issue(reader, get);
+  pass(kLease);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, ADeathInAnAccessNeedsNoRoomAndCostsNoCopy) {
+  start_full();
+  issue(r0, Order::access);
+  run_to(r0, Point::stored);
+  job->kill(r0);
+  await([&] { return job->view().failed_at(r0) != 0; });
+  complete(r2, put);
+  EXPECT_EQ(placement(r0).epoch, 1);
+  job->crash(NodeId{seed() % 2u}, true);
+  complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, AMoveWaitsForTheStoreWhileTheShardServes) {
+  begin_slow_move();
+  for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1}) job->store.cut_off(node, 12 * kLease);
+  expect_service_for(10 * kLease);
+}
+
+TEST_P(Holders, AMoveWaitsForANewHolderThatAloneHasLostTheStore) {
+  begin_slow_move();
+  job->store.cut_off(placement(r0).invited, 12 * kLease);
+  expect_service_for(10 * kLease);
+}
+
+TEST_P(Holders, ASwapWaitsForAMirrorThatAloneHasLostTheStore) {
+  start();
+  job->store.cut_off(n1, 12 * kLease);
+  job->drain(n0, true);
+  expect_service_for(10 * kLease);
+}
+
+// The third copy is taken with the store in it, and the put that ends the access waits behind those of r1.
+TEST_P(Holders, AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks) {
+  start({.node_of = {0, 0, 1, 2, 3},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+         .limits = {.stream_window = 1},
+         .latency = 1ms});
+  issue(r0, Order::access);
+  run_to(r0, Point::stored);
+  job->drain(n1, true);
+  await([&] { return placement(r0).invited != kNoNode; });
+  pass(kLease);
+  const auto note_on = [&](NodeId node) {
+    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
+    return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
+  };
+  const NodeId third = placement(r0).invited;
+  ASSERT_NE(note_on(third), note_on(n1));
+  bool has_moved = false;
+  when([&](const Event& event) { return event.kind == EventKind::quiesced && event.rank == r0; },
+       [&] {
+         has_moved = true;
+         EXPECT_EQ(note_on(third), note_on(n1));
+       });
+  for (std::uint32_t i = 0; i < kOpsPerRank; ++i) issue(r1, put);
+  pass(kLease / 20);
+  job->process(r0).resume();
+  await([&] { return has_moved; });
+}
+
+// r0 and r1 keep the log over its quota, since each has its next write ready when one is acknowledged.
+TEST_P(Holders, LocalWritersDoNotKeepARemoteOneOut) {
+  start({.node_of = {0, 0, 1, 1, 2}, .limits = {.stream_window = 600, .shard_quota = 600}, .latency = 1ms});
+  for (int i = 0; i < 4000; ++i)
+    for (Rank rank : {r0, r1}) issue(rank, put);
+  pass(kLease / 4);
+  issue(r4, put);
+  pass(kLease / 2);
+  EXPECT_FALSE(is_idle(r0));
+  EXPECT_TRUE(is_idle(r4));
+}
+
+// A turn may bring any number of messages before the lane is polled.
+TEST_P(Holders, ALaneThatIsBusyWithMessagesAnswersTheRollCall) {
+  start();
+  NodeHeader& header = job->agent(n0).memory.header();
+  ++header.roll_call;
+  job->agent(n0).lanes[0].lane->on_message(n1, wire::Probe{}, {});
+  EXPECT_EQ(header.inboxes[0].answered_call.load(), header.roll_call.load());
+}
+
+}  // namespace
+}  // namespace ferry::sim
