@@ -21,8 +21,8 @@ DESCRIPTION = f"""Metadata-Version: 2.1
 Name: ferry
 Version: {VERSION}
 Summary: One-sided remote memory that survives the loss of a node
-Requires-Python: >=3.9
-Requires-Dist: numpy
+Requires-Python: >=3.11
+Requires-Dist: numpy>=1.24
 """
 
 

@@ -31,9 +31,11 @@ add_test(NAME Bindings.PythonInexactSums COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTOR
   --ranks-per-node 3 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py InexactSums)
 add_test(NAME Bindings.PythonLostTiles COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 4 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LostTiles)
+add_test(NAME Bindings.PythonProperties COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/properties_test.py)
+add_test(NAME Bindings.PythonCrashAnywhere COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_anywhere_test.py 4)
 set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
-  Bindings.PythonLostTiles PROPERTIES
+  Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)

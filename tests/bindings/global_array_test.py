@@ -11,7 +11,7 @@ import unittest
 
 import ferry
 import numpy as np
-from numpy.testing import assert_array_equal
+from numpy.testing import assert_allclose, assert_array_equal
 
 TYPES = np.int32, np.int64, np.float32, np.float64, np.complex64, np.complex128
 
@@ -134,7 +134,7 @@ class LikeNumPy(unittest.TestCase):
         with ferry.zeros((4, 4), np.int64) as a:
             for index in [0, 1], np.array([0]), np.ones((4, 4), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
                 self.assertRaises(IndexError, a.__getitem__, index)
-            for misuse in bool, copy.copy, np.sin, lambda a: a == 0, lambda a: a + 1, lambda a: 0 in a:
+            for misuse in bool, copy.copy, np.sin, lambda a: a == 0, lambda a: a ** 2, lambda a: 0 in a:
                 self.assertRaises(TypeError, misuse, a)
             self.assertRaises(ValueError, a.__setitem__, 0, np.ones(3))
             self.assertRaises(TypeError, a.accumulate, 0, 0.5)
@@ -180,6 +180,33 @@ class LikeNumPy(unittest.TestCase):
             self.assertRaises(ferry.Error if ferry.rank() else KeyError, on_one_rank.fill_tiles, lambda _: {}[0])
             on_one_rank.seal()
             self.assertRaises(ferry.StateError, on_one_rank.fill, 1)
+
+    def test_arithmetic_on_many_blocks(self):
+        x, y = np.random.default_rng(1).random((2, 40, 60_000))
+        with ferry.array(x, tile=x.shape) as a, ferry.array(y) as b:
+            assert_allclose(np.asarray(a @ b.T), x @ y.T)
+            assert_allclose([(2 * a - b).sum(), a.vdot(b), a.norm()], [np.sum(2 * x - y), np.vdot(x, y), np.linalg.norm(x)])
+
+    def test_arithmetic_that_raises(self):
+        with ferry.zeros((4, 4), np.int64) as a:
+            self.assertRaises(ferry.StateError, a.T.__setitem__, 0, 1)
+            self.assertRaises(ValueError, operator.mul, a, ferry.rank())
+            self.assertRaises(ValueError, a.sum if ferry.rank() else a.norm)
+            self.assertRaises(TypeError, np.sum, a, axis=0)
+            self.assertRaises(TypeError, operator.imul, a, 0.5)
+            a.seal()
+            self.assertRaises(ferry.StateError, operator.iadd, a, 1)
+
+    def test_an_array_is_freed_once_no_rank_refers_to_it(self):
+        with ferry.zeros(4) as a:
+            b = a + 1
+            part, kept = b._part(0), b.get(wait=False) if ferry.rank() == 3 else None
+            del b
+            a + 2
+            assert_array_equal(part, [[1]])
+            del kept
+            a + 3
+            self.assertRaises(ferry.ArgumentError, part.get)
 
     def test_gets_that_do_not_block(self):
         model = np.arange(1200.0).reshape(30, 40)

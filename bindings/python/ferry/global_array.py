@@ -11,32 +11,32 @@ from typing import Any, Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, job, segment, survival
+from . import _c, job, segment, survival, unused
+from .arithmetic import Arithmetic
 from .errors import RanksFailed
 from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection
 from .statements import caller_updates_in_place
 from .tiling import Tiling, even_tile
-from .values import NoValue, converted
+from .values import converted
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 
 
-class GlobalArray(NoValue):
+class GlobalArray(Arithmetic):
     """An array that any rank can read, assign and add to, wherever its elements are. Make one with zeros() or array().
 
     `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's basic indices. The copy is read-only,
     since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
     Other ranks see a write after the writer's next fence or collective. No call gives up on a silent node, and none
-    minds that ranks have failed: their tiles are still there. In a `with` block the array is freed at the end.
+    minds that ranks have failed: their tiles are still there. In a `with` block the array is freed at the end. Otherwise
+    it is freed once no rank refers to it, when the next array is made. arithmetic.py has what it can compute.
     """
 
     _advice = "read it first, with a[...] or np.asarray(a)"
-    __array_ufunc__ = __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = NoValue._refuse
-    __truediv__ = __rtruediv__ = __matmul__ = __rmatmul__ = __pow__ = __neg__ = NoValue._refuse
-    __iter__ = __reversed__ = NoValue._refuse
-    __hash__ = NoValue.__hash__
+    __iter__ = __reversed__ = Arithmetic._refuse
+    __hash__ = Arithmetic.__hash__
 
     def __eq__(self, other: object) -> bool:
         """NumPy would compare the elements of two arrays, so even that is refused."""
@@ -79,7 +79,7 @@ class GlobalArray(NoValue):
     def get(self, index: Any = ..., *, wait: bool = True) -> Any:
         """A copy of a[index]. With wait=False, a Reading at once, whose wait() gives that copy."""
         selection = Selection(index, self.shape)
-        reading = Reading(selection, self.dtype, self._pieces(selection))
+        reading = Reading(self, selection)
         return reading.wait() if wait else reading
 
     def __getitem__(self, index: Any) -> Any:
@@ -108,9 +108,6 @@ class GlobalArray(NoValue):
             raise ValueError("a global array cannot be read without a copy")
         whole = np.asarray(self.get(), dtype)
         return whole if copy else _read_only(whole)
-
-    def __array_function__(self, function: Callable, *_: Any) -> Any:
-        raise TypeError(f"numpy.{function.__name__} would fetch the whole array: if that is meant, pass np.asarray(a)")
 
     # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
@@ -146,14 +143,14 @@ class GlobalArray(NoValue):
     def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
         """Does a[index] = values_of(index) for the index of each tile, on the rank that holds it. If that rank fails,
         another does it again. So the function must not read this array."""
-        self._fill_tiles(("fill_tiles",), values_of)
-
-    def _fill_tiles(self, description: tuple, values_of: Callable) -> None:
         def store(holder: int) -> None:
             for region in self._regions(holder):
                 self[region] = values_of(region)
 
-        self._share_out(description, store)
+        self._share_out(("fill_tiles",), store)
+
+    def _zeros(self, *arguments: Any, **options: Any) -> GlobalArray:
+        return zeros(*arguments, **options)
 
     def _share_out(self, description: tuple, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
         """Calls work(holder) for each holder of tiles, as survival.share_out does."""
@@ -173,6 +170,7 @@ class GlobalArray(NoValue):
         write(path, self)
 
     def free(self) -> None:
+        unused.forget(self._segment)
         survival.collective(self._segment.free)
 
     def __enter__(self) -> GlobalArray:
@@ -228,6 +226,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
             raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
         tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
     survival.require_agreement(lengths, element, tile)
+    unused.free_them()
 
     # A rank that fails during the allocation gets no memory, so the others then begin again without it.
     while True:
@@ -236,6 +235,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
         mine = len(tiling.tiles_of(owners.index(job.rank()))) * math.prod(tiling.tile) * element.itemsize
         memory = survival.collective(segment.alloc, mine, np.uint8, mirrored=mirrored, sums=sums, quantum=quantum)
         if survival.survivors() == owners:
+            unused.watch(memory)
             return GlobalArray(memory, element, tiling, owners)
         survival.collective(memory.free)
 
@@ -244,5 +244,5 @@ def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> 
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
     whole = np.asarray(_local(values), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
-    result._fill_tiles(survival.fingerprint(whole), whole.__getitem__)
+    result.assign(whole)
     return result

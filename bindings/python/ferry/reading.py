@@ -21,10 +21,11 @@ class Reading(NoValue):
 
     _advice = "wait() gives its result, and test() says whether it is done"
 
-    def __init__(self, selection, dtype, pieces):
-        self._selection, self._block = selection, np.empty(selection.block_shape, dtype)
-        self._pieces, self._under_way = pieces, collections.deque()
-        self._next = next(pieces, None)
+    def __init__(self, array, selection):
+        self._array = array  # Keeps it from being freed as unused.
+        self._selection, self._block = selection, np.empty(selection.block_shape, array.dtype)
+        self._pieces, self._under_way = array._pieces(selection), collections.deque()
+        self._next = next(self._pieces, None)
         self._start_more()
 
     def wait(self) -> Any:

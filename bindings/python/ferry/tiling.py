@@ -46,6 +46,18 @@ def even_tile(shape, holders):
     return tuple(max(1, _parts(length, count)) for length, count in zip(shape, grid))
 
 
+def blocks_of(region, limit):
+    """Cuts a region, which is a slice for each axis, into regions of at most `limit` elements."""
+    lengths = [side.stop - side.start for side in region]
+    if math.prod(lengths) <= limit:
+        yield region
+        return
+    axis = lengths.index(max(lengths))
+    start, middle, stop = region[axis].start, region[axis].start + lengths[axis] // 2, region[axis].stop
+    for half in slice(start, middle), slice(middle, stop):
+        yield from blocks_of((*region[:axis], half, *region[axis + 1:]), limit)
+
+
 def _parts(length, edge):
     return -(-length // edge)
 

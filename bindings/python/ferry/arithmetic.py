@@ -1,0 +1,218 @@
+"""What a global array can compute. Each rank works on the tiles that it holds, a block of bounded size at a time.
+
+No step writes to an array that it reads. So a step can be run twice, and a failed rank's share is simply done again.
+"""
+
+from __future__ import annotations
+
+import math
+import numbers
+from typing import Any
+
+import numpy as np
+
+from . import survival
+from .tiling import blocks_of
+from .values import NoValue
+
+BLOCK = 1 << 22  # Elements of a result that a rank works on at a time.
+PANEL = 1 << 20  # Elements of each factor that a product fetches at a time.
+
+
+def _operators(ufunc):
+    """The methods for `a + x`, `x + a` and `a += x`."""
+    return (lambda a, x: a._elementwise(ufunc, a, x), lambda a, x: a._elementwise(ufunc, x, a),
+            lambda a, x: a._in_place(ufunc, x))
+
+
+class Arithmetic(NoValue):
+    """The part of GlobalArray that computes. All of it is collective: every rank makes the call, which happens once.
+
+    An operand is a global array, or a number or a local array that is the same on every rank. Shapes and types combine
+    as in NumPy. A result that is an array is a new global array, and one that is a number is returned on every rank.
+    """
+
+    __array_ufunc__ = None  # So NumPy leaves `x + a` to us, and refuses np.sin(a).
+
+    __add__, __radd__, __iadd__ = _operators(np.add)
+    __sub__, __rsub__, __isub__ = _operators(np.subtract)
+    __mul__, __rmul__, __imul__ = _operators(np.multiply)
+    __truediv__, __rtruediv__, __itruediv__ = _operators(np.true_divide)
+
+    def __neg__(self):
+        return self._elementwise(np.negative, self)
+
+    def __abs__(self):
+        return self._elementwise(np.absolute, self)
+
+    def __matmul__(self, other):
+        return self._product(self, other)
+
+    def __rmatmul__(self, other):
+        return self._product(other, self)
+
+    def __imatmul__(self, other):
+        raise TypeError("a product is a new array: write a = a @ b")
+
+    def __array_function__(self, function, types, arguments, options):
+        if function is np.dot and not options:
+            return self._product(*arguments)
+        method = _METHODS.get(function)
+        if method and arguments and isinstance(arguments[0], Arithmetic):
+            return getattr(arguments[0], method)(*arguments[1:], **options)
+        raise TypeError(f"numpy.{function.__name__} would fetch the whole array: if that is meant, pass np.asarray(a)")
+
+    def dot(self, other: Any) -> Any:
+        """self @ other, for vectors and matrices."""
+        return self._product(self, other)
+
+    # ---- Numbers. Their bits depend on the tiling, but not on who has failed. ----
+
+    def sum(self) -> Any:
+        """The sum of all elements."""
+        return self._total("sum", np.sum, self)
+
+    def vdot(self, other: Any) -> Any:
+        """The sum of conj(self) * other, for arrays of one shape. For real arrays, that is Global Arrays' dot."""
+        return self._total("vdot", np.vdot, self, other)
+
+    def norm(self) -> Any:
+        """The Euclidean or Frobenius norm."""
+        def squares(block):
+            block = block if block.dtype.kind in "fc" else block.astype(float)
+            return np.vdot(block, block).real
+
+        return np.sqrt(self._total("norm", squares, self))
+
+    def _total(self, name, function, *operands):
+        operands = [x if isinstance(x, Arithmetic) else np.asarray(x) for x in operands]
+        if any(x.shape != self.shape for x in operands):
+            raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
+        dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
+
+        def partial(holder):
+            return np.sum([function(*_parts(operands, block)) for block in self._blocks(holder)], dtype=dtype)
+
+        return self._share_out(_describe(name, *operands), partial, dtype).sum(dtype=dtype)
+
+    # ---- Arrays ----
+
+    def assign(self, values: Any) -> None:
+        """Does self[...] = values once, where `values` may be a global array too."""
+        values = values if isinstance(values, Arithmetic) else np.asarray(values, self.dtype)
+        self._require_room(values)
+        self._compute(_describe("assign", values), lambda block: _parts([values], block)[0])
+
+    def copy(self, **options: Any) -> Any:
+        """The options are those of zeros(), with the same defaults, but for the tile, which stays as it is."""
+        result = self._zeros(self.shape, self.dtype, **{"tile": self.tile, **options})
+        result.assign(self)
+        return result
+
+    def transpose(self, *axes: Any) -> Any:
+        """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
+        order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
+        result = self._zeros([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order])
+
+        def turned(block):
+            return self.get((*(block[order.index(axis)] for axis in range(self.ndim)), ...)).transpose(order)
+
+        result._compute(_describe("transpose", self, *order), turned)
+        result.seal()
+        return result
+
+    T = property(transpose)
+
+    def _elementwise(self, ufunc, *operands, dtype=None):
+        operands = [x if isinstance(x, (Arithmetic, numbers.Number)) else np.asarray(x) for x in operands]
+        if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the result's type.
+            raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
+        shape = np.broadcast_shapes(*map(_shape, operands))
+        samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
+        dtype = ufunc(*samples, out=None if dtype is None else np.empty(0, dtype)).dtype
+        result = self._zeros(shape, dtype, tile=self.tile if shape == self.shape else None)
+        result._compute(_describe(ufunc.__name__, *operands), lambda block: ufunc(*_parts(operands, block)))
+        return result
+
+    def _in_place(self, ufunc, other):
+        """Goes through a second array. Otherwise nobody could tell which elements a failed rank had changed."""
+        self._require_room(other)
+        with self._elementwise(ufunc, self, other, dtype=self.dtype) as result:
+            self.assign(result)
+        return self
+
+    def _product(self, left, right):
+        left, right = (x if isinstance(x, Arithmetic) else np.asarray(x) for x in (left, right))
+        if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
+            raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
+        if left.ndim == right.ndim == 1:
+            return self._total("dot", np.dot, left, right)
+        dtype = (np.empty((0, 0), left.dtype) @ np.empty((0, 0), right.dtype)).dtype
+        result = self._zeros(left.shape[:-1] + right.shape[1:], dtype)
+
+        def product(block):
+            rows, columns = block[:left.ndim - 1], block[left.ndim - 1:]
+            total = np.zeros([side.stop - side.start for side in block], dtype)
+            depth = math.ceil(PANEL / max(total.shape))
+            inner = [slice(start, start + depth) for start in range(0, right.shape[0], depth)]
+            panels = ([_start(left, (*rows, k)), _start(right, (k, *columns))] for k in inner)
+            for fetches in _one_ahead(panels):
+                total += np.matmul(*(wait() for wait in fetches))
+            return total
+
+        result._compute(_describe("product", left, right), product)
+        return result
+
+    # ---- Sharing out ----
+
+    def _require_room(self, values):
+        if np.broadcast_shapes(self.shape, _shape(values)) != self.shape:
+            raise ValueError(f"the shape {_shape(values)} does not fit into {self.shape}")
+
+    def _blocks(self, holder):
+        return (block for region in self._regions(holder) for block in blocks_of(region, BLOCK))
+
+    def _compute(self, description, values_of):
+        """Sets each block of this array to values_of(block)."""
+        def store(holder):
+            for block in self._blocks(holder):
+                self[block] = values_of(block)
+
+        self._share_out(description, store)
+
+
+_METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
+
+
+def _shape(operand):
+    return operand.shape if isinstance(operand, Arithmetic) else np.shape(operand)
+
+
+def _describe(*items):
+    """What the ranks must agree on."""
+    return tuple(("global", item._name) if isinstance(item, Arithmetic)
+                 else survival.fingerprint(item) if isinstance(item, np.ndarray) else item for item in items)
+
+
+def _start(operand, index):
+    """Begins to fetch operand[index], and returns the function that waits for it."""
+    if isinstance(operand, Arithmetic):
+        return operand.get((*index, ...), wait=False).wait
+    return lambda: operand[index] if np.ndim(operand) else operand
+
+
+def _parts(operands, block):
+    """What each operand contributes to a block of the shape to which they are broadcast."""
+    def index(shape):
+        return tuple(slice(None) if length == 1 else side for length, side in zip(shape, block[len(block) - len(shape):]))
+
+    return [wait() for wait in [_start(x, index(_shape(x))) for x in operands]]
+
+
+def _one_ahead(items):
+    """Yields each item once the next has been made, so that one panel travels while the last is multiplied."""
+    item = next(items, None)
+    while item is not None:
+        following = next(items, None)
+        yield item
+        item = following
