@@ -44,7 +44,6 @@ PLANTS = {
     "no_direct_lease_check": [],
     "repair_without_filter": [],
     "repair_without_receipts": ["moves_under_task"],
-    "merge_without_receipts": ["trouble_in_pool"],
     "write_before_copy": ["crash_other_holder"],
     "join_without_tail": ["crash_other_holder"],
     "takeover_without_merge": ["crash_other_holder"],

@@ -1,4 +1,6 @@
 // An exact sum that has left its range is reported, even if ranks fail meanwhile.
+#include <thread>
+
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -70,6 +72,18 @@ TEST_P(InexactSums, OfATaskThatAFailedRankHadFinishedAreReported) {
   job.on(1, [output = output] {
     next();
     run_task(output);
+    next();
+  });
+  job.crash_rank(1);
+  expect_both_reported();
+}
+
+TEST_P(InexactSums, OfAFinishedTaskAreReportedThoughAnotherThreadsFenceTookTheWarning) {
+  begin_pool();
+  job.on(1, [output = output] {
+    next();
+    run_task(output);
+    std::jthread([] { EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT); }).join();
     next();
   });
   job.crash_rank(1);

@@ -175,6 +175,30 @@ TEST_P(PoolOnNodes, ASecondRankDiesWhileItRunsTheTaskAgain) {
   EXPECT_EQ(repeats(20), 2);
 }
 
+// There are far more of them than a pool has cells.
+TEST_P(PoolOnNodes, AnyNumberOfTasksMayBeGivenBack) {
+  Job job(ring(GetParam(), 1));
+  const ferry_segment output = job.allocate(kPart);
+  const int64_t tasks = 1100 * GetParam();
+  job.on_all([=] { begin(output, tasks); });
+  job.on_all([=] {
+    const int64_t one = 1;
+    while (next()) {
+      EXPECT_OK(ferry_accumulate({output, 0, 0}, &one, sizeof one, FERRY_INT64, nullptr, nullptr));
+      if (board->claims[task] == 1) {
+        EXPECT_OK(ferry_tasks_give_back(pool));
+      }
+    }
+    ferry_tasks_report report{.size = sizeof report};
+    EXPECT_OK(ferry_tasks_progress(pool, &report));
+    EXPECT_EQ(report.repeated, tasks);
+    EXPECT_OK(end());
+    int64_t sum;
+    EXPECT_OK(ferry_get(&sum, {output, 0, 0}, sizeof sum, nullptr));
+    EXPECT_EQ(sum, tasks);
+  });
+}
+
 TEST(Pool, ATaskThatKeepsKillingItsRankIsNamed) {
   Job job(ring(3, 2));
   const ferry_segment output = job.allocate(kPart);
@@ -353,6 +377,24 @@ TEST(Pool, ReceiptsDoNotPileUpBehindASlowTask) {
       for (size_t word = 0; word < 100; ++word) add_pattern({output, 0, 8 * word}, 8, 1);
   });
   EXPECT_LT(private_bytes_of(job.agent(1)), before + 8 * MiB);
+  job.on_all([] {
+    EXPECT_FALSE(next());
+    EXPECT_OK(end());
+  });
+}
+
+// A receipt for each accumulate would take 11 MiB on each node.
+TEST(Pool, ALongTaskTakesNoMoreRoomThanAShortOne) {
+  Job job(ring(2, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 1); });
+  const size_t before = private_bytes_of(job.agent(1));
+  job.on(0, [=] {
+    next();
+    for (size_t i = 0; i < 500'000; ++i) add_pattern({output, 0, 8 * (i % 100)}, 8, 1);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  EXPECT_LT(private_bytes_of(job.agent(1)), before + 4 * MiB);
   job.on_all([] {
     EXPECT_FALSE(next());
     EXPECT_OK(end());

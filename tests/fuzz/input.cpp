@@ -11,8 +11,11 @@ std::uint64_t Input::number() {
 }
 
 Receipt Input::receipt() {
-  return {number(), std::uint32_t(mostly(pool_of(Victim::kSegment))), std::uint32_t(mostly(0)),
-          std::uint32_t(number())};
+  return {.task = number(),
+          .cell = std::uint32_t(below(64)),
+          .parts = std::uint32_t(mostly(1)),
+          .first = std::uint32_t(number()),
+          .window = std::uint32_t(mostly(0))};
 }
 
 Action Input::action() {
@@ -89,9 +92,9 @@ Message Input::message(Kind kind, std::vector<std::byte>& payload) {
       payload = payload_for(body.action);
     } else {
       payload = bytes(number() % 4096);
-      // Most kinds want no payload, and the others a list or at least a Tally.
+      // Most kinds want no payload, and the others a list or at least a TaskTally.
       if (!body.is_valid(payload) && below(4) < 3)
-        payload = bytes(body.is_valid({}) ? 0 : sizeof(Tally) + 8 * below(4));
+        payload = bytes(body.is_valid({}) ? 0 : sizeof(TaskTally) + 8 * below(4));
     }
     message = body;
   });

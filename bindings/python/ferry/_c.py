@@ -75,6 +75,10 @@ class Counters(Structure):
     _fields_ = [("size", c_size_t)] + [(name, c_uint64) for name in COUNTERS]
 
 
+class TasksReport(Structure):
+    _fields_ = [("size", c_size_t), ("claimed", c_int64), ("repeated", c_int64), ("waited_ns", c_uint64)]
+
+
 Allgather = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p, c_size_t)
 Broadcast = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_int)
 
@@ -107,6 +111,8 @@ _PARAMETERS = {
     "tasks_begin": [c_int64, _handle, c_int, _handle],
     "tasks_next": [Handle, POINTER(c_int64)],
     "tasks_give_back": [Handle],
+    "tasks_stop": [Handle],
+    "tasks_progress": [Handle, POINTER(TasksReport)],
     "tasks_end": [Handle],
     "seal": [Handle],
     "unseal": [Handle],
@@ -145,7 +151,7 @@ for _name, _parameters in _PARAMETERS.items():
 lib.ferry_last_error.restype = c_char_p
 
 
-# Python does not tell an iterator that its loop was left. So a rank's next collective first ends the pool that it left.
+# Leaving a loop must not wait for other ranks. So it is a rank's next collective that ends a pool which it has left.
 open_pools: list = []
 
 

@@ -4,64 +4,131 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
-from typing import Sequence
+import threading
+from typing import Callable, Iterator, Sequence
 
-from . import _c, survival
+from . import _c, job, survival
 from ._c import lib
-from .errors import RanksFailed, TaskError, check, persist
+from .errors import RanksFailed, StateError, TaskError, check, persist
 from .global_array import GlobalArray
 from .segment import Segment
 
 
-def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = ()) -> Pool:
+def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: Callable | None = None) -> Pool:
     """Collective. Shares out the numbers below `count`: `for task in ferry.tasks(count, outputs=[a]):`.
 
     What a failed rank left unfinished is given to another, and each accumulate into the outputs still counts once. For
     that a task must make the same accumulates, in the same order, each time that it is run. Inside the loop the outputs
-    take nothing but accumulates, and no collective may be called. After it the sums are complete, and visible.
+    take nothing but accumulates, and no collective may be called. After it the sums are complete, and visible. Any
+    number of threads may each run a loop over the same pool.
 
-    A rank that leaves the loop early, by `break` or an exception, hands its task back to the others. Its next
-    collective then waits until they have finished, and raises TaskError if all of them left too.
+    A loop that is left early, by `break` or an exception, hands its task back, and the outputs refuse its thread's
+    accumulates. The rank's next collective then waits until the others have finished, and raises TaskError if all of
+    them left too.
+
+    With `progress=tqdm`, one rank shows how many tasks the whole job has begun. Anything else will do that takes
+    `total=`, and gives an object with `update(steps)` and `close()`.
     """
     segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
-    pool = _c.Handle()
-    survival.collective(
-        lambda: check(lib.ferry_tasks_begin(_c.integer(count, ctypes.c_int64), handles, len(handles), pool)))
-    return Pool(pool)
+    handle = _c.Handle()
+    try:
+        survival.collective(
+            lambda: check(lib.ferry_tasks_begin(_c.integer(count, ctypes.c_int64), handles, len(handles), handle)))
+    except Exception:
+        if handle.id:  # It was only a warning, which every rank has got. But nobody will be given this pool.
+            lib.ferry_tasks_stop(handle)
+            persist(lib.ferry_tasks_end, handle)
+        raise
+    pool = Pool(handle)
+    if progress is not None and job.rank() == survival.survivors()[0]:
+        pool._bar = progress(total=count)
+    return pool
 
 
 class Pool:
-    """Not a generator, whose cleaning up would run a collective at whatever moment it is collected."""
+    """What `tasks` gives. The library's pool is ended by the first loop that runs out, or by the next collective."""
 
     def __init__(self, handle: _c.Handle) -> None:
         self._handle = handle
+        self._changed = threading.Condition()  # Guards the handle and all that follows.
+        self._asking = 0  # Threads that are in ferry_tasks_next.
+        self._holders: set[threading.Thread] = set()  # Those that have a task.
+        self._failure: Exception | None = None  # Of the end, which every thread's loop must raise.
+        self._bar, self._shown = None, 0
         _c.open_pools.append(self)
 
-    def __iter__(self) -> Pool:
-        """A new loop. If an earlier one was left, its task is unfinished, and must not count as the others do."""
-        if self._handle.id:
-            check(persist(lib.ferry_tasks_give_back, self._handle))
-        return self
-
-    def __next__(self) -> int:
-        task = ctypes.c_int64(-1)
+    def __iter__(self) -> Iterator[int]:
+        """A generator, since Python closes one as soon as its loop is left. That must not take a collective."""
+        me = threading.current_thread()
+        if me in self._holders:
+            raise StateError("an earlier loop over this pool still has a task: close() its iterator first")
         try:
-            if self._handle.id:
+            while (task := self._next(me)) >= 0:
+                yield task
+                if threading.current_thread() is not me:
+                    raise StateError("each thread needs a loop of its own over the pool")
+        finally:
+            with self._changed:
+                if me in self._holders and me is threading.current_thread():
+                    self._holders.remove(me)
+                    lib.ferry_tasks_give_back(self._handle)
+        with self._changed:
+            self._end()
+            if self._failure:
+                raise self._failure
+
+    def _next(self, me: threading.Thread) -> int:
+        task = ctypes.c_int64(-1)
+        with self._changed:
+            if not self._handle.id:
+                return -1
+            self._holders.add(me)
+            self._asking += 1
+        try:
+            with contextlib.suppress(TaskError):  # It comes in place of -1, and again from the end.
                 check(persist(lib.ferry_tasks_next, self._handle, task))
-        except TaskError:  # Every rank gets it, so all of them end the pool.
-            with contextlib.suppress(TaskError):
-                self.close()
-            raise
-        if task.value < 0:
-            self.close()
-            raise StopIteration
+        finally:
+            with self._changed:
+                self._asking -= 1
+                self._changed.notify_all()
+        with self._changed:
+            if task.value < 0:
+                self._holders.discard(me)
+            self._show_progress()
         return task.value
+
+    def _show_progress(self) -> None:
+        if self._bar is not None:
+            report = _c.TasksReport(ctypes.sizeof(_c.TasksReport))
+            check(lib.ferry_tasks_progress(self._handle, report))
+            self._bar.update(report.claimed - self._shown)
+            self._shown = report.claimed
+
+    def _end(self) -> None:
+        self._changed.wait_for(lambda: self._asking == 0)
+        handle, self._handle = self._handle, _c.Handle()
+        if not handle.id:
+            return
+        _c.open_pools.remove(self)
+        self._holders.clear()
+        try:
+            with contextlib.suppress(RanksFailed):
+                check(persist(lib.ferry_tasks_end, handle))
+        except Exception as failure:
+            self._failure = failure
+            raise
+        finally:
+            bar, self._bar = self._bar, None
+            if bar is not None:
+                bar.close()
 
     def close(self) -> None:
         """Collective. Ends the pool, unless it has ended."""
-        handle, self._handle = self._handle, _c.Handle()
-        if handle.id:
-            _c.open_pools.remove(self)
-            with contextlib.suppress(RanksFailed):
-                check(persist(lib.ferry_tasks_end, handle))
+        with self._changed:
+            if any(holder.is_alive() and holder is not threading.current_thread() for holder in self._holders):
+                raise StateError("another thread is still in a loop over the pool")
+            unnoticed = bool(self._holders)
+            self._end()
+        if unnoticed:  # Whatever it has added since was taken for a part of that task.
+            raise StateError("a loop over the pool was neither finished nor closed, so the sums are not to be trusted")

@@ -42,8 +42,7 @@ void Stream::submit(const Work& work) {
   puts_begun_ += work.action.verb == Verb::put;
   // Whatever this rank has waiting must now go first, unless this op can join it.
   const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.local_rank); });
-  if (earlier != held_.end() && earlier->work.action != work.action)
-    ready_.splice(ready_.end(), held_, earlier);
+  if (earlier != held_.end() && earlier->work.action != work.action) ready_.splice(ready_.end(), held_, earlier);
   if (!merge(work)) {
     // While one sum is on its way to a range, the next one gathers here.
     const bool hold = can_merge(work.action) && held_.size() < kLookBack && is_ahead(work.action);
@@ -63,7 +62,7 @@ bool Stream::share_fetch(const Work& get) {
 
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
-  if (sum == nullptr || (sum->needs_deposit() && sum->merged.size() == kMostReceipts)) return false;
+  if (sum == nullptr) return false;
   sum->wants_packing |= sum->work.action.packed_bytes != 0 || write.action.packed_bytes != 0;
   sum->work.unpack(context_.scratch.get());
   const bool can_be_put_off = is_unmirrored(shard_) || context_.view->layout().nodes() == 1;
@@ -100,7 +99,6 @@ void Stream::pump() {
     if (is_retrying()) return;  // That write may be blocked again, and so would be all behind it.
     const bool is_get = next.work.action.verb == Verb::get;
     if (!is_get && is_full()) return;
-    if (next.needs_deposit()) deposit_receipts(next);
     if (next.wants_packing) next.work.pack(context_.scratch.get());
     if (!is_get) in_flight_ += next.work.weight();
     next.sequence = is_get ? numbered_ : ++numbered_;
@@ -112,21 +110,6 @@ void Stream::pump() {
     else
       transmit_fresh(next);
   }
-}
-
-// It gets the number just before the sum's, so no copy applies the sum without it.
-void Stream::deposit_receipts(const Request& sum) {
-  const std::uint32_t bytes = sum.merged.size() * sizeof(Receipt);
-  Request& deposit = writes_.emplace_back(Request{.sequence = ++numbered_, .acked = acked_});
-  deposit.receipts = Payload::allocate(bytes);
-  std::byte* next = deposit.receipts.storage();
-  for (const Work& joined : sum.merged) next = std::ranges::copy(bytes_of(joined.action.receipt), next).out;
-  deposit.work = {.shard = shard_,
-                  .action = {.bytes = bytes, .verb = Verb::deposit, .receipt = sum.work.action.receipt},
-                  .payload = {deposit.receipts.storage(), bytes},
-                  .local_rank = UINT32_MAX};
-  in_flight_ += deposit.work.weight();
-  transmit(deposit);
 }
 
 std::uint64_t Stream::adopt(const Work& work) {
@@ -148,15 +131,13 @@ Message Stream::message_for(const Request& request) const {
                      .acked = request.acked,
                      .tag = request.tag,
                      .action = request.work.action};
-  Action write = request.work.action;
-  if (request.needs_deposit()) write.flags |= Action::merged;
   return wire::Write{.shard = shard_,
                      .epoch = placement_.epoch,
                      .failures = failures,
                      .attempt = attempt_,
                      .sequence = request.sequence,
                      .acked = request.acked,
-                     .action = write};
+                     .action = request.work.action};
 }
 
 // Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
@@ -183,7 +164,7 @@ void Stream::transmit(Request& request) {
 // Our own primary may log the staged bytes themselves: it needs them only until the write is durable. Runs are copied,
 // so that their rank cannot change them once they have been checked.
 Payload Stream::payload_of(const Work& work) const {
-  return work.action.runs == 0 && work.op != nullptr ? context_.staged(work) : Payload(work.payload);
+  return work.action.runs == 0 ? context_.staged(work) : Payload(work.payload);
 }
 
 void Stream::give_up() {
@@ -264,7 +245,7 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
       result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
     in_flight_ -= writes_.front().work.weight();
     writes_.front().loan.repay();
-    if (is_put_off(result.status) && !writes_.front().is_deposit())  // Its sum is put off too, and will make another.
+    if (is_put_off(result.status))
       put_off(writes_, writes_.begin(), result.status);
     else
       finish(writes_, writes_.begin(), result);
@@ -306,7 +287,7 @@ void Stream::finish(Requests& list, Requests::iterator request, Result result) {
   puts_finished_ += request->work.action.verb == Verb::put;
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
   for (const Work& joined : request->merged) context_.finish(joined, result);
-  if (!request->is_deposit()) context_.finish(request->work, result);
+  context_.finish(request->work, result);
   list.erase(request);
 }
 

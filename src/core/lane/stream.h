@@ -66,13 +66,10 @@ class Stream {
     bool wants_packing =
         false;         // A sum is plain while it gathers terms. If any was packed, so is the sum when it goes.
     Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
-    Payload receipts;  // Of a deposit, which the stream makes up itself. It has no op and no rank.
     ferry_status warning = FERRY_OK;
     Loan loan;
 
     bool carries(std::uint32_t local_rank) const;
-    bool is_deposit() const { return work.op == nullptr; }
-    bool needs_deposit() const { return !merged.empty() && !work.action.receipt.is_empty(); }
   };
   using Requests = std::list<Request>;
 
@@ -81,7 +78,6 @@ class Stream {
   bool is_ahead(const Action& action) const;
   void release_held();
   void pump();
-  void deposit_receipts(const Request& sum);
   bool must_wait_aside(const Request& request) const;
   void set_next_aside();
   bool unmerge(Requests& list, Requests::iterator sum);

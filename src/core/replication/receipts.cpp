@@ -1,78 +1,45 @@
 #include "core/replication/receipts.h"
 
-#include <algorithm>
-
 #include "base/plant.h"
 
 namespace ferry {
-namespace {
 
-template <class T>
-std::vector<T> list_of(Bytes bytes) {
-  std::vector<T> list;
-  for (; bytes.size() >= sizeof(T); bytes = bytes.subspan(sizeof(T))) list.push_back(load<T>(bytes.data()));
-  return list;
+TaskTally& Receipts::tally_of(std::uint32_t cell) {
+  if (cell >= tallies_.size()) {
+    tallies_.resize(cell + 1);
+    const std::uint64_t bytes = round_up(tallies_.size() * sizeof(TaskTally), kPageBytes);
+    if (bytes > earmarked_.allowance) (void)heap_.earmark(bytes - earmarked_.allowance, earmarked_);
+  }
+  return tallies_[cell];
 }
 
-}  // namespace
-
-// A deposit may be left from a sum whose node died before sending it. When the task is run again, its piece is either
-// not merged and says so, or its own deposit has replaced that one.
-void Receipts::record(const Action& sum) {
-  counted_.push_back(sum.receipt);
-  if (!sum.has(Action::merged) || planted(Bug::merge_without_receipts)) return;
-  if (const auto others = merged_.extract(sum.receipt))
-    counted_.insert(counted_.end(), others.mapped().begin(), others.mapped().end());
+void Receipts::clear() {
+  tallies_.clear();
+  heap_.give_back(earmarked_);
 }
 
 void Receipts::execute(const Action& action, Bytes payload) {
-  if (action.verb == Verb::deposit) deposit(action, payload);
-  if (action.verb == Verb::forget) forget(action, payload);
-  if (action.verb == Verb::drop) erase_if([&](const Receipt& some) { return some.pool == pool_of(action.segment); });
-}
-
-void Receipts::deposit(const Action& action, Bytes receipts) {
-  std::vector<Receipt> list = list_of<Receipt>(receipts);
-  if (action.receipt.is_empty() || planted(Bug::receipts_before_their_sum))
-    counted_.insert(counted_.end(), list.begin(), list.end());
-  else
-    merged_[action.receipt] = std::move(list);
-}
-
-void Receipts::forget(const Action& action, Bytes running_tasks) {
-  std::vector<std::uint64_t> running = list_of<std::uint64_t>(running_tasks);
-  std::ranges::sort(running);
-  if (planted(Bug::forget_running_tasks)) running.clear();
-  erase_if([&](const Receipt& receipt) {
-    return receipt.pool == action.receipt.pool && receipt.task < action.receipt.task &&
-           !std::ranges::binary_search(running, receipt.task);
-  });
-}
-
-void Receipts::erase_if(const std::function<bool(const Receipt&)>& is_obsolete) {
-  std::erase_if(counted_, is_obsolete);
-  std::erase_if(merged_, [&](const auto& entry) { return is_obsolete(entry.first); });
-  if (counted_.empty()) counted_.shrink_to_fit();
+  if (action.verb == Verb::drop && action.has(Action::receipts)) clear();
+  for (std::uint32_t i = 0; i < payload.size() / sizeof(TaskTally); ++i)
+    tally_of(action.receipt.cell + i) = load<TaskTally>(&payload[i * sizeof(TaskTally)]);
 }
 
 Payload Receipts::list(const Action& get) const {
-  const Receipt& from = get.receipt;
-  std::vector<Receipt> found;
-  for (const Receipt& receipt : counted_)
-    if (receipt.pool == from.pool && receipt.task == from.task && receipt.first >= from.first) found.push_back(receipt);
-  std::ranges::sort(found);
-  found.resize(get.bytes / sizeof(Receipt) + 1);
-  return Payload(std::as_bytes(std::span(found)).first(get.bytes)).keep();
+  const Receipt& wanted = get.receipt;
+  const bool found = wanted.cell < tallies_.size() && tallies_[wanted.cell].task == wanted.task;
+  const TaskTally tally = found ? tallies_[wanted.cell] : TaskTally{};
+  return Payload(bytes_of(tally)).keep();
 }
 
 void Receipts::for_each_image(const std::function<void(const Action&, Bytes)>& visit) const {
   if (planted(Bug::repair_without_receipts)) return;
-  const auto deposit = [&](const Receipt& sum, std::span<const Receipt> some) {
-    visit({.bytes = std::uint32_t(some.size_bytes()), .verb = Verb::deposit, .receipt = sum}, std::as_bytes(some));
-  };
-  for (std::size_t at = 0; at < counted_.size(); at += kMostReceipts)
-    deposit({}, std::span(counted_).subspan(at, std::min(kMostReceipts, counted_.size() - at)));
-  for (const auto& [sum, others] : merged_) deposit(sum, others);
+  constexpr std::size_t kAtOnce = kMaxPayload / sizeof(TaskTally);
+  for (std::uint32_t cell = 0; cell < tallies_.size(); cell += kAtOnce) {
+    const auto first = tallies_.begin() + cell;
+    const std::vector<TaskTally> some(first, first + std::min(kAtOnce, tallies_.size() - cell));
+    const Bytes bytes = std::as_bytes(std::span(some));
+    visit({.bytes = std::uint32_t(bytes.size()), .verb = Verb::tallies, .receipt = {.cell = cell}}, bytes);
+  }
 }
 
 }  // namespace ferry

@@ -27,7 +27,7 @@ std::byte* Replica::find(SegmentId segment, std::uint64_t reach) const {
 }
 
 Payload Replica::read(const Action& get, Bytes runs) const {
-  if (get.has(Action::lists_receipts)) return receipts_.list(get);
+  if (get.has(Action::receipts)) return receipts_.list(get);
   const std::byte* base = find(get.segment, reach_of(get, runs));
   const bool shadowed = !stalled_.empty() && is_shadowed(range_of(get, runs));
   if (get.runs == 0 && !shadowed) return Payload({base + get.offset, get.bytes});
@@ -48,7 +48,7 @@ Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
     return {0, status};
   }
   if (action.verb == Verb::drop) drop(action.segment);
-  if (action.verb == Verb::drop || is_about_receipts(action.verb)) {
+  if (action.verb == Verb::drop || action.verb == Verb::tallies) {
     receipts_.execute(action, payload);
     return {};
   }

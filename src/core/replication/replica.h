@@ -43,7 +43,7 @@ class Replica {
   // The start of the segment, or null unless it exists and reaches that far. Its bytes are for `read` to tell.
   std::byte* find(SegmentId segment, std::uint64_t reach) const;
   bool can_read(const Action& get, Bytes runs) const {
-    return get.has(Action::lists_receipts) || find(get.segment, reach_of(get, runs)) != nullptr;
+    return get.has(Action::receipts) || find(get.segment, reach_of(get, runs)) != nullptr;
   }
   // The rows of a well-formed get that is within bounds, packed. Unless the payload owns them, they are the segment's.
   Payload read(const Action& get, Bytes runs) const;
@@ -115,8 +115,7 @@ class Replica {
   Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
   void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
   void write_row(SegmentId segment, std::byte* base, std::uint64_t offset, Bytes row);
-  void take_over_tasks(UnloggedTasks& tasks);
-  void undo_write(const UnloggedTasks& tasks);
+  void undo_write(UnloggedTasks& tasks);
   template <class Over>
   void drop_shadows(Over is_over);
   std::vector<ByteRange> accessed_ranges() const;
@@ -141,7 +140,7 @@ class Replica {
   bool has_old_bytes_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
-  Receipts receipts_;
+  Receipts receipts_{heap_};
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.

@@ -134,20 +134,10 @@ void Replica::shrink() {
 }
 
 // The dead rank still holds the stripes of its unfinished write, and has announced its bytes, so nobody has seen them.
-// The shards of one node share their fate, so any of them can keep the receipts. The one that undoes the write does.
-void Replica::take_over_tasks(UnloggedTasks& tasks) {
-  if (tasks.shard != gate_.shard) return;
-  if (std::exchange(tasks.unfinished, false)) {
-    undo_write(tasks);
-    tasks.receipts[tasks.changed % UnloggedTasks::kReceipts] = tasks.old_receipt;
-  }
-  for (std::uint32_t i = 0; i < std::min(tasks.used, UnloggedTasks::kReceipts); ++i)
-    if (!tasks.receipts[i].is_empty()) receipts_.add(tasks.receipts[i]);
-  tasks.used = 0;
-}
-
 // Rows may overlap, so the last is restored first.
-void Replica::undo_write(const UnloggedTasks& tasks) {
+void Replica::undo_write(UnloggedTasks& tasks) {
+  if (tasks.shard != gate_.shard || !tasks.must_be_undone()) return;
+  tasks.writing = false;
   const Bytes runs(tasks.runs, std::min(tasks.rows.payload_bytes(), kMaxPayload));
   if (tasks.rows.verb != Verb::get || !is_well_formed(tasks.rows, runs)) return;
   std::byte* const base = find(tasks.rows.segment, reach_of(tasks.rows, runs));
@@ -161,7 +151,7 @@ void Replica::undo_write(const UnloggedTasks& tasks) {
 }
 
 void Replica::evict(std::uint32_t local_rank) {
-  if (memory_.shape().nodes == 1) take_over_tasks(memory_.local_rank(local_rank).unlogged_tasks);
+  if (memory_.shape().nodes == 1) undo_write(memory_.local_rank(local_rank).unlogged_tasks);
   drop_shadows([local_rank](const StalledWrite& write) { return write.local_rank == local_rank; });
   const std::uint64_t place = raw(memory_.place_of(&gate_));
   LocalRank& dead = memory_.local_rank(local_rank);

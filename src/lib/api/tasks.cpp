@@ -33,6 +33,7 @@ Status create_counter(Client& client, Rounds& rounds, Pool::Plan& plan) {
 Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
+  if (!plan.outputs.empty()) rounds.refuse(Ledger::check_room(client.attachment, client.attachment.ranks()));
   if (const Status status = rounds.run()) return status;
   if (const Status status = create_counter(client, rounds, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
@@ -71,6 +72,7 @@ Status end_pool(Client& client, Rounds& rounds) {
     rounds.warn(FERRY_ERR_RANKS_FAILED);
     for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
   }
+  plan.hidden->ends_pool = true;
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
   if (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST)
     rounds.warn(explain(verdict.status, verdict.reason));

@@ -101,8 +101,10 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
   if (const Status status = rounds_.release_sizes(id)) return status;
   const NodeMemory& memory = attachment_.memory();
   memory.give_back(id);
+  Action action{.segment = id, .verb = Verb::drop};
+  if (segment.ends_pool) action.flags = Action::receipts;
   const auto drop = [&](Rank rank) {
-    rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
+    rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), action, {});
   };
   drop(attachment_.rank());
   std::vector<Rank> failed;

@@ -13,6 +13,7 @@ class WriteErrors {
   // The write has happened, so a failure here could be reported by no true status.
   void add(ShardId shard, Status status) noexcept {
     if (status == FERRY_OK) return;
+    if (status == FERRY_ERR_INEXACT) ++inexact_sums_;
     try {
       worst_[shard] = std::max(worst_[shard], status);
     } catch (const std::bad_alloc&) {
@@ -34,6 +35,8 @@ class WriteErrors {
     return worst;
   }
 
+  std::uint64_t inexact_sums() const { return inexact_sums_; }  // So far. This alone needs no lock.
+
  private:
   // What there was no memory to note. It counts for every target from `first` to `last`, until a flush covers them all.
   struct Overflow {
@@ -50,6 +53,7 @@ class WriteErrors {
 
   std::map<ShardId, Status> worst_;
   Overflow overflow_;
+  std::atomic<std::uint64_t> inexact_sums_ = 0;
 };
 
 }  // namespace ferry

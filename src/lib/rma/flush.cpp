@@ -4,6 +4,16 @@ namespace ferry {
 
 Status Flusher::flush(std::optional<Rank> target) {
   Lock lock = in_flight_.lock();
+  if (const Status status = settle(lock, target)) return status;
+  return in_flight_.write_errors().take(target, attachment_);
+}
+
+Status Flusher::settle() {
+  Lock lock = in_flight_.lock();
+  return settle(lock, std::nullopt);
+}
+
+Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
   if (!deferred_.is_empty()) {
     // What is in flight comes first, or time spent on one shard's deferred writes would hide another's silence.
     if (const Status status = wait_for_writes(lock, target)) return status;
@@ -13,8 +23,7 @@ Status Flusher::flush(std::optional<Rank> target) {
     if (status != FERRY_OK) return status;
     lock.lock();
   }
-  if (const Status status = wait_for_writes(lock, target)) return status;
-  return in_flight_.write_errors().take(target, attachment_);
+  return wait_for_writes(lock, target);
 }
 
 Status Flusher::flush_and_check_mirrors(std::optional<Rank> target) {

@@ -42,28 +42,13 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
 template <class Apply>
 bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
   const std::lock_guard lock(unlogged_tasks_mutex_);
-  UnloggedTasks& tasks = unlogged_tasks();
-  const std::uint32_t place = action.receipt.is_empty() ? 0 : tasks.place_for(action.receipt);
-  if (place == UnloggedTasks::kReceipts) return false;
+  UnloggedTasks& tasks = attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
+  if (!action.receipt.is_empty() && !tasks.find_place(action.receipt)) return false;
   if (piece != nullptr) piece->store_runs(tasks.runs);
-  tasks.begin_write(shard, action, place);
+  tasks.begin_write(shard, action);
   apply(&tasks.before);
   tasks.end_write();
   return true;
-}
-
-std::vector<Receipt> SharedMemoryRoute::receipts_of(std::uint64_t task) const {
-  const std::lock_guard lock(unlogged_tasks_mutex_);
-  std::vector<Receipt> found;
-  for (const Receipt& receipt : std::span(unlogged_tasks().receipts, unlogged_tasks().used))
-    if (!receipt.is_empty() && receipt.task == task) found.push_back(receipt);
-  return found;
-}
-
-void SharedMemoryRoute::forget_receipts_of(std::uint64_t task) const {
-  const std::lock_guard lock(unlogged_tasks_mutex_);
-  for (Receipt& receipt : std::span(unlogged_tasks().receipts, unlogged_tasks().used))
-    if (receipt.task == task) receipt.end = receipt.first;
 }
 
 std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& write, const Piece& piece) const {

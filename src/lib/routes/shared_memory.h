@@ -40,14 +40,7 @@ class SharedMemoryRoute {
   // Applies a reserved and filled op, pushes it onto the local log, and tracks it. InFlight's lock must be held.
   bool write_logged(LocalPath& path, PendingOp& pending, RequestId request) const;
 
-  // The receipts that this rank has kept itself for that task (memory/shard/unlogged_tasks.h).
-  std::vector<Receipt> receipts_of(std::uint64_t task) const;
-  void forget_receipts_of(std::uint64_t task) const;
-
  private:
-  UnloggedTasks& unlogged_tasks() const {
-    return attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
-  }
   template <class Apply>
   bool apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const;
 

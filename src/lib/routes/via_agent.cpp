@@ -7,27 +7,23 @@ void AgentRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId reques
   in_flight_.track(pending, kind, request);
 }
 
-Status AgentRoute::send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout,
-                                Bytes payload) const {
+Status AgentRoute::send_control(ShardId shard, const Action& action, RequestId request) const {
   Lock lock = in_flight_.lock();
   PendingOp* pending;
-  if (const Status status = in_flight_.reserve(lock, shard, payload.size(), timeout, pending)) return status;
-  std::ranges::copy(payload, pending->buffer);
+  if (const Status status = in_flight_.reserve(lock, shard, 0, Timeout::never(), pending)) return status;
   pending->op->action = action;
   send(*pending, PendingOp::Kind::control, request);
   return FERRY_OK;
 }
 
-Status AgentRoute::send_for_receipts(ShardId shard, const Receipt& from, std::span<Receipt> page,
-                                     RequestId request) const {
-  const MutableBytes bytes = std::as_writable_bytes(page);
+Status AgentRoute::send_for_tally(ShardId shard, const Receipt& name, TaskTally& tally, RequestId request) const {
+  const MutableBytes bytes = std::as_writable_bytes(std::span(&tally, 1));
   Lock lock = in_flight_.lock();
   PendingOp* pending;
   if (const Status status = in_flight_.reserve(lock, shard, bytes.size(), Timeout::usual(attachment_), pending))
     return status;
   Op& op = *pending->op;
-  op.action = {
-      .bytes = std::uint32_t(bytes.size()), .verb = Verb::get, .flags = Action::lists_receipts, .receipt = from};
+  op.action = {.bytes = sizeof tally, .verb = Verb::get, .flags = Action::receipts, .receipt = name};
   op.landing = op.payload;
   pending->rows.push_back({{0, 0, op.action.bytes, 1}, bytes.data(), 0});
   send(*pending, PendingOp::Kind::get, request);

@@ -18,11 +18,10 @@ class AgentRoute {
   void send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const;
 
   // These three take the lock themselves.
-  // Defines, reserves or drops a segment, or deposits or forgets receipts. The timeout is for finding a free op.
-  Status send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout = Timeout::never(),
-                      Bytes payload = {}) const;
-  // As Action::lists_receipts.
-  Status send_for_receipts(ShardId shard, const Receipt& from, std::span<Receipt> page, RequestId request) const;
+  // Defines, reserves or drops a segment.
+  Status send_control(ShardId shard, const Action& action, RequestId request) const;
+  // As Action::receipts.
+  Status send_for_tally(ShardId shard, const Receipt& name, TaskTally& tally, RequestId request) const;
   // Sends `parts`, joined, to the conductor. When the new request completes, they hold the outcome of the round.
   Status send_collective(std::initializer_list<MutableBytes> parts, RequestId& request) const;
 

@@ -1,5 +1,7 @@
 #include "lib/tasks/attempt.h"
 
+#include "base/plant.h"
+
 namespace ferry {
 namespace {
 
@@ -7,8 +9,8 @@ namespace {
 std::uint64_t most_parts(const Patch& patch) { return 1 + 8 * (patch.bytes() / kBlockBytes) + patch.runs() / 1024; }
 
 // Values are left out, so that a task may round differently when it is run again, as threaded libraries do.
-Receipt receipt_after(const Receipt& last, const Write& write, const Piece& piece) {
-  std::uint64_t hash = last.check;
+Receipt receipt_after(Receipt receipt, const Write& write, const Piece& piece) {
+  std::uint64_t hash = receipt.check;
   const auto mix = [&hash](std::uint64_t word) { hash = scramble(hash + word); };
   mix(raw(write.model.segment));
   mix(std::uint64_t{raw(write.destination)} << 8 | write.model.type);
@@ -17,110 +19,133 @@ Receipt receipt_after(const Receipt& last, const Write& write, const Piece& piec
     mix(rows.remote.stride);
     mix(std::uint64_t{rows.remote.bytes} << 32 | rows.remote.count);
   }
-  const Receipt next{last.task, last.pool, last.end, last.end + 1, std::uint32_t(hash)};
+  receipt.first = receipt.end();
+  receipt.parts = 1;
+  receipt.check = hash;
   const std::uint64_t start = piece.rows[0].remote.offset;
-  return piece.is_contiguous() ? next.of_blocks(start, start, start + piece.bytes) : next;
+  return piece.is_contiguous() ? receipt.of_blocks(start, start, start + piece.bytes) : receipt;
 }
 
 }  // namespace
 
-Attempt::Attempt(std::uint32_t pool, std::uint64_t task, std::vector<Receipt> counted)
-    : counted_(std::move(counted)), last_{.task = task, .pool = pool} {
-  std::ranges::sort(counted_);
-  if (!counted_.empty()) zero_rows_.reserve(kMaxPayload / sizeof(Run));
+// ---- Counted ----
+
+// A tally with an earlier window has only parts below the latest.
+void Counted::add(Rank rank, const TaskTally& tally) {
+  if (tally.end == 0) return;
+  if (tally.window > window_) in_window_.reset();
+  window_ = std::max(window_, tally.window);
+  if (tally.window == window_) in_window_ |= tally.in_window;
+  ends_[rank] = std::max(ends_[rank], tally.end);
+  checks_[tally.end] = tally.check;
+}
+
+bool Counted::has(std::uint32_t part, Rank home) const {
+  if (part < window_) return true;
+  if (part - window_ < kWindowParts) return in_window_[part - window_];
+  const auto end = ends_.find(home);
+  return end != ends_.end() && part < end->second;
+}
+
+bool Counted::differs_at(const Receipt& piece) const {
+  return std::any_of(checks_.upper_bound(piece.first), checks_.upper_bound(piece.end()),
+                     [&](const auto& earlier) { return earlier.second != piece.check; });
+}
+
+// ---- Attempt ----
+
+Attempt::Attempt(Rma& rma, Receipt name, bool in_order, Counted counted)
+    : rma_(rma), in_order_(in_order), counted_(std::move(counted)), last_(name) {
+  last_.window = counted_.window();
+  if (!counted_.is_empty()) zero_rows_.reserve(kMaxPayload / sizeof(Run));
 }
 
 // A call that is refused for now will be made again, and must then get the same numbers. One that is refused for good
 // uses its numbers up, since an earlier run may have reached the target before it was lost.
-Status Attempt::accumulate(Writer& writer, PartialSums* sums, const Write& write, const Patch& patch) {
-  if (last_.end + most_parts(patch) > UINT32_MAX)
-    return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");
-  Write numbered = write;
-  numbered.model.receipt = last_;
-  Status status = FERRY_OK;
-  if (const auto rows = patch.as_one_run(); rows && sums == nullptr && counted_.empty()) {
-    numbered.model.receipt = receipt_after(last_, write, Piece(*rows));
-    status = writer.write(numbered, patch);
-  } else {
-    status = accumulate_by_pieces(writer, sums, numbered, patch);
+Status Attempt::accumulate(PartialSums* sums, Write write, const Patch& patch) {
+  const std::uint64_t reach = last_.end() + most_parts(patch);
+  if (reach > UINT32_MAX) return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");
+  // To move the window would erase the bits of parts that a later run has yet to come to. So that run diverts nothing.
+  if (!counted_.is_empty()) sums = nullptr;
+  if (in_order_ || (sums != nullptr && reach - last_.window > kWindowParts)) {
+    if (const Status status = move_window()) return status;
   }
-  if (differs_)
-    return explain(FERRY_ERR_TASK,
-                   "task " + std::to_string(task()) + " adds to other places than when it was last run");
-  if (status != FERRY_ERR_UNREACHABLE && status != FERRY_ERR_NO_MEMORY) last_ = numbered.model.receipt;
+
+  write.model.flags &= ~Action::mergeable;  // A write has room for one receipt.
+  write.model.receipt = last_;
+  Status status;
+  if (const auto rows = patch.as_one_run(); rows && sums == nullptr && counted_.is_empty()) {
+    write.model.receipt = receipt_after(last_, write, Piece(*rows));
+    status = rma_.writer.write(write, patch);
+  } else {
+    status = accumulate_by_pieces(sums, write, patch);
+  }
+  if (differs_) return FERRY_ERR_TASK;
+  if (status != FERRY_ERR_UNREACHABLE && status != FERRY_ERR_NO_MEMORY) last_ = write.model.receipt;
+  return status;
+}
+
+Status Attempt::move_window() {
+  const Status status = planted(Bug::window_without_fence) ? FERRY_OK : rma_.flusher.settle();
+  if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are still stuck");
+  if (status == FERRY_OK) last_.window = last_.end();
   return status;
 }
 
 // Leaves the receipt of the last piece in `write`.
-Status Attempt::accumulate_by_pieces(Writer& writer, PartialSums* sums, Write& write, const Patch& patch) {
-  PiecewiseWrite whole(writer, write.shard, patch);
+Status Attempt::accumulate_by_pieces(PartialSums* sums, Write& write, const Patch& patch) {
+  PiecewiseWrite whole(rma_.writer, write.shard, patch);
+  Receipt& receipt = write.model.receipt;
   bool going = true;
-  const auto add = [&](const Write& part, const Piece& piece) {
-    if (going) going = sums != nullptr ? add_in_phase(whole, *sums, part, piece) : whole.add(part, piece);
-  };
-  const auto skip = [&](const Write& part, const Piece& piece) { going = going && check_range(whole, part, piece); };
   patch.cut([&](const Piece& piece) {
-    write.model.receipt = receipt_after(write.model.receipt, write, piece);
-    differs_ = differs_ || differs_at(write.model.receipt);
-    if (!differs_) split_by_receipts(write, piece, add, skip);
-    return !differs_;
+    receipt = receipt_after(receipt, write, piece);
+    differs_ = differs_ || counted_.differs_at(receipt);
+    if (differs_ || !going) return !differs_;
+    const bool in_window = receipt.end() - receipt.window <= kWindowParts || planted(Bug::divert_beyond_window);
+    going = sums != nullptr && in_window ? add_in_phase(whole, *sums, write, piece)
+                                         : add_what_is_missing(whole, write, piece);
+    return true;
   });
   return whole.status();
 }
 
+// A piece is cut only if an earlier run has cut it, which shows that no element straddles two blocks.
+bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece) {
+  const Receipt& all = write.model.receipt;
+  const auto is_counted = [&](std::uint32_t part) { return counted_.has(part, owner_of(write.destination)); };
+  std::uint32_t counted = 0;
+  for (std::uint32_t part = all.first; part < all.end(); ++part) counted += is_counted(part);
+  if (counted == 0) return add(out, write, piece);
+  if (counted == all.parts) return check_range(out, write, piece);
+
+  const Rows& row = piece.rows[0];
+  const std::uint64_t start = row.remote.offset, end = start + piece.bytes;
+  for (std::uint64_t from = start, to; from < end; from = to) {
+    to = std::min(end, round_up(from + 1, kBlockBytes));
+    Write some = write;
+    some.model.receipt = all.of_blocks(start, from, to);
+    const Rows block{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
+    if (!add_what_is_missing(out, some, Piece(block))) return false;
+  }
+  return true;
+}
+
+// The pieces of one call go to one shard, so they too apply in order.
+bool Attempt::add(PiecewiseWrite& out, Write write, const Piece& piece) const {
+  if (in_order_) write.model.receipt.window = write.model.receipt.first;
+  return out.add(write, piece);
+}
+
 // If a counted piece took an exact sum out of its range, the warning went to the run that failed. Adding zeros changes
-// no sum, and gives the warning again. They have no receipt, so they must not be merged with terms that have one.
+// no sum, and gives the warning again.
 bool Attempt::check_range(PiecewiseWrite& out, Write write, const Piece& piece) {
   static std::byte zeros[kMaxPayload];
   if (!write.model.has(Action::exact) || write.model.type < FERRY_FLOAT) return true;
   write.model.receipt = {};
-  write.model.flags &= ~Action::mergeable;
   write.scale.reset();
   zero_rows_.clear();
   for (const Rows& some : piece.rows) zero_rows_.push_back({some.remote, zeros, 0});
   return out.add(write, {zero_rows_, piece.bytes});
-}
-
-std::span<const Receipt> Attempt::counted_among(const Receipt& parts) const {
-  const auto first = std::ranges::upper_bound(counted_, parts.first, {}, &Receipt::end);
-  return {first, std::ranges::lower_bound(first, counted_.end(), parts.end, {}, &Receipt::first)};
-}
-
-// A check covers all pieces before its own, so each receipt that matches vouches for the task up to there.
-bool Attempt::differs_at(const Receipt& piece) const {
-  return std::ranges::any_of(counted_among(piece), [&](const Receipt& earlier) {
-    return earlier.end <= piece.end && earlier.check != piece.check;
-  });
-}
-
-// Calls add(const Write&, const Piece&) for each stretch of the piece that has no receipt, and skip for the others.
-template <class Add, class Skip>
-void Attempt::split_by_receipts(const Write& write, const Piece& piece, Add add, Skip skip) const {
-  const Receipt& all = write.model.receipt;
-  const std::span<const Receipt> counted = counted_among(all);
-  if (counted.empty()) return add(write, piece);
-  if (!piece.is_contiguous()) return skip(write, piece);
-
-  const Rows& row = piece.rows[0];
-  const std::uint64_t start = row.remote.offset, end = start + piece.bytes;
-  const auto offset_of = [&](std::uint32_t part) {
-    return std::clamp((start / kBlockBytes + (part - all.first)) * kBlockBytes, start, end);
-  };
-  const auto visit_parts = [&](std::uint32_t first, std::uint32_t last, auto& visit) {
-    if (first >= last) return;
-    const std::uint64_t from = offset_of(first), to = offset_of(last);
-    Write some = write;
-    some.model.receipt = all.of_blocks(start, from, to);
-    const Rows stretch{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
-    visit(some, Piece(stretch));
-  };
-  std::uint32_t next = all.first;
-  for (const Receipt& earlier : counted) {
-    visit_parts(next, earlier.first, add);
-    visit_parts(std::max(earlier.first, all.first), std::min(earlier.end, all.end), skip);
-    next = earlier.end;
-  }
-  visit_parts(next, all.end, add);
 }
 
 }  // namespace ferry

@@ -1,37 +1,57 @@
 // One run of one task. It is the stage above write that numbers the task's accumulates, gives each piece its receipt,
-// and drops the parts that an earlier run has added. It belongs to the thread that runs the task.
+// and drops the parts that an earlier run has added (memory/ops/receipt.h). It belongs to the thread that runs the
+// task.
 #pragma once
 
-#include <vector>
+#include <map>
 
 #include "lib/partial_sums/redirect.h"
+#include "lib/rma/rma.h"
 
 namespace ferry {
 
-class Attempt {
+// What earlier runs of a task have added.
+class Counted {
  public:
-  // `counted` holds every receipt that earlier runs have left, in any order.
-  Attempt(std::uint32_t pool, std::uint64_t task, std::vector<Receipt> counted = {});
+  void add(Rank rank, const TaskTally& tally);
 
-  // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
-  Status accumulate(Writer& writer, PartialSums* sums, const Write& write, const Patch& patch);
-
-  std::uint64_t task() const { return last_.task; }
-  std::uint32_t parts() const { return last_.end; }
-  // At the end of the task: whether it has made every accumulate that an earlier run left a receipt for.
-  bool matches_earlier_runs() const { return !differs_ && (counted_.empty() || counted_.back().end <= last_.end); }
+  bool is_empty() const { return checks_.empty(); }
+  bool has(std::uint32_t part, Rank home) const;
+  std::uint32_t window() const { return window_; }
+  std::uint32_t end() const { return is_empty() ? 0 : checks_.rbegin()->first; }
+  // A check covers all pieces before its own, so each one that matches vouches for the task up to there.
+  bool differs_at(const Receipt& piece) const;
 
  private:
-  std::span<const Receipt> counted_among(const Receipt& parts) const;
-  bool differs_at(const Receipt& piece) const;
-  template <class Add, class Skip>
-  void split_by_receipts(const Write& write, const Piece& piece, Add add, Skip skip) const;
-  bool check_range(PiecewiseWrite& out, Write write, const Piece& piece);
-  Status accumulate_by_pieces(Writer& writer, PartialSums* sums, Write& write, const Patch& patch);
+  std::uint32_t window_ = 0;  // The latest that any shard has seen.
+  std::bitset<kWindowParts> in_window_;
+  std::map<Rank, std::uint32_t> ends_;
+  std::map<std::uint32_t, std::uint32_t> checks_;  // By the end of a tally.
+};
 
-  std::vector<Receipt> counted_;  // Sorted. No part has two.
-  Receipt last_;                  // Of the latest piece.
-  std::vector<Rows> zero_rows_;   // For check_range, which must take no memory in the middle of a write.
+class Attempt {
+ public:
+  // `name` has the task and its cell. With `in_order`, each call applies only after all earlier ones.
+  Attempt(Rma& rma, Receipt name, bool in_order, Counted counted = {});
+
+  // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
+  Status accumulate(PartialSums* sums, Write write, const Patch& patch);
+
+  // At the end of the task: whether it has made every accumulate that an earlier run left a receipt for.
+  bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end(); }
+
+ private:
+  Status move_window();
+  Status accumulate_by_pieces(PartialSums* sums, Write& write, const Patch& patch);
+  bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
+  bool add(PiecewiseWrite& out, Write write, const Piece& piece) const;
+  bool check_range(PiecewiseWrite& out, Write write, const Piece& piece);
+
+  Rma& rma_;
+  const bool in_order_;
+  const Counted counted_;
+  Receipt last_;                 // Of the latest piece, but with the present window.
+  std::vector<Rows> zero_rows_;  // For check_range, which must take no memory in the middle of a write.
   bool differs_ = false;
 };
 

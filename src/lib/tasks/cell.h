@@ -1,7 +1,7 @@
 // A pool's shared state: one rank's part of a hidden segment, in 8-byte words.
 //
 //   the counter | how many extra cells are taken | whether a sum was inexact
-//   | a cell for each rank | extra cells, for further threads
+//   | a cell for each rank | extra cells, for ranks that hold several tasks at once
 //
 // A claim takes a task from the counter and writes it into the claimer's cell, in one step. A thread claims only after
 // a fence. So every task that has been handed out and may not have counted in full is in some cell.

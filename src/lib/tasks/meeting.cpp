@@ -16,7 +16,7 @@ struct Meetings::Survey {
   std::uint64_t inexact = false;
   Cell hopeless;  // A task that will not be run again, if there is one.
   std::uint64_t listed = 0;
-  Orphan orphans[kOrphansAtOnce] = {};
+  HeldTask orphans[kOrphansAtOnce] = {};
 };
 
 Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
@@ -27,14 +27,18 @@ Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
 }
 
 // A healthy pool needs only the first round.
-Status Meetings::meet(Rounds& rounds, const Report& mine, std::vector<Orphan>& share) {
+Status Meetings::meet(Rounds& rounds, const Report& mine, std::deque<HeldTask>& share) {
   rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0);
   std::uint64_t claimed = mine.claimed;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&claimed, 1)))) return status;
+  if ((rounds.flags & kSomeGaveBack) != 0) {
+    retaken_ = mine.retaken;
+    if (const Status status = rounds.run(Combine::sum, std::as_writable_bytes(std::span(&retaken_, 1)))) return status;
+  }
 
   Survey survey;
   std::vector<Rank> volunteers;
-  if (rounds.failures() != failures_ || (rounds.flags & kSomeGaveBack) != 0 || repeated_ > 0) {
+  if (rounds.failures() != failures_ || (rounds.flags & kSomeGaveBack) != 0 || shared_out_ > 0) {
     while (!survey.taken)
       if (const Status status = take_survey(rounds, mine.willing, survey, volunteers)) return status;
   }
@@ -44,9 +48,9 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::vector<Orphan>& s
     verdict_ = judge(survey, (rounds.flags & kSomeStopped) != 0);
     return FERRY_OK;
   }
-  // A survey that was decided afresh would still list a task that has since counted, and lost its receipts.
+  // A survey that was decided afresh would still list a task that has since counted.
   if (const Status status = rounds.confirm()) return status;
-  repeated_ += survey.listed;
+  shared_out_ += survey.listed;
   for (std::size_t i = 0; i < survey.listed; ++i)
     if (volunteers[i * volunteers.size() / survey.listed] == attachment_.rank()) share.push_back(survey.orphans[i]);
   return FERRY_OK;

@@ -3,12 +3,15 @@
 // and its receipts are final.
 #pragma once
 
+#include <deque>
+
 #include "lib/collectives/rounds.h"
 #include "lib/tasks/ledger.h"
 
 namespace ferry {
 
-struct Orphan {
+// A task in its cell.
+struct HeldTask {
   std::uint64_t cell;
   Cell value;
 };
@@ -21,6 +24,7 @@ class Meetings {
     bool stopped;    // It has asked for no new tasks.
     bool gave_back;  // It may have left a task in a cell.
     std::uint64_t claimed;
+    std::uint64_t retaken;  // Tasks that it gave back, and then ran again itself.
   };
   // The same on every rank, once the pool is done.
   struct Verdict {
@@ -33,11 +37,11 @@ class Meetings {
       : attachment_(attachment), ledger_(ledger), count_(count), can_repeat_(can_repeat), failures_(failures) {}
 
   // Waits for as long as it takes. Afterwards there is a verdict, or some ranks have a share to run.
-  Status meet(Rounds& rounds, const Report& mine, std::vector<Orphan>& share);
+  Status meet(Rounds& rounds, const Report& mine, std::deque<HeldTask>& share);
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   std::uint64_t claimed() const { return claimed_; }
-  std::uint64_t repeated() const { return repeated_; }
+  std::uint64_t repeated() const { return shared_out_ + retaken_; }
 
  private:
   struct Survey;
@@ -50,7 +54,7 @@ class Meetings {
   const std::uint64_t count_;
   const bool can_repeat_;
   const std::uint32_t failures_;
-  std::uint64_t claimed_ = 0, repeated_ = 0;
+  std::uint64_t claimed_ = 0, shared_out_ = 0, retaken_ = 0;
   std::optional<Verdict> verdict_;
 };
 

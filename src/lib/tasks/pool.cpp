@@ -6,6 +6,9 @@ namespace ferry {
 namespace {
 
 constexpr std::uint64_t kMeetingSignature = scramble(0x706f6f6c);
+// A task that is given back keeps its cell until somebody runs it again. If that is left to a meeting, another rank
+// can do it. But beyond this many, the rank runs the oldest again itself, so that it needs only a few cells.
+constexpr std::size_t kMostGivenBack = 4;
 
 std::atomic<std::uint64_t> last_serial;
 struct CurrentWorker {
@@ -13,6 +16,12 @@ struct CurrentWorker {
   void* worker;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local CurrentWorker current_worker{};
+
+HeldTask take_first(std::deque<HeldTask>& tasks) {
+  const HeldTask first = tasks.front();
+  tasks.pop_front();
+  return first;
+}
 
 }  // namespace
 
@@ -29,53 +38,45 @@ Pool::Worker* Pool::find_worker() const {
   return current_worker.pool_serial == serial_ ? static_cast<Worker*>(current_worker.worker) : nullptr;
 }
 
-Pool::Worker& Pool::worker() {
-  if (Worker* known = find_worker()) return *known;
-  const std::lock_guard lock(mutex_);
-  Worker& me = workers_.emplace_back();
-  if (workers_.size() == 1) me.own_cell = raw(attachment_.rank());
-  current_worker = {serial_, &me};
-  return me;
-}
-
 // ---- One thread's tasks ----
 
 Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patch) {
   Worker* me = find_worker();
   if (me == nullptr || me->step != Worker::running)
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
-  if (!plan_.hidden->unmirrored) return me->attempt->accumulate(rma_.writer, sums, write, patch);
-  // No task of this pool is ever run again, so none needs receipts.
-  return sums != nullptr ? accumulate_in_phase(rma_.writer, *sums, write, patch) : rma_.writer.write(write, patch);
+  if (plan_.hidden->unmirrored)  // No task of this pool is ever run again, so none needs receipts.
+    return sums != nullptr ? accumulate_in_phase(rma_.writer, *sums, write, patch) : rma_.writer.write(write, patch);
+  const Status status = me->attempt->accumulate(sums, write, patch);
+  if (status != FERRY_ERR_TASK) return status;
+  return explain(status,
+                 "task " + std::to_string(me->held.value.task()) + " adds to other places than when it was last run");
 }
 
 Status Pool::next(std::int64_t& task) {
-  Worker& me = worker();
+  Worker* me = find_worker();
   do {
-    if (const Status status = advance(me)) return status;
-    if (me.step != Worker::idle) continue;
-    if (const Status status = await_work(me)) return status;
-    if (me.step == Worker::idle) return explain(verdict().status, verdict().reason);
-  } while (me.step != Worker::running);
-  task = me.attempt->task();
+    if (me == nullptr) {
+      std::unique_lock lock(mutex_);
+      if (const Status status = await_work(lock)) return status;
+      if (done_) return explain(verdict().status, verdict().reason);
+    }
+    if (const Status status = advance(*find_worker())) return status;
+    me = find_worker();
+  } while (me == nullptr || me->step != Worker::running);
+  task = me->held.value.task();
   return FERRY_OK;
 }
 
 Status Pool::advance(Worker& me) {
   switch (me.step) {
-    case Worker::idle:
-      return FERRY_OK;
     case Worker::enrolling:
-      if (const Status status = ledger_.take_extra_cell(me.pending)) return status;
-      me.own_cell = me.pending.old;
-      me.step = Worker::claiming;
-      return FERRY_OK;
+      return enrol(me);
     case Worker::claiming:
       return claim(me);
     case Worker::gathering:
       return gather(me);
     case Worker::adopting:
-      if (const Status status = ledger_.store(me.orphan->cell, me.orphan->value, me.pending)) return status;
+      if (const Status status = ledger_.store(me.held.cell, me.held.value, me.pending)) return status;
       me.step = Worker::running;
       return FERRY_OK;
     case Worker::running:
@@ -86,7 +87,55 @@ Status Pool::advance(Worker& me) {
   return FERRY_OK;
 }
 
-// A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool.
+// A thread that is refused a cell leaves the loop, and nobody must wait for it.
+Status Pool::enrol(Worker& me) {
+  const Status status = ledger_.take_extra_cell(me.pending);
+  if (status == FERRY_OK) {
+    me.held.cell = me.pending.old;
+    me.step = Worker::claiming;
+  } else if (status == FERRY_ERR_NO_MEMORY) {
+    const std::lock_guard lock(mutex_);
+    retire(me);
+  }
+  return status;
+}
+
+// The claim is durable when it returns, so no receipt of the new task can replace one that may yet be needed.
+Status Pool::claim(Worker& me) {
+  {
+    const Metered metered(CallKind::atomic);
+    if (const Status status = ledger_.claim(me.held.cell, me.pending)) return status;
+  }
+  me.held.value = {.task_after = std::uint64_t(me.pending.old) + 1};
+  const std::lock_guard lock(mutex_);
+  claimed_ = std::max(claimed_, std::min<std::uint64_t>(me.held.value.task_after, plan_.count));
+  if (me.held.value.holds_task(plan_.count)) {
+    start_attempt(me, {});
+    me.step = Worker::running;
+  } else {
+    retire(me);
+  }
+  return FERRY_OK;
+}
+
+// If this rank gave the task back, some of its writes may still be on their way.
+Status Pool::gather(Worker& me) {
+  if (const Status status = rma_.flusher.settle()) return status;
+  Counted counted;
+  if (const Status status = ledger_.gather(ledger_.name_of(me.held.cell, me.held.value.task()), counted)) return status;
+  start_attempt(me, std::move(counted));
+  ++me.held.value.repeats;
+  me.step = Worker::adopting;
+  return FERRY_OK;
+}
+
+void Pool::start_attempt(Worker& me, Counted counted) {
+  const bool in_order = attachment_.memory().shape().nodes == 1;  // See memory/shard/unlogged_tasks.h.
+  me.attempt.emplace(rma_, ledger_.name_of(me.held.cell, me.held.value.task()), in_order, std::move(counted));
+}
+
+// A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool. Once a task has left its cell
+// nobody runs it again, so its inexact sum must be on record by then, even if another fence has taken the warning.
 Status Pool::finish(Worker& me) {
   Status fenced;
   {
@@ -94,138 +143,95 @@ Status Pool::finish(Worker& me) {
     fenced = rma_.flusher.flush(std::nullopt);
   }
   if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
-  {
-    const std::lock_guard lock(mutex_);
-    warning_ = std::max(warning_, fenced);
-    inexact_ |= fenced == FERRY_ERR_INEXACT;
-  }
-  if (const Status status = record_inexact_sum()) return status;
-  if (const Status status = ledger_.sweep(me.attempt->task())) return status;
-  ledger_.count_receipts(me.attempt->parts());
-  const std::lock_guard lock(mutex_);
-  me.step = !me.orphan && may_claim() ? Worker::claiming : Worker::releasing;
-  return FERRY_OK;
-}
-
-// Once a task has left its cell nobody runs it again, so its warning must no longer depend on this rank's survival.
-Status Pool::record_inexact_sum() {
   std::unique_lock lock(mutex_);
-  if (!inexact_ || inexact_is_recorded_) return FERRY_OK;
-  lock.unlock();
-  if (const Status status = ledger_.record_inexact_sum()) return status;
-  lock.lock();
-  inexact_is_recorded_ = true;
-  return FERRY_OK;
-}
-
-Status Pool::claim(Worker& me) {
-  {
-    const Metered metered(CallKind::atomic);
-    if (const Status status = ledger_.claim(*me.own_cell, me.pending)) return status;
+  warning_ = std::max(warning_, fenced);
+  inexact_ |= fenced == FERRY_ERR_INEXACT || rma_.flusher.inexact_sums() != earlier_inexact_sums_;
+  if (inexact_ && !inexact_is_recorded_) {
+    lock.unlock();
+    if (const Status status = ledger_.record_inexact_sum()) return status;
+    lock.lock();
+    inexact_is_recorded_ = true;
   }
-  forget_attempt(me);
-  const std::uint64_t task = me.pending.old;
-  {
-    const std::lock_guard lock(mutex_);
-    claimed_ = std::max(claimed_, std::min(task + 1, plan_.count));
-  }
-  if (task < plan_.count) {
-    me.attempt.emplace(ledger_.pool(), task);
-    me.step = Worker::running;
-  } else {
-    rest(me);
-  }
-  return FERRY_OK;
-}
-
-Status Pool::gather(Worker& me) {
-  const std::uint64_t task = me.orphan->value.task();
-  std::vector<Receipt> receipts;
-  if (const Status status = ledger_.gather_receipts(task, receipts)) return status;
-  me.attempt.emplace(ledger_.pool(), task, std::move(receipts));
-  ++me.orphan->value.repeats;
-  me.step = Worker::adopting;
+  me.step = may_claim() && me.attempt->matches_earlier_runs() ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
 }
 
 // A task that differed stays in its cell, marked, so that the verdict does not depend on this rank's survival.
 Status Pool::release(Worker& me) {
-  Cell left;
-  if (!me.attempt->matches_earlier_runs()) {
-    left = me.orphan->value;
-    left.differs = true;
-  }
-  if (const Status status = ledger_.store(me.orphan ? me.orphan->cell : *me.own_cell, left, me.pending)) return status;
-  forget_attempt(me);
-  rest(me);
-  return FERRY_OK;
-}
-
-void Pool::forget_attempt(Worker& me) {
-  if (me.attempt) ledger_.on_task_counted(me.attempt->task());
-  me.attempt.reset();
-}
-
-void Pool::rest(Worker& me) {
-  me.step = Worker::idle;
-  me.orphan.reset();
+  me.held.value.differs = !me.attempt->matches_earlier_runs();
+  if (const Status status = ledger_.store(me.held.cell, me.held.value.differs ? me.held.value : Cell{}, me.pending))
+    return status;
   const std::lock_guard lock(mutex_);
-  if (--busy_ == 0) changed_.notify_all();
+  stopped_ |= me.held.value.differs;  // The pool has failed, and each further task might use up a cell.
+  retire(me);
+  return FERRY_OK;
 }
 
 Status Pool::give_back() {
-  Worker* me = find_worker();
-  return me != nullptr ? give_back(*me) : FERRY_OK;
+  const std::lock_guard lock(mutex_);
+  if (Worker* me = find_worker()) give_back(*me);
+  return FERRY_OK;
 }
 
-// The worker is left as a failed rank would leave it. The fence that a meeting begins with completes whatever it has
-// under way, and nothing else ever uses its cell.
-Status Pool::give_back(Worker& me) {
-  if (me.step == Worker::idle) return FERRY_OK;
-  if (me.attempt) {
-    if (const Status status = ledger_.on_task_given_back(me.attempt->task())) return status;
-  }
-  rma_.requests.abandon(std::exchange(me.pending.request, {}));
-  me.attempt.reset();
-  me.own_cell.reset();
-  {
-    const std::lock_guard lock(mutex_);
-    gave_back_ = true;
-  }
-  rest(me);
-  return FERRY_OK;
+// The cell is left as a failed rank would leave it. The fence that a meeting begins with completes whatever is under
+// way.
+void Pool::give_back(Worker& me) {
+  if (me.step == Worker::running) given_back_.push_back(me.held);
+  rma_.requests.abandon(me.pending.request);
+  gave_back_ = true;
+  retire(me);
+}
+
+void Pool::retire(Worker& me) {
+  workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
+  current_worker = {};
+  changed_.notify_all();
 }
 
 // ---- The rank as a whole ----
 
-// Leaves the worker idle only if the pool is done.
-Status Pool::await_work(Worker& me) {
-  std::unique_lock lock(mutex_);
-  while (!done_) {
-    if (!meeting_ && (may_claim() || !share_.empty())) {
-      ++busy_;
-      me.step = me.own_cell ? Worker::claiming : Worker::enrolling;
-      if (share_.empty()) return FERRY_OK;
-      me.orphan = share_.back();
-      share_.pop_back();
-      me.step = Worker::gathering;
-      return FERRY_OK;
-    }
-    if (meeting_ || busy_ > 0) {
+// Gives the calling thread a worker, if there is anything to do.
+bool Pool::hire() {
+  const bool retakes = may_claim() && given_back_.size() > kMostGivenBack;
+  if (retakes && (plan_.hidden->unmirrored || !given_back_.front().value.may_be_repeated())) stopped_ = true;
+  if (meeting_ || (!may_claim() && share_.empty())) return false;
+  if (!earlier_inexact_sums_) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
+
+  Worker& me = workers_.emplace_back();
+  current_worker = {serial_, &me};
+  if (!share_.empty()) {
+    me.held = take_first(share_);
+    me.step = Worker::gathering;
+  } else if (retakes) {
+    me.held = take_first(given_back_);
+    me.step = Worker::gathering;
+    ++retaken_, ++repeated_;
+  } else if (!std::exchange(own_cell_taken_, true)) {
+    me.held.cell = raw(attachment_.rank());
+    me.step = Worker::claiming;
+  }
+  return true;
+}
+
+// Leaves the thread without a worker only if the pool is done.
+Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
+  while (!done_ && !hire()) {
+    if (meeting_ || !workers_.empty()) {
       if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
       changed_.wait_for(lock, Timeout::kSlice);
-    } else if (const Status status = meet(lock, true)) {
+    } else if (const Status status = meet(lock)) {
       return status;
     }
   }
   return FERRY_OK;
 }
 
-Status Pool::meet(std::unique_lock<std::mutex>& lock, bool willing) {
-  const Meetings::Report mine{willing, stopped_, gave_back_, claimed_};
+Status Pool::meet(std::unique_lock<std::mutex>& lock) {
+  const Meetings::Report mine{!leaving_, stopped_, gave_back_, claimed_, retaken_};
+  given_back_.clear();
   const Team world({{0, attachment_.ranks()}});
   Rounds rounds(attachment_, rma_, history_, world, kMeetingSignature);
-  std::vector<Orphan> share;
+  std::deque<HeldTask> share;
   Duration waited{};
   meeting_ = true;
   lock.unlock();
@@ -252,12 +258,12 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock, bool willing) {
 }
 
 Status Pool::leave() {
-  for (Worker& worker : workers_)
-    if (const Status status = give_back(worker)) return status;
   std::unique_lock lock(mutex_);
-  while (!done_)
-    if (const Status status = meet(lock, false)) return status;
-  return FERRY_OK;
+  while (!workers_.empty()) give_back(workers_.front());
+  serial_ = ++last_serial;
+  share_.clear();
+  leaving_ = true;
+  return await_work(lock);
 }
 
 void Pool::stop() {

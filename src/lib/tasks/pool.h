@@ -2,7 +2,8 @@
 //
 //  1. A claim records its task in the claimer's cell, and follows a fence (cell.h). So after a failure, only the tasks
 //     that are still in cells are in doubt.
-//  2. Each piece of a task's accumulates leaves a receipt, in the same copies as its terms (attempt.h).
+//  2. Each piece of a task's accumulates leaves a receipt, in the same copies as its terms (attempt.h). A copy
+//     sums them up in one tally for each cell, which the cell's next task replaces.
 //  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
 //     run them again without the parts that have one, and meet again.
 //
@@ -11,6 +12,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 
 #include "lib/tasks/attempt.h"
 #include "lib/tasks/meeting.h"
@@ -48,57 +50,59 @@ class Pool {
   bool is_inexact() const { return inexact_; }
 
  private:
-  // One thread's progress. Any step may time out, and the next call takes it up again.
+  // A thread, from when it asks for a task until it holds none. Any step may time out, and the next call takes it up
+  // again.
   struct Worker {
     enum Step {
-      idle,
-      enrolling,  // It is getting a cell of its own.
+      enrolling,  // It is getting an extra cell.
       claiming,
-      gathering,  // The receipts of an orphan.
-      adopting,   // It counts the repeat in the orphan's cell, before the task can kill it.
+      gathering,  // The receipts of a task that was left unfinished.
+      adopting,   // It counts the repeat in the task's cell, before the task can kill it.
       running,    // The caller has the task.
       releasing,  // It clears the cell of a task that no claim will replace.
     };
-    Step step = idle;
-    std::optional<std::uint64_t> own_cell;
-    std::optional<Orphan> orphan;    // If that is what it is running.
-    std::optional<Attempt> attempt;  // Until its cell no longer holds the task.
+    Step step = enrolling;
+    HeldTask held{};
+    std::optional<Attempt> attempt;
     Ledger::Pending pending;
   };
 
   Worker* find_worker() const;
-  Worker& worker();
   Status advance(Worker& me);
-  Status finish(Worker& me);
-  Status record_inexact_sum();
+  Status enrol(Worker& me);
   Status claim(Worker& me);
   Status gather(Worker& me);
+  Status finish(Worker& me);
   Status release(Worker& me);
-  Status give_back(Worker& me);
-  void forget_attempt(Worker& me);
-  void rest(Worker& me);
-  Status await_work(Worker& me);
-  Status meet(std::unique_lock<std::mutex>& lock, bool willing);
-  bool may_claim() const { return !stopped_ && claimed_ < plan_.count; }
+  void start_attempt(Worker& me, Counted counted);
+  // These four need the mutex.
+  void give_back(Worker& me);
+  void retire(Worker& me);
+  bool hire();
+  Status await_work(std::unique_lock<std::mutex>& lock);
+  Status meet(std::unique_lock<std::mutex>& lock);
+  bool may_claim() const { return !stopped_ && !leaving_ && claimed_ < plan_.count; }
 
   const Attachment& attachment_;
   Rma& rma_;
   CollectiveHistory& history_;
   const Plan plan_;
-  const std::uint64_t serial_;  // Never the same twice in a process.
+  std::uint64_t serial_;  // Says which pool a thread's worker belongs to. Never the same twice in a process.
   Ledger ledger_;
   Meetings meetings_;  // For the thread that has set `meeting_`.
 
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable changed_;
-  std::deque<Worker> workers_;  // But each belongs to its thread.
-  std::size_t busy_ = 0;        // Workers that are not idle. The rank meets the others only when there is none.
-  bool meeting_ = false, done_ = false, stopped_ = false, gave_back_ = false;
-  std::vector<Orphan> share_;
+  std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
+  bool own_cell_taken_ = false;
+  std::deque<HeldTask> given_back_;  // Since the last meeting.
+  std::deque<HeldTask> share_;       // What a meeting has given this rank to run again.
+  bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
   std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.
-  std::uint64_t repeated_ = 0;
+  std::uint64_t repeated_ = 0, retaken_ = 0;
   Duration waited_{};
   Status warning_ = FERRY_OK;
+  std::optional<std::uint64_t> earlier_inexact_sums_;  // Those of this rank before it took its first task.
   bool inexact_ = false, inexact_is_recorded_ = false;
 };
 

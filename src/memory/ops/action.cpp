@@ -12,12 +12,13 @@ bool is_well_formed(const Action& action, Bytes payload) {
   if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
   if (action.has(Action::fill))
     return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
-  if (is_about_receipts(action.verb)) return action.runs == 0 && action.bytes <= kMaxPayload;
+  if (action.verb == Verb::tallies) return action.runs == 0 && action.bytes <= kMaxPayload;
   if (!touches_bytes(action.verb)) return action.runs == 0 && action.bytes <= kMaxReserve;
   if (action.verb == Verb::claim)
     return action.type == FERRY_INT64 && action.runs == 0 && action.bytes >= 16 &&
            (action.offset | action.bytes) % 8 == 0;
-  if (action.has(Action::lists_receipts) && (action.verb != Verb::get || action.has(Action::sealed))) return false;
+  if (action.has(Action::receipts))
+    return action.verb == Verb::get && action.runs == 0 && action.bytes == sizeof(TaskTally) && !action.has(Action::sealed);
   if (action.bytes == 0 || action.data_offset() + action.bytes > kMaxPayload) return false;
 
   const auto type = static_cast<ferry_type>(action.type);
@@ -43,14 +44,14 @@ std::uint64_t reach_of(const Action& action, Bytes payload) {
 }
 
 ByteRange range_of(const Action& action, Bytes payload) {
-  if (!touches_bytes(action.verb) || action.has(Action::lists_receipts)) return {};
+  if (!touches_bytes(action.verb) || action.has(Action::receipts)) return {};
   ByteRange range{action.segment, UINT64_MAX, reach_of(action, payload)};
   for_each_run(action, payload, [&](const Run& run) { range.begin = std::min(range.begin, run.offset); });
   return range;
 }
 
 StripeSet stripes_of(const Action& action, Bytes payload) {
-  if (action.has(Action::lists_receipts)) return ~StripeSet{0};  // A receipt is shown only once its terms are durable.
+  if (action.has(Action::receipts)) return ~StripeSet{0};  // A receipt is shown only once its terms are durable.
   StripeSet stripes = 0;
   if (touches_bytes(action.verb))
     for_each_run(action, payload,

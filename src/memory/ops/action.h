@@ -26,15 +26,11 @@ enum class Verb : std::uint8_t {
   compare_swap,
   define,   // Gives the segment `offset` bytes of address space. If it is `exact`, its images are packed.
   reserve,  // Backs a range of it with memory.
-  deposit,  // The data is Receipts. If the action has one of its own, they wait for the merged sum that has it too.
-  forget,   // Drops the receipts of the tasks below that of the action's own, except those that the data lists.
-  drop,     // Also forgets the pool, if the segment is that of one.
+  tallies,  // In a repair. The data is a TaskTally for each cell, from that of the action's receipt on.
+  drop,
 };
 constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= Verb::compare_swap; }
 constexpr bool touches_bytes(Verb verb) { return verb <= Verb::compare_swap; }
-constexpr bool is_about_receipts(Verb verb) { return verb == Verb::deposit || verb == Verb::forget; }
-constexpr std::uint32_t pool_of(SegmentId hidden) { return std::uint32_t(raw(hidden)); }
-inline constexpr std::size_t kMostReceipts = kMaxPayload / sizeof(Receipt);  // In one payload.
 inline constexpr std::size_t kMaxReserve = 4 * MiB;  // So that one reservation holds up a lane only briefly.
 
 // A fill is a contiguous put whose payload is only a Pattern, which it repeats from its first byte on.
@@ -60,10 +56,8 @@ struct Action {
     mergeable = 2,
     sealed = 4,
     fill = 8,
-    // A sum for several tasks, whose other receipts have been deposited.
-    merged = 64,
-    // A get, not of bytes, but of the receipts of one task from `receipt.first` on, and then zeros.
-    lists_receipts = 128,
+    // A get, not of bytes, but of the TaskTally of the receipt's task. Or a drop that takes all tallies with it.
+    receipts = 128,
   };
 
   SegmentId segment{};
@@ -83,7 +77,7 @@ struct Action {
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);
     if (has(fill)) return sizeof(Pattern);
-    if (is_about_receipts(verb)) return bytes;
+    if (verb == Verb::tallies) return bytes;
     if (packed_bytes != 0) return data_offset() + packed_bytes;
     return touches_bytes(verb) ? data_offset() + (verb == Verb::get ? 0 : bytes) : 0;
   }

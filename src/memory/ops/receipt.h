@@ -1,31 +1,57 @@
 // What lets a task of a pool be run again without counting twice. lib/tasks/pool.h has the whole scheme.
+//
+// A task's accumulates are a series of parts, numbered from 0: one for each block that a contiguous piece touches, and
+// one for any other piece. A rank's writes to one shard apply in order, so if every part went to its home, one number
+// would say which of them a shard has. But a part of a hot block may be diverted to a partial sum, and no later run
+// can tell whether it was. So only the parts in a window may be diverted, and each of those has a bit.
 #pragma once
+
+#include <bitset>
 
 #include "base/bytes.h"
 
 namespace ferry {
 
-// Hot blocks collect in partial sums, so one run of a task may cut a contiguous piece at any multiple of this.
+// One run of a task may cut a contiguous piece at any multiple of this, and divert some of the blocks.
 inline constexpr std::uint64_t kBlockBytes = 64 * KiB;
+inline constexpr std::uint32_t kWindowParts = 256;
 
-// A task's accumulates are a series of parts, numbered from 0: one for each block that a contiguous piece touches, and
-// one for any other piece. Each write names the parts that it adds, and the copy that applies it keeps that as proof.
+// Names the parts that one write adds.
 struct Receipt {
-  std::uint64_t task = 0;
-  std::uint32_t pool = 0;
-  std::uint32_t first = 0, end = 0;
-  std::uint32_t check = 0;  // A hash of where the task has added so far, up to the whole piece that holds part end - 1.
+  std::uint64_t task = 0;       // Its number, plus one that is drawn for its pool.
+  std::uint32_t cell : 20 = 0;  // Which holds the task (lib/tasks/cell.h).
+  std::uint32_t parts : 12 = 0;
+  std::uint32_t first = 0;
+  std::uint32_t window = 0;  // Where that begins. Every earlier part is durable, wherever it went.
+  std::uint32_t check = 0;   // A hash of where the task has added so far, up to the end of the whole piece.
 
-  bool is_empty() const { return first == end; }
+  bool is_empty() const { return parts == 0; }
+  std::uint32_t end() const { return first + parts; }
   // If this is for a row that begins at offset `start`, the one for its bytes `from` to `to`, cut between blocks.
   Receipt of_blocks(std::uint64_t start, std::uint64_t from, std::uint64_t to) const {
     if (is_empty()) return *this;
-    const auto part_at = [&](std::uint64_t offset) {
-      return std::uint32_t(first + offset / kBlockBytes - start / kBlockBytes);
-    };
-    return {task, pool, part_at(from), part_at(to - 1) + 1, check};
+    Receipt some = *this;
+    some.first += from / kBlockBytes - start / kBlockBytes;
+    some.parts = (to - 1) / kBlockBytes - from / kBlockBytes + 1;
+    return some;
   }
-  auto operator<=>(const Receipt&) const = default;
+};
+
+// The sum of all receipts that one shard has had for one task.
+struct TaskTally {
+  std::uint64_t task = 0;
+  std::uint32_t window = 0;
+  std::uint32_t end = 0;  // Beyond the window, the shard has each part below this whose home it is.
+  std::uint64_t check = 0;
+  std::bitset<kWindowParts> in_window;
+
+  // A cell gets another task only once the last has counted in full. So that one's tally is of no more use.
+  void add(const Receipt& receipt) {
+    if (receipt.task != task || receipt.window > window) *this = {receipt.task, receipt.window};
+    for (std::uint32_t part = receipt.first; part != receipt.end(); ++part)
+      if (part - window < kWindowParts) in_window.set(part - window);
+    if (receipt.end() > end) end = receipt.end(), check = receipt.check;
+  }
 };
 
 }  // namespace ferry

@@ -1,0 +1,102 @@
+"""Loops of tasks that are left, shared by threads, or watched. Every rank runs the same tests in the same order."""
+import threading
+import unittest
+
+import ferry
+
+
+class Bar:
+    def __init__(self, total):
+        self.total, self.count, self.closed = total, 0, False
+
+    def update(self, steps):
+        assert steps >= 0 and not self.closed
+        self.count += steps
+
+    def close(self):
+        self.closed = True
+
+
+def in_threads(count, work):
+    threads = [threading.Thread(target=work, daemon=True) for _ in range(count)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join(60)
+        assert not thread.is_alive()
+
+
+class Pools(unittest.TestCase):
+    def setUp(self):
+        self.total = ferry.zeros(1, "int64")
+
+    def test_an_accumulate_after_the_loop_was_left_is_no_part_of_its_task(self):
+        for leaves_by_raising in False, True:
+            pool = ferry.tasks(100, outputs=[self.total])
+            if ferry.rank() == 1:
+                try:
+                    for _ in enumerate(pool):
+                        if leaves_by_raising:
+                            raise KeyError
+                        break
+                except KeyError:
+                    pass
+                self.assertRaises(ferry.StateError, self.total.accumulate, 0, 1000)
+            for _ in pool:
+                self.total.accumulate(0, 1)
+        self.assertEqual(self.total[0], 200)
+
+    def test_a_loop_that_was_left_unnoticed_is_reported(self):
+        pool = ferry.tasks(100, outputs=[self.total])
+        if ferry.rank() == 1:
+            kept = iter(pool)
+            next(kept)
+        ferry.mutex_free_barrier = None
+        if ferry.rank() == 1:
+            self.assertRaises(ferry.StateError, next, iter(pool))
+            self.assertRaises(ferry.StateError, pool.close)
+
+    def test_threads_leave_together_and_see_the_sums(self):
+        seen = []
+
+        def work():
+            for _ in pool:
+                self.total.accumulate(0, 1)
+            seen.append(self.total[0] >= 20 * (number + 1))
+
+        for number in range(100):
+            pool = ferry.tasks(20, outputs=[self.total])
+            in_threads(8, work)
+        self.assertEqual(seen, [True] * 800)
+
+    def test_threads_that_break_hold_up_nobody(self):
+        pool = ferry.tasks(10_000, outputs=[self.total])
+        quitters = threading.Semaphore(2)
+
+        def work():
+            for _ in pool:
+                self.total.accumulate(0, 1)
+                if ferry.rank() == 0 and quitters.acquire(blocking=False):
+                    break
+
+        in_threads(4, work)
+        self.assertEqual(self.total[0], 10_000)
+
+    def test_a_warning_at_the_start_leaves_no_pool_open(self):
+        sums = ferry.zeros(1, sums="exact")
+        sums.accumulate(0, 1e12)
+        self.assertRaises(ferry.Inexact, ferry.tasks, 5, outputs=[sums])
+        for _ in ferry.tasks(5, outputs=[self.total]):
+            self.total.accumulate(0, 1)
+        self.assertEqual(self.total[0], 5)
+
+    def test_one_bar_shows_the_whole_job(self):
+        bars = []
+        for _ in ferry.tasks(300, progress=lambda total: bars.append(Bar(total)) or bars[0]):
+            pass
+        self.assertEqual([vars(bar) for bar in bars], [dict(total=300, count=300, closed=True)] * (ferry.rank() == 0))
+
+
+if __name__ == "__main__":
+    with ferry.session():
+        unittest.main(failfast=True)
