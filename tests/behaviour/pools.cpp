@@ -189,8 +189,9 @@ TEST_F(InPool, ALongTaskCountsOnceWhereverItIsCutShort) {
     const int steps = earlier < 2 ? 100 + 130 * task + 90 * earlier * (task % 2 ? 1 : -1) : kSteps;
     for (int step = 0; step < steps; ++step) {
       const ferry_address to{output, step % ranks, step % 3 == 0 ? 0 : step % 16 * kBlock};
-      if (step == 300)
+      if (step == 300) {
         EXPECT_OK(ferry_accumulate_vector({output, 0, 0}, pieces.data(), pieces.size(), FERRY_INT64, nullptr, nullptr));
+      }
       EXPECT_OK(ferry_accumulate(to, ones.data(), 8, FERRY_INT64, nullptr, nullptr));
     }
     if (steps < kSteps) {

@@ -1,4 +1,5 @@
 """Loops of tasks that are left, shared by threads, or watched. Every rank runs the same tests in the same order."""
+import contextlib
 import threading
 import unittest
 
@@ -30,31 +31,39 @@ class Pools(unittest.TestCase):
     def setUp(self):
         self.total = ferry.zeros(1, "int64")
 
+    def pool_in_which_rank_1_starts(self, count):
+        self.started = ferry.zeros(1, "int64")
+        pool = ferry.tasks(count, outputs=[self.total])
+        while ferry.rank() != 1 and self.started[0] == 0:
+            pass
+        return pool
+
     def test_an_accumulate_after_the_loop_was_left_is_no_part_of_its_task(self):
         for leaves_by_raising in False, True:
-            pool = ferry.tasks(100, outputs=[self.total])
+            pool = self.pool_in_which_rank_1_starts(100)
             if ferry.rank() == 1:
-                try:
+                with contextlib.suppress(KeyError):
                     for _ in enumerate(pool):
+                        self.started.accumulate(0, 1)
                         if leaves_by_raising:
                             raise KeyError
                         break
-                except KeyError:
-                    pass
                 self.assertRaises(ferry.StateError, self.total.accumulate, 0, 1000)
             for _ in pool:
                 self.total.accumulate(0, 1)
         self.assertEqual(self.total[0], 200)
 
     def test_a_loop_that_was_left_unnoticed_is_reported(self):
-        pool = ferry.tasks(100, outputs=[self.total])
+        pool = self.pool_in_which_rank_1_starts(100)
         if ferry.rank() == 1:
             kept = iter(pool)
             next(kept)
-        ferry.mutex_free_barrier = None
-        if ferry.rank() == 1:
+            self.started.accumulate(0, 1)
             self.assertRaises(ferry.StateError, next, iter(pool))
             self.assertRaises(ferry.StateError, pool.close)
+        else:
+            for _ in pool:
+                pass
 
     def test_threads_leave_together_and_see_the_sums(self):
         seen = []

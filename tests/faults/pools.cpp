@@ -134,6 +134,48 @@ TEST(Pool, ReceiptsSurviveTheCrashOfBothTheirHoldersInTurn) {
   expect_complete(job, output, 8);
 }
 
+// Two threads of rank 0, which has the counter, finish their tasks. The claim of one is in shared memory and never
+// reaches the mirror, while the other's fence returns. Nothing may be forgotten on the word of that claim.
+TEST(Pool, AClaimThatIsNotYetMirroredErasesNoReceipt) {
+  Job job({5, 1, {"FERRY_LEASE=2s", "FERRY_MIRROR_WIDTH=1", "FERRY_TIMEOUT=10s"}});
+  const ferry_segment output = job.allocate(KiB), other = job.allocate(64 * KiB);
+  const ferry_segment plain = job.allocate(8, {.unmirrored = 1});
+  const auto run = [output](int64_t some) {
+    for (int i = 0; i < (some == 0 ? 5000 : 1); ++i) add_pattern({output, 2, 8 * size_t(some)}, 8, 1);
+  };
+  static std::atomic<int> ready, released;
+  job.on_all([=] { begin(output, 100); });
+  for (const int slow : {3, 2})  // The rank that the thread's fence must wait for.
+    job.on(0, [=] {
+      std::thread([=] {
+        int64_t mine;
+        do ferry_tasks_next(pool, &mine), run(mine);
+        while (slow == 2 && mine < 20);
+        ferry_fence(), ++ready;
+        while (released != slow) std::this_thread::sleep_for(1ms);
+        ferry_put({plain, slow, 0}, &mine, sizeof mine, nullptr);
+        ferry_tasks_next(pool, &mine);
+        pause();
+      }).detach();
+      while (ready != 4 - slow) std::this_thread::sleep_for(1ms);
+    });
+  for (const int node : {1, 2, 3}) job.pause_agent(node);
+  job.start(4, [=] {  // This fills the link from node 0 to its mirror.
+    static const std::byte block[64 * KiB] = {};
+    for (int i = 0; i < 256; ++i) patiently([&] { return ferry_put({other, 0, 0}, block, sizeof block, nullptr); });
+  });
+  for (const int slow : {3, 2}) job.on(0, [=] { released = slow, std::this_thread::sleep_for(50ms); });
+  for (const int node : {3, 2}) job.resume(node), std::this_thread::sleep_for(100ms);
+  job.crash_node(0);
+  job.resume(1);
+  job.finish(4);
+  job.on_all([=] {
+    while (next()) run(task);
+    EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
+    EXPECT_TRUE(holds_pattern({output, 2, 0}, 8, 5000));
+  });
+}
+
 // One node has no log, so there the write is taken back. On several, it is completed.
 class PoolOnNodes : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(, PoolOnNodes, testing::Values(1, 3), testing::PrintToStringParamName());

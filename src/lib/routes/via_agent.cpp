@@ -7,10 +7,10 @@ void AgentRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId reques
   in_flight_.track(pending, kind, request);
 }
 
-Status AgentRoute::send_control(ShardId shard, const Action& action, RequestId request) const {
+Status AgentRoute::send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout) const {
   Lock lock = in_flight_.lock();
   PendingOp* pending;
-  if (const Status status = in_flight_.reserve(lock, shard, 0, Timeout::never(), pending)) return status;
+  if (const Status status = in_flight_.reserve(lock, shard, 0, timeout, pending)) return status;
   pending->op->action = action;
   send(*pending, PendingOp::Kind::control, request);
   return FERRY_OK;

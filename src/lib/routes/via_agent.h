@@ -18,8 +18,8 @@ class AgentRoute {
   void send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const;
 
   // These three take the lock themselves.
-  // Defines, reserves or drops a segment.
-  Status send_control(ShardId shard, const Action& action, RequestId request) const;
+  // Defines, reserves or drops a segment. The timeout is for finding a free op.
+  Status send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout = Timeout::never()) const;
   // As Action::receipts.
   Status send_for_tally(ShardId shard, const Receipt& name, TaskTally& tally, RequestId request) const;
   // Sends `parts`, joined, to the conductor. When the new request completes, they hold the outcome of the round.

@@ -18,7 +18,8 @@ bool is_well_formed(const Action& action, Bytes payload) {
     return action.type == FERRY_INT64 && action.runs == 0 && action.bytes >= 16 &&
            (action.offset | action.bytes) % 8 == 0;
   if (action.has(Action::receipts))
-    return action.verb == Verb::get && action.runs == 0 && action.bytes == sizeof(TaskTally) && !action.has(Action::sealed);
+    return action.verb == Verb::get && action.runs == 0 && action.bytes == sizeof(TaskTally) &&
+           !action.has(Action::sealed);
   if (action.bytes == 0 || action.data_offset() + action.bytes > kMaxPayload) return false;
 
   const auto type = static_cast<ferry_type>(action.type);
