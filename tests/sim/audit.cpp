@@ -93,7 +93,8 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
     const Placement other = view().placement(ShardId{index});
     const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
-    if (held != nullptr && (other.primary == node || other.mirror == node)) taken += held->bytes();
+    if (held != nullptr && (other.primary == node || other.mirror == node))
+      taken += held->bytes() + held->receipts().bytes();
   }
   return config.memory.empty() || taken <= config.memory[raw(node)];
 }

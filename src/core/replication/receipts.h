@@ -32,6 +32,7 @@ class Receipts {
   // Calls visit with the writes that give an empty copy these tallies. The bytes last only for the call.
   void for_each_image(const std::function<void(const Action&, Bytes)>& visit) const;
   std::size_t size() const { return tallies_.size(); }
+  std::uint64_t bytes() const { return earmarked_.allowance; }  // Of the node's allowance.
 
  private:
   TaskTally& tally_of(std::uint32_t cell);
