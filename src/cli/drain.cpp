@@ -50,7 +50,7 @@ bool await(Observer& observer, const std::function<bool(const Snapshot&)>& is_do
     if (!job) throw std::runtime_error("the job has ended");
     if (is_done(*job)) return true;
     if (std::exchange(progress, progress_of(*job)) != progress) until = Clock::now() + kPatience;
-    std::this_thread::sleep_for(observer.is_through_etcd() ? 1s : 100ms);
+    std::this_thread::sleep_for(200ms);
   }
   return false;
 }
@@ -62,7 +62,7 @@ int drain(Options& options) {
     throw std::invalid_argument(fmt::format("the job has only {}", inspect::counted(job.view.nodes, "node")));
   if (!options.undo && !options.force)
     if (const std::string obstacle = obstacle_to_draining(job, node); !obstacle.empty())
-      throw std::runtime_error(fmt::format("node {} cannot be drained: {}", node, obstacle));
+      throw std::runtime_error(fmt::format("node {} cannot be drained: {}; --force moves what it can", node, obstacle));
 
   options.observer.order({node, options.undo, healthy_node(job)}, job);
   if (!await(options.observer, [&](const Snapshot& now) { return is_drained(now, node) != options.undo; }))

@@ -1,37 +1,61 @@
 #include "cli/observer.h"
 
+#include <fmt/ranges.h>
+
+#include "inspect/processes.h"
 #include "inspect/status.h"
 #include "inspect/survey.h"
 #include "inspect/words.h"
+#include "store/etcd_meeting.h"
 
 namespace ferry::cli {
 
 void Observer::define(CLI::App& command) {
   command.add_option("job", job_, "The job's name, if there is more than one")->type_name("NAME");
-  command.option_defaults()->group("A job on several machines");
-  etcd_.define_members(command, "The members of etcd, through which every machine is asked");
+  command.option_defaults()->group("From a machine outside the job");
+  etcd_.define_members(command, "The members of the job's etcd, which says where its machines are");
   etcd_.define_credentials(command);
 }
 
 std::optional<inspect::Snapshot> Observer::look() {
-  std::optional<inspect::Snapshot> seen;
-  if (is_through_etcd()) {
-    if (!inquirer_) inquirer_.emplace(etcd_.access(), job_);
-    seen = inquirer_->ask();
+  inspect::Snapshot seen;
+  if (etcd_.is_given()) {
+    if (!fingerprint_) contacts_ = contacts_in_etcd();
   } else if (!fingerprint_) {
     seen = choose_here();
   } else {
     for (inspect::Snapshot& job : inspect::survey({job_}).jobs)
       if (job.fingerprint == fingerprint_) seen = std::move(job);
   }
-  if (!seen && !fingerprint_) throw std::runtime_error("the job has ended");
-  if (seen) job_ = seen->job, fingerprint_ = seen->fingerprint;
+  for (const auto& [id, node] : seen.nodes)
+    if (const auto agent = inspect::find_process(node.pid))
+      for (const auto& [first, contact] : inspect::contacts_known_to(agent->parent)) contacts_[first] = contact;
+  seen = inspect::inquire(contacts_, std::move(seen));
+  if (seen.nodes.empty() && fingerprint_) return {};
+  if (seen.nodes.empty()) throw std::runtime_error("no launcher of the job answers; they may be stopped, or have died");
+  job_ = seen.job;
+  fingerprint_ = seen.fingerprint;
   return seen;
 }
 
-void Observer::order(const inspect::DrainOrder& order, const inspect::Snapshot& seen) {
-  if (inquirer_) return inquirer_->pass_on(order);
-  deliver(order, seen);
+void Observer::order(const inspect::DrainOrder& order, const inspect::Snapshot& seen) const {
+  if (contacts_.empty()) return deliver(order, seen);
+  inspect::inquire(contacts_, {}, order);
+}
+
+inspect::Contacts Observer::contacts_in_etcd() const {
+  const auto jobs = published_contacts(etcd_.access(), job_);
+  if (jobs.empty())
+    throw std::runtime_error(job_.empty() ? "etcd knows of no job" : "etcd knows of no job named " + job_);
+  std::vector<std::string> names;
+  for (const auto& [name, texts] : jobs) names.push_back(name);
+  if (jobs.size() > 1) throw std::runtime_error(fmt::format("which job? etcd knows of {}", fmt::join(names, ", ")));
+  inspect::Contacts contacts;
+  for (const std::string& text : jobs.begin()->second) {
+    const auto contact = nlohmann::json::parse(text).get<inspect::Contact>();
+    contacts[contact.first_node] = contact;
+  }
+  return contacts;
 }
 
 inspect::Snapshot Observer::choose_here() const {

@@ -76,7 +76,7 @@ int run(Options options) {
   }
   choose_meeting_place(options);
   if (plan.meets_others()) place_machine(options);
-  const std::uint32_t ports = plan.nodes + (plan.meet_in ? 2 : 0);
+  const std::uint32_t ports = plan.nodes + (plan.meet_in ? 4 : plan.etcd ? 1 : 0);
   require(plan.rejoin || !plan.program.empty(), "which program? For example: ferry run --nodes 2 -- halcyon");
   require(1.0 * plan.machines * plan.nodes * plan.ranks_per_node <= kMaxRanks,
           fmt::format("a job has at most {} ranks", kMaxRanks));

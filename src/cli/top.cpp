@@ -20,7 +20,7 @@ constexpr Duration kFirstInterval = 250ms;  // So that the first screen does not
 
 struct Options {
   Observer observer;
-  std::string interval;
+  std::string interval = "1s";
   bool once = false;
 };
 
@@ -98,8 +98,7 @@ void print(const Snapshot& earlier, const Snapshot& job) {
 
 int run_top(Options& options) {
   Observer& observer = options.observer;
-  const Duration usual = observer.is_through_etcd() ? 5s : 1s;
-  const Duration interval = options.interval.empty() ? usual : parse_duration(options.interval);
+  const Duration interval = parse_duration(options.interval);
   if (interval < 100ms) throw std::invalid_argument("--interval must be at least 100ms");
   const bool once = options.once || !isatty(STDOUT_FILENO) || !isatty(STDIN_FILENO);
 
@@ -118,8 +117,7 @@ int run_top(Options& options) {
 
 Action define_top(CLI::App& command) {
   const auto options = std::make_shared<Options>();
-  command.add_option("--interval", options->interval, "Between screens (default: 1s, and 5s through etcd)")
-      ->type_name("TIME");
+  command.add_option("--interval", options->interval, "Between screens (default: 1s)")->type_name("TIME");
   command.add_flag("--once", options->once, "Print one screen as plain text, as it does without a terminal");
   options->observer.define(command);
   return [options] { return run_top(*options); };

@@ -55,6 +55,7 @@ class Detective {
   std::string trouble_of(std::uint32_t node) const {
     const Health health = health_of(job_, node);
     if (health == Health::failed) return "which has failed";
+    if (health == Health::silent) return "which is silent";
     if (health == Health::half_failed) return "which is half-failed: " + ailment_of(job_.nodes.at(node));
     return fmt::format("whose agent is {}", kHealthNames[raw(health)]);
   }
@@ -146,7 +147,9 @@ Health health_of(const Snapshot& job, std::uint32_t node) {
     return agent == NodeReport::Agent::stopped ? Health::stopped : Health::stalled;
   if (report != job.nodes.end() && report->second.ailment != Ailment::none) return Health::half_failed;
   if (job.view.absent_nodes.contains(node)) return Health::joining;
-  return report != job.nodes.end() ? Health::up : Health::unseen;
+  if (report != job.nodes.end()) return Health::up;
+  const auto misses_it = [&](const auto& other) { return other.second.silent_nodes.contains(node); };
+  return std::ranges::any_of(job.nodes, misses_it) ? Health::silent : Health::unseen;
 }
 
 std::string ailment_of(const NodeReport& node) {

@@ -25,7 +25,7 @@ std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
     staying.insert(id);
     staying_hosts.insert(job.nodes.at(id).host);
   }
-  if (!unseen.empty()) return fmt::format("the room on {} cannot be seen from here", named("node", unseen));
+  if (!unseen.empty()) return fmt::format("no word of their room has come from {}", named("node", unseen));
   if (staying.size() < 2) return "two other nodes are needed to hold the two copies of each shard";
   if (hosts.size() > 1 && staying_hosts.size() < 2) return "both copies of each shard would be on one machine";
   const std::uint64_t lacking = bytes_without_room(job, staying);

@@ -3,18 +3,15 @@
 // Only agents can append to the event log. So the order is left in the memory of one of them, which proposes it.
 #pragma once
 
-#include <optional>
-
 #include "inspect/snapshot.h"
 
 namespace ferry::inspect {
 
 struct DrainOrder {
   std::uint32_t node = 0;
-  bool undo = false;
+  std::uint32_t undo = false;
   std::uint32_t via = 0;  // The node whose agent is to propose it.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainOrder, node, undo, via)
 
 // Why the node's shards and mirrors could not all move to others and be as well protected there. Empty if they could.
 std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node);

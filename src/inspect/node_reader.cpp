@@ -56,8 +56,10 @@ class NodeReader {
     report_.spare_bytes = header.spare.get();
     report_.ailment = header.agent.ailment;
     report_.stuck_lane = header.agent.stuck_lane;
-    for (std::uint32_t node = 0; node < shape_.nodes; ++node)
+    for (std::uint32_t node = 0; node < shape_.nodes; ++node) {
       if (memory_.entry(NodeId{node}).blocked) report_.no_data_with.insert(node);
+      if (memory_.entry(NodeId{node}).silent && report_.agent == running) report_.silent_nodes.insert(node);
+    }
     Counts& counts = report_.counts;
     counts.agent_cpu_ns = cpu_ns_of(header.agent_pid);
     for (const Inbox& inbox : header.inboxes) {

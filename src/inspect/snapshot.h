@@ -105,6 +105,7 @@ struct NodeReport {
   Ailment ailment{};
   std::uint32_t stuck_lane = 0;
   Ranks no_data_with;  // Nodes that answer its pings, while no data moves.
+  Ranks silent_nodes;  // Those that do not.
   std::vector<RankReport> ranks;
   std::vector<Waiter> waiters;
   std::vector<HeldStripes> held_stripes;
@@ -117,9 +118,9 @@ struct NodeReport {
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with, ranks,
-                                   waiters, held_stripes, repairs, copies, allowance_bytes, spare_bytes, counts,
-                                   mirror_backlog, hot, damaged, damaged_log_records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with,
+                                   silent_nodes, ranks, waiters, held_stripes, repairs, copies, allowance_bytes,
+                                   spare_bytes, counts, mirror_backlog, hot, damaged, damaged_log_records)
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;
@@ -148,8 +149,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks,
 struct Snapshot {
   std::string job;
   std::uint64_t fingerprint = 0;
-  ViewReport view;                            // The newest that any of these nodes has.
-  std::map<std::uint32_t, NodeReport> nodes;  // Those that could be seen.
+  ViewReport view;                                   // The newest that any of these nodes has.
+  std::map<std::uint32_t, NodeReport> nodes;         // Those that could be seen.
+  std::map<std::uint32_t, std::uint32_t> addresses;  // Of silent nodes, as far as the observer knows them.
 
   // Adds another part of the same job. Of two agents of one node, the younger counts.
   void merge(Snapshot other);

@@ -6,6 +6,7 @@
 #include "inspect/diagnosis.h"
 #include "inspect/headroom.h"
 #include "inspect/words.h"
+#include "net/socket.h"
 
 namespace ferry::inspect {
 namespace {
@@ -34,7 +35,18 @@ std::vector<std::string> reasons_of(const VacatingReport& node) {
   std::vector<std::string> reasons;
   if ((node.reasons & raw(Vacancy::drained)) != 0) reasons.push_back("drained");
   if ((node.reasons & raw(Vacancy::slow)) != 0) reasons.push_back("slow");
+  if ((node.reasons & raw(Vacancy::leaving)) != 0) reasons.push_back("leaving");
   return reasons;
+}
+
+std::string trouble_line(const Snapshot& job, std::uint32_t id, Health health) {
+  if (health == Health::silent)
+    return fmt::format("node {}{} is silent: its machine is down, frozen or cut off", id,
+                       job.addresses.contains(id) ? " (" + address_text(job.addresses.at(id)) + ")" : "");
+  const NodeReport& node = job.nodes.at(id);
+  if (health == Health::half_failed) return fmt::format("node {} is half-failed: {}", id, ailment_of(node));
+  return fmt::format("node {}: its agent (pid {} on {}) is {}, and last ran {} ago", id, node.pid, node.host,
+                     kHealthNames[raw(health)], time_of(node.silent));
 }
 
 Lines node_lines(const Snapshot& job) {
@@ -42,21 +54,11 @@ Lines node_lines(const Snapshot& job) {
   for (std::uint32_t node = 0; node < job.view.nodes; ++node) groups[health_of(job, node)].insert(node);
   Lines lines;
   for (const auto& [health, nodes] : groups) {
-    if (health == Health::half_failed) {
-      for (std::uint32_t id : nodes)
-        lines.push_back(fmt::format("node {} is half-failed: {}", id, ailment_of(job.nodes.at(id))));
-      continue;
-    }
-    if (health != Health::stopped && health != Health::stalled) {
+    if (health > Health::joining && health < Health::failed)
+      for (std::uint32_t id : nodes) lines.push_back(trouble_line(job, id, health));
+    else
       lines.push_back(fmt::format("{} {}: {}{}", nodes.size(), kHealthNames[raw(health)], list_of(nodes),
                                   health == Health::unseen ? " (in the job, but with no report here)" : ""));
-      continue;
-    }
-    for (std::uint32_t id : nodes) {
-      const NodeReport& node = job.nodes.at(id);
-      lines.push_back(fmt::format("node {}: its agent (pid {} on {}) is {}, and last ran {} ago", id, node.pid,
-                                  node.host, kHealthNames[raw(health)], time_of(node.silent)));
-    }
   }
   for (const auto& [id, node] : job.view.vacating)
     lines.push_back(

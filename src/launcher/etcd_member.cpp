@@ -27,7 +27,8 @@ std::vector<std::string> settings_of(const Keeper& self, const std::vector<Keepe
       "ETCD_LISTEN_PEER_URLS=" + etcd_url(self, self.peer_port),
       "ETCD_INITIAL_ADVERTISE_PEER_URLS=" + etcd_url(self, self.peer_port),
       fmt::format("ETCD_INITIAL_CLUSTER={}", fmt::join(peers, ",")), "ETCD_AUTO_COMPACTION_RETENTION=1",
-      "ETCD_PRE_VOTE=true",  // A member that was cut off does not unseat the leader when it is back.
+      "ETCD_PRE_VOTE=true",                // A member that was cut off does not unseat the leader when it is back.
+      "ETCD_STRICT_RECONFIG_CHECK=false",  // Launchers count the members that stay, and do not wait 5 s for it.
       // A machine with several addresses may call from one that the certificate does not list.
       "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true", "ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
       "ETCD_LOGGER=zap", "ETCD_LOG_LEVEL=error", "ETCD_UNSUPPORTED_ARCH=arm64", "GOMAXPROCS=2"};
@@ -49,16 +50,29 @@ std::string etcd_url(const Keeper& member, std::uint32_t port) {
 // The user's environment stays out: proxies or ETCD_ variables in it are meant for something else.
 EtcdMember::EtcdMember(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
                        const std::string& folder)
-    : log_path_(folder + "/etcd.log") {
+    : log_path_(folder + "/etcd.log"), access_(access) {
+  access_.urls = {etcd_url(self, self.port)};
   const Fd log(or_throw(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "cannot write " + log_path_));
   pid_ = spawn({.path = find_program("etcd"),
                 .arguments = {"etcd"},
                 .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
-                .environment = settings_of(self, members, access, folder)});
+                .environment = settings_of(self, members, access, folder),
+                .warnings = Command::Warnings::ignored_by_force});
 }
 
-EtcdMember::~EtcdMember() {
+void EtcdMember::end() {
   if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
+  pid_ = 0;
+}
+
+// It would linger for a second, with clients that hear no news from it.
+bool EtcdMember::retire(const Keeper& heir) try {
+  if (pid_ != 0) EtcdClient(access_, 0).retire_member(name_of(heir));
+  end();
+  return true;
+} catch (const EtcdError& error) {
+  spdlog::debug("{}", error.what());
+  return false;
 }
 
 void EtcdMember::check() {

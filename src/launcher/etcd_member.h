@@ -21,15 +21,22 @@ class EtcdMember {
   // It talks only to those who have the key that `access` names. Its data and log go into `folder`.
   EtcdMember(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
              const std::string& folder);
-  ~EtcdMember();
+  ~EtcdMember() { end(); }
+
+  // Takes it out of the cluster, which then needs one vote less, and ends it. Returns false if that must be tried
+  // again.
+  bool retire(const Keeper& heir);
 
   // Both tell the user if the member has ended. The first is for as long as nobody else reaps our children.
   void check();
   void on_child_exit(pid_t pid);
 
  private:
+  void end();
+
   const std::string log_path_;
-  pid_t pid_;  // 0 once it has been reaped.
+  EtcdAccess access_;  // To this member alone.
+  pid_t pid_;          // 0 once it has been reaped.
 };
 
 }  // namespace ferry

@@ -29,28 +29,36 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     etcd_ = own_->etcd();
   }
   const Secret secret(secret_, plan.job);
+  const auto keep_watch = [&] {
+    if (own_ && own_->member()) own_->member()->check();
+    return is_interrupted();
+  };
+  const Meeting meeting{etcd_.value_or(EtcdAccess{}), plan.job,  plan.machine, plan.machines, plan.shape(), secret,
+                        plan.start_timeout,           keep_watch};
   if (etcd_) {
-    const auto keep_watch = [&] {
-      if (own_ && own_->member()) own_->member()->check();
-      return is_interrupted();
-    };
-    const Meeting meeting{*etcd_,       plan.job, plan.machine,       plan.machines,
-                          plan.shape(), secret,   plan.start_timeout, keep_watch};
     const Admission admission = plan.rejoin ? find_running_job(meeting) : meet(meeting);
     run_ = admission.run;
-    respondent_.emplace(*etcd_, run_, plan.machine);
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
-  const bool serves_all_machines = own_ && !etcd_ && own_->is_kept_here();
-  const Endpoint listen = serves_all_machines ? own_->embedded() : Endpoint{kLoopback, 0};
+  // Any machine of a job that keeps its own log may come to serve it to the others.
+  Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
+  if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();
   server_ = std::make_unique<LogServer>(listen, secret, [this](EventLog::Listener server) {
     auto backing = make_backing(std::move(server));
     log_ = backing.get();
     return backing;
   });
+  if (!plan.meets_others()) return;
+  respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
+  if (plan.etcd) publish_contact(meeting, run_, nlohmann::json(respondent_->contact()).dump());
+  announce();
 }
 
-std::unique_ptr<EventLog> JobStore::make_backing(EventLog::Listener server) {
+Endpoint JobStore::port_after_agents(std::uint32_t index) const {
+  return {agents_address_, plan_.settings.port ? plan_.settings.port + plan_.nodes + index : 0};
+}
+
+std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
   const auto on_events = [this, pass_on = server.on_events](std::span<const Event> events) {
     const std::lock_guard lock(mutex_);
     news_.events.insert(news_.events.end(), events.begin(), events.end());
@@ -61,21 +69,23 @@ std::unique_ptr<EventLog> JobStore::make_backing(EventLog::Listener server) {
     unanswered_ = 0;
     pass_on(asked);
   };
-  if (!etcd_ && own_ && !own_->is_kept_here())
-    return connect_to_log(own_->embedded(), Secret(secret_, plan_.job), {on_events, on_confirmed});
-  if (!etcd_) return make_memory_log({on_events, on_confirmed});
-
   const auto on_removed = [this] {
     const std::lock_guard lock(mutex_);
     news_.removed = true;
     wakeup_.signal();
   };
-  return make_etcd_log({.access = *etcd_,
-                        .run = run_,
-                        .preferred_member = plan_.machine,
-                        .confirm_spacing = std::min(plan_.settings.lease / 8, kWidestConfirmSpacing),
-                        .on_removed = on_removed},
-                       {on_events, on_confirmed});
+  const auto first_store = [&](EventLog::Listener listener) {
+    if (!etcd_ && own_ && !own_->is_kept_here())
+      return connect_to_log(own_->embedded(), Secret(secret_, plan_.job), listener);
+    if (!etcd_) return make_memory_log(listener);
+    return make_etcd_log({.access = *etcd_,
+                          .run = run_,
+                          .preferred_member = plan_.machine,
+                          .confirm_spacing = std::min(plan_.settings.lease / 8, kWidestConfirmSpacing),
+                          .on_removed = on_removed},
+                         listener);
+  };
+  return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());
 }
 
 void JobStore::append(const Event& event) {
@@ -84,12 +94,60 @@ void JobStore::append(const Event& event) {
 }
 
 JobStore::News JobStore::take_news() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   wakeup_.clear();
-  for (const Event& event : news_.events)
+  const News news{std::exchange(news_.events, {}), news_.removed};
+  lock.unlock();
+  for (const Event& event : news.events) {
+    ++taken_;
     if (!unlanded_.empty() && unlanded_.front() == event) unlanded_.pop_front();
-  if (news_.removed) unlanded_.clear();
-  return {std::exchange(news_.events, {}), news_.removed};
+    if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
+    if (event.kind != EventKind::launcher || !respondent_) continue;
+    roster_.on_announcement(event);
+    respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
+  }
+  if (news.removed) unlanded_.clear();
+  return news;
+}
+
+void JobStore::announce() {
+  append({.kind = EventKind::launcher,
+          .epoch = moves(),
+          .status = is_leaving_,
+          .endpoint = respondent_->contact().endpoint,
+          .machine = plan_.machine});
+}
+
+void JobStore::announce_leaving() {
+  is_leaving_ = true;
+  announce();
+}
+
+// The machine offers itself, so the log never goes to one that had died before.
+void JobStore::offer_to_keep(const View& view) {
+  if (!own_ || is_leaving_ || is_given_up_ || offered_ > moves() || !view.started()) return;
+  if (!roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
+  offered_ = moves() + 1;
+  append({.kind = EventKind::log_moves, .epoch = offered_, .endpoint = endpoint(), .machine = plan_.machine});
+}
+
+// Every launcher's server has the whole log, so the new keeper only has to go on from there.
+void JobStore::follow(const Event& move) {
+  log_->follow([&](EventLog::Listener listener) {
+    if (move.machine == plan_.machine) return make_memory_log(listener);
+    return connect_to_log(move.endpoint, Secret(secret_, plan_.job), listener, taken_);
+  });
+  own_->on_move(move);
+  announce();
+}
+
+bool JobStore::let_go(const View& view, bool may_retire) {
+  if (own_ && own_->is_kept_here() && !(may_retire && own_->retire(roster_, view))) return false;
+  return roster_.have_all_followed(moves(), view);
+}
+
+bool JobStore::is_needed_by_others(const View& view) {
+  return own_ && own_->is_kept_here() ? own_->is_needed_by_others(view) : !roster_.have_all_followed(moves(), view);
 }
 
 // Questions are counted, and not time, so that a launcher that has been paused does not blame the store.

@@ -4,16 +4,16 @@
 #include <mutex>
 
 #include "base/wakeup.h"
-#include "inspect/through_etcd.h"
+#include "inspect/inquiry.h"
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
-#include "store/embedded.h"
 #include "store/etcd_log.h"
+#include "store/movable_log.h"
 
 namespace ferry {
 
 // The launcher's hold on the job's log, which it also serves to this machine's agents. The log is in this
-// launcher's memory, in machine 0's, or in etcd. The launcher always has an event before any of them does.
+// launcher's memory, in another's, or in etcd. The launcher always has an event before any of them does.
 class JobStore {
  public:
   // First waits for the other machines, if there are any. It may make the folder `scratch`.
@@ -35,6 +35,13 @@ class JobStore {
   int fd() const { return wakeup_.fd(); }  // Readable when there is news.
   News take_news();
 
+  const Roster& roster() const { return roster_; }
+  void announce_leaving();
+  void offer_to_keep(const View& view);  // Called again and again. It does so when the keepers are leaving.
+  // Asked again and again by a machine that is leaving. Returns whether the others can do without it, as to the log.
+  bool let_go(const View& view, bool may_retire);
+  bool is_needed_by_others(const View& view);  // The same question, once this machine's nodes have all gone.
+
   // Asked again and again. True if the job's own store has not answered for so long that it must be gone.
   bool is_lost();
   // The log shows the end of the job, so a store that is the job's own may go at any moment.
@@ -43,7 +50,11 @@ class JobStore {
   void close(const View& view, bool has_job_ended);
 
  private:
-  std::unique_ptr<EventLog> make_backing(EventLog::Listener server);
+  std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
+  void announce();
+  void follow(const Event& move);
+  std::uint32_t moves() const { return own_ ? own_->moves() : 0; }
+  Endpoint port_after_agents(std::uint32_t index) const;
 
   const Plan& plan_;
   std::uint32_t agents_address_;
@@ -52,6 +63,10 @@ class JobStore {
   std::optional<EtcdAccess> etcd_;
   EtcdRun run_;
   std::optional<inspect::Respondent> respondent_;
+  Roster roster_{plan_.nodes};
+  bool is_leaving_ = false;
+  std::uint32_t offered_ = 0;  // The last move of the log to this machine that it has proposed.
+  std::uint64_t taken_ = 0;    // Events.
   std::deque<Event> unlanded_;
   bool is_given_up_ = false;
   Instant asked_at_;
@@ -61,7 +76,7 @@ class JobStore {
   News news_;
   const Wakeup wakeup_;
 
-  EventLog* log_ = nullptr;  // Owned by the server.
+  MovableLog* log_ = nullptr;  // Owned by the server.
   std::unique_ptr<LogServer> server_;
 };
 

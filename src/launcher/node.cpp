@@ -25,7 +25,8 @@ Node::Node(const AgentConfig& config, const std::string& agent_path, int input, 
   group_ = spawn({.path = agent_path,
                   .arguments = {agent_path},
                   .descriptors = {{input, 0}, {far_end.get(), kLifelineFd}, {listener_.get(), kRankListenerFd}},
-                  .cores = cores_});
+                  .cores = cores_,
+                  .warnings = Command::Warnings::ignored});
   janitor_.add_group(group_);
   processes_[group_] = {};
 }
@@ -56,6 +57,12 @@ bool Node::has_rank(Rank rank) const {
 
 bool Node::is_stopped() const {
   return std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.stopped; });
+}
+
+void Node::terminate() const {
+  if (has_agent()) kill(group_, SIGKILL);
+  signal(SIGTERM);
+  signal(SIGCONT);
 }
 
 void Node::signal(int number) const {

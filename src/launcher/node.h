@@ -35,7 +35,8 @@ class Node {
   bool is_stopped() const;  // In any part.
   const std::vector<pid_t>& rank_pids() const { return rank_pids_; }
 
-  void signal(int number) const;
+  void signal(int number) const;  // The agent ignores those that warn.
+  void terminate() const;
   // Call often. Serves the lifeline, and once the agent and the ranks have exited, kills whatever they left in their
   // group and returns true. That proves nothing about ranks that a wrapper has put elsewhere.
   bool tend();

@@ -18,7 +18,7 @@ bool Outcome::survived(Rank rank, const View& view) const {
          (death == deaths_.end() || ending->second.at + kNoticeTime < death->second);
 }
 
-int Outcome::conclude(const View& view) const {
+int Outcome::conclude(const View& view, int status_without_survivors) const {
   std::vector<Rank> lost, failed;
   const Ending* first_failure = nullptr;
   for (std::uint32_t i = 0; i < plan_.all_ranks(); ++i) {
@@ -33,7 +33,7 @@ int Outcome::conclude(const View& view) const {
   }
   if (lost.size() == plan_.all_ranks()) {
     spdlog::error("no rank survived");
-    return 1;
+    return status_without_survivors;
   }
   if (!lost.empty()) spdlog::warn("{} did not survive", describe_ranks(lost));
   if (!first_failure) return 0;

@@ -22,7 +22,7 @@ class Outcome {
   void on_expulsion(NodeId node) { expelled_.insert(node); }
 
   // Tells the user, and returns the status. Other machines answer for their own survivors.
-  int conclude(const View& view) const;
+  int conclude(const View& view, int status_without_survivors) const;
 
  private:
   struct Ending {

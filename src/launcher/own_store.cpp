@@ -94,12 +94,12 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
                 std::move(is_interrupted)}) {
   if (plan.rejoin) {
     take_up(meeting_.rejoin(), scratch);
-    if (!etcd_ && plan.machine == 0) throw std::runtime_error("machine 0 kept the job's log, which has gone with it");
+    if (!etcd_ && plan.machine == keepers_.front().machine)
+      throw std::runtime_error("this machine kept the job's log, which has gone with it");
     return;
   }
-  Keeper self{.machine = plan.machine, .host = host_name(), .has_etcd = can_run_member(scratch)};
-  self.address = to_string(Endpoint{address, 0});
-  self.address.resize(self.address.find(':'));
+  Keeper self{plan.machine, host_name(), address_text(address)};
+  self.has_etcd = can_run_member(scratch);
   {
     // Held until the last moment, so that nothing else is given these ports.
     const std::uint32_t first = plan.settings.port ? plan.settings.port + plan.nodes : 0;
@@ -116,6 +116,7 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
 void OwnStore::take_up(const Json& decision, const std::string& scratch) {
   secret_ = decision.at("secret");
   keepers_ = decision.at("keepers").get<std::vector<Keeper>>();
+  moves_ = decision.value("moves", 0);
   if (!decision.contains("certificate")) return;
   or_throw(mkdir(scratch.c_str(), S_IRWXU), "cannot make " + scratch);
   const std::string certificate = write_file(scratch + "/certificate.pem", decision.at("certificate"));
@@ -134,9 +135,44 @@ std::string OwnStore::loss() const {
                      etcd_ ? "a majority of " : "", names_of(keepers_), silence_limit() / 1.0s);
 }
 
+// A machine that has rejoined has no member any more.
+std::vector<Keeper> OwnStore::staying(const Roster& roster, const View& view) const {
+  std::vector<Keeper> keepers = keepers_;
+  std::erase_if(keepers, [&](const Keeper& keeper) {
+    return !roster.stays(keeper.machine, view) || view.node(NodeId{keeper.machine * plan_.nodes}).joins > 1;
+  });
+  return keepers;
+}
+
+// Two members would need both their machines, and the embedded store needs only one.
+bool OwnStore::should_move(const Roster& roster, const View& view) const {
+  return std::ranges::any_of(keepers_, [&](const Keeper& keeper) { return roster.is_leaving(keeper.machine); }) &&
+         staying(roster, view).size() < 3;
+}
+
+void OwnStore::on_move(const Event& move) {
+  const std::string address = address_text(move.endpoint.address);
+  keepers_ = {
+      {.machine = std::uint32_t(move.machine), .host = address, .address = address, .port = move.endpoint.port}};
+  etcd_.reset();
+  moves_ = move.epoch;
+  is_keeper_ = move.machine == plan_.machine;
+  if (!is_keeper_) return;
+  spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
+  try {
+    meeting_.revise({{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}});
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("no machine can rejoin this job: {}", error.what());
+  }
+}
+
+bool OwnStore::retire(const Roster& roster, const View& view) {
+  if (is_keeper_ && !should_move(roster, view)) is_keeper_ = !member_->retire(staying(roster, view).front());
+  return !is_keeper_;
+}
+
 // The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.
 bool OwnStore::is_needed_by_others(const View& view) {
-  if (!is_keeper_) return false;
   if (Clock::now() - called_at_ >= kCallEvery) {
     unanswered_calls_ = std::ranges::any_of(calls_, is_connected) ? 0 : unanswered_calls_ + 1;
     called_at_ = Clock::now();

@@ -1,11 +1,13 @@
 // The store of a job that was given no etcd. Its machines meet in a folder, and choose keepers of the log from among
-// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store.
+// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store. When too many
+// of them leave, the log moves to the embedded store of a machine that stays.
 #pragma once
 
 #include "base/endpoint.h"
 #include "core/view/view.h"
 #include "launcher/etcd_member.h"
 #include "launcher/launcher.h"
+#include "launcher/roster.h"
 #include "store/folder_meeting.h"
 
 namespace ferry {
@@ -17,21 +19,29 @@ class OwnStore {
 
   const std::string& secret() const { return secret_; }
   const std::optional<EtcdAccess>& etcd() const { return etcd_; }
-  Endpoint embedded() const;  // Where machine 0 serves the log, if there is no etcd.
+  Endpoint embedded() const;  // Where the keeper serves the log, if there is no etcd.
+  std::uint32_t moves() const { return moves_; }
   bool is_kept_here() const { return is_keeper_; }
 
   // After this much silence from the keepers, the job cannot go on, for this reason.
   Duration silence_limit() const;
   std::string loss() const;
 
+  // Whether keepers are leaving, and too few members of etcd stay to outlive another.
+  bool should_move(const Roster& roster, const View& view) const;
+  void on_move(const Event& move);
+  // For a machine that is leaving. Returns whether it has no part in keeping the log any more.
+  bool retire(const Roster& roster, const View& view);
+
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
-  // Whether this machine keeps the log, and agents on others still run. Asked again and again once its own have gone.
+  // Whether agents on other machines still run. Asked again and again by a keeper, once its own have gone.
   bool is_needed_by_others(const View& view);
   void leave() { meeting_.leave(); }  // This machine needs the log no more.
   // A keeper gives the others a few seconds to learn that the job has ended, and then clears the meeting away.
   void close(const View& view, bool has_job_ended);
 
  private:
+  std::vector<Keeper> staying(const Roster& roster, const View& view) const;
   void take_up(const nlohmann::json& decision, const std::string& scratch);
 
   const Plan& plan_;
@@ -41,6 +51,7 @@ class OwnStore {
   std::optional<EtcdAccess> etcd_;
   std::optional<EtcdMember> member_;
   bool is_keeper_ = false;
+  std::uint32_t moves_ = 0;
 
   std::vector<Fd> calls_;  // To the other machines' agents.
   Instant called_at_;

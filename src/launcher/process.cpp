@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <signal.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -14,6 +17,19 @@
 
 namespace ferry {
 namespace {
+
+// Turns the process's calls to set a handler for SIGTERM into nothing. etcd has no option to do without one.
+void forbid_handling_sigterm() {
+  sock_filter program[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_rt_sigaction, 0, 3),
+                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SIGTERM, 0, 1),
+                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | 0),
+                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(program), program};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
+}
 
 // Runs on the parent's memory, so it makes system calls only.
 [[noreturn]] void become(const Command& command, pid_t parent, char** argv, char** envp, volatile int& error) {
@@ -26,6 +42,9 @@ namespace {
   for (std::size_t i = 0; i < command.descriptors.size(); ++i)
     copies[i] = fcntl(command.descriptors[i].first, F_DUPFD_CLOEXEC, 8);
   for (std::size_t i = 0; i < command.descriptors.size(); ++i) dup2(copies[i], command.descriptors[i].second);
+  if (command.warnings != Command::Warnings::obeyed)
+    for (const int number : {SIGTERM, SIGUSR1, SIGUSR2}) signal(number, SIG_IGN);
+  if (command.warnings == Command::Warnings::ignored_by_force) forbid_handling_sigterm();
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -21,6 +21,8 @@ struct Command {
   pid_t group = 0;                               // 0 starts a new one.
   std::optional<cpu_set_t> cores;                // Otherwise it has ours.
   std::vector<std::string> environment;          // Otherwise it has ours.
+  // A batch system may warn every process of a job, though only the ranks should act on that.
+  enum class Warnings { obeyed, ignored, ignored_by_force } warnings = Warnings::obeyed;
 };
 
 // The child is killed when the calling thread ends. Throws std::system_error.

@@ -2,6 +2,8 @@
 
 #include <sys/signalfd.h>
 
+#include <utility>
+
 namespace ferry {
 
 std::string signal_name(int number) {
@@ -19,7 +21,7 @@ Signals::Signals() {
   signal(SIGCHLD, SIG_DFL);
   sigset_t set;
   sigemptyset(&set);
-  for (int number : {SIGCHLD, SIGINT, SIGTERM, SIGQUIT}) sigaddset(&set, number);
+  for (int number : {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2}) sigaddset(&set, number);
   struct sigaction hangup;
   sigaction(SIGHUP, nullptr, &hangup);
   if (hangup.sa_handler != SIG_IGN) sigaddset(&set, SIGHUP);  // Respects nohup.
@@ -32,9 +34,17 @@ Signals::Signals() {
 }
 
 int Signals::stop_request() {
-  for (signalfd_siginfo info; read(fd(), &info, sizeof info) > 0;)
-    if (first_ == 0 && info.ssi_signo != SIGCHLD) first_ = info.ssi_signo;
+  for (signalfd_siginfo info; read(fd(), &info, sizeof info) > 0;) {
+    if (info.ssi_signo == SIGCHLD) continue;
+    untaken_.push_back(info.ssi_signo);
+    if (first_ == 0 && info.ssi_signo != SIGUSR1 && info.ssi_signo != SIGUSR2) first_ = info.ssi_signo;
+  }
   return first_;
+}
+
+std::vector<int> Signals::take() {
+  stop_request();
+  return std::exchange(untaken_, {});
 }
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include <signal.h>
 
 #include <string>
+#include <vector>
 
 #include "base/fd.h"
 
@@ -15,12 +16,14 @@ class Signals {
  public:
   Signals();
   int fd() const { return fd_.get(); }
-  // The first signal that has asked us to stop, or 0. The descriptor is not readable afterwards.
-  int stop_request();
+  // The descriptor is not readable after either.
+  int stop_request();       // The first signal that has asked us to stop, or 0.
+  std::vector<int> take();  // All that have come since the last call, but for SIGCHLD.
 
  private:
   Fd fd_;
   int first_ = 0;
+  std::vector<int> untaken_;
 };
 
 }  // namespace ferry

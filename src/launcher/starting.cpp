@@ -102,7 +102,7 @@ Node& Supervisor::start_agent(NodeId id) {
 }
 
 void Supervisor::restart_agents() {
-  if (ending_ || is_finished()) restarts_.clear();
+  if (ending_ || warning_ || is_finished()) restarts_.clear();
   bool restarted = false;
   for (const auto& [node, due] : std::exchange(restarts_, {})) {
     if (Clock::now() < due) {

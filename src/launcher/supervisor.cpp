@@ -13,7 +13,6 @@ constexpr Duration kLastWords = 500ms;  // When one rank exits with an error, an
 constexpr Duration kTermGrace = 2s;     // From SIGTERM to SIGKILL.
 constexpr Duration kExitTime = 2s;      // From closing its socket to being reaped, for a process that is exiting.
 constexpr Duration kSettleLimit = 10s;
-constexpr Rank kNoRank{UINT32_MAX};  // In an abort that is the fault of no rank and no node.
 
 void wait_for(int one, int other) {
   pollfd fds[] = {{.fd = one, .events = POLLIN}, {.fd = other, .events = POLLIN}};
@@ -33,23 +32,25 @@ int Supervisor::run() {
     end_here(1, "no other machine answers, so what became of the job is not known here");
   settle();
   if (ending_) return ending_->status;
-  return plan_.survive ? outcome_.conclude(view_) : 0;
+  return plan_.survive ? outcome_.conclude(view_, warning_ ? 128 + warning_->signal : 1) : 0;
 }
 
 // A machine that keeps the job's log stays for the others, even when its own nodes have all died.
 bool Supervisor::has_work() {
   if (!nodes_.empty() || !restarts_.empty()) return true;
-  return !ending_ && !is_finished() && store_.own() && store_.own()->is_needed_by_others(view_);
+  return !ending_ && !is_finished() && store_.is_needed_by_others(view_);
 }
 
 void Supervisor::step() {
-  if (const int signal = signals_.stop_request()) on_stop_request(signal);
+  for (const int signal : signals_.take()) on_signal(signal);
   read_log();
   if (store_.is_lost()) end_here(1, store_.own()->loss());
   reap();
   check_arrivals();
   check_deserters();
   restart_agents();
+  store_.offer_to_keep(view_);
+  leave_if_unneeded();
   tend_nodes();
   report_gone_nodes();
 }
@@ -79,7 +80,9 @@ void Supervisor::on_rank_exit(const Node& node, Rank rank, Exit exit) {
   outcome_.on_rank_exit(rank, exit, Clock::now());
   if (ending_ || node.lost_at || exit.code() == 0) return;
   std::string cause = name_of(rank) + ' ' + exit.text();
-  if (plan_.survive) return spdlog::warn("{}", cause);
+  if (plan_.survive)
+    return spdlog::log(warning_ && exit.code() == 128 + SIGTERM ? spdlog::level::info : spdlog::level::warn, "{}",
+                       cause);
   if (first_deserter_ && first_deserter_ != rank && !exit.by_signal())
     cause += fmt::format(", after {} had left without calling ferry_finalize", name_of(*first_deserter_));
   abort_job(exit.code(), cause, {.rank = rank}, exit.by_signal() ? 0s : kLastWords);
@@ -125,7 +128,9 @@ void Supervisor::on_event(const Event& event) {
       on_expel(event);
       break;
     case EventKind::agent_exited:
-      if (!plan_.is_here(event.subject) && !ending_) spdlog::warn("node {} has died", raw(event.subject));
+      if (!plan_.is_here(event.subject) && !ending_)
+        spdlog::warn("node {} has {}", raw(event.subject),
+                     store_.roster().is_leaving(raw(event.subject) / plan_.nodes) ? "left" : "died");
       break;
     case EventKind::rank_failed:
       if (!first_deserter_) first_deserter_ = event.rank;
@@ -154,19 +159,12 @@ void Supervisor::on_expel(const Event& event) {
     if (!node.lost_at) node.lost_at = Clock::now();
   }
   if (view_.node(event.subject).first_incarnation == event.subject_incarnation) outcome_.on_expulsion(event.subject);
-  const std::string cause = fmt::format("node {} has been expelled: it was silent for {:g} s", raw(event.subject),
-                                        view_.rules().expel / 1.0s);
+  const bool was_leaving = store_.roster().is_leaving(raw(event.subject) / plan_.nodes);
+  const std::string cause = fmt::format(
+      "node {} has been expelled: it was {}", raw(event.subject),
+      was_leaving ? "leaving, and fell silent" : fmt::format("silent for {:g} s", view_.rules().expel / 1.0s));
   if (!plan_.survive) return abort_job(1, cause, {.subject = event.subject});
   if (is_news) spdlog::warn("{}; going on without {}", cause, ranks_of(event.subject));
-}
-
-// A machine that is shutting down sends SIGTERM, and that is a death like any other.
-void Supervisor::on_stop_request(int signal) {
-  const std::string cause = "interrupted by " + signal_name(signal);
-  if (plan_.survive && plan_.machines > 1 && (signal == SIGTERM || signal == SIGHUP))
-    end_here(128 + signal, cause + "; this machine leaves the job");
-  else
-    abort_job(128 + signal, cause, {.rank = kNoRank});
 }
 
 // Usually a deserter's exit status tells the rest. A wrapper script, though, may outlive the program that it ran.
@@ -184,8 +182,7 @@ void Supervisor::tend_nodes() {
       std::ranges::any_of(nodes_, [](const Node& node) { return node.has_ranks() && !node.lost_at; });
   if (ending_ && !ending_->terminated && (Clock::now() >= ending_->terminate_at || !has_healthy_ranks)) {
     ending_->terminated = true;
-    for (const Node& node : nodes_) node.signal(SIGTERM);
-    for (const Node& node : nodes_) node.signal(SIGCONT);
+    for (const Node& node : nodes_) node.terminate();
   }
   nodes_.remove_if([&](Node& node) {
     if (should_kill(node)) node.signal(SIGKILL);

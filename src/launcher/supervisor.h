@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <list>
 #include <unordered_map>
 
@@ -19,12 +20,19 @@ class Supervisor {
   int run();
 
  private:
+  static constexpr Rank kNoRank{UINT32_MAX};  // In an abort that is the fault of no rank and no node.
+
   // starting.cpp
   void start_all();
   Node& start_agent(NodeId id);
   void restart_agents();
   void check_arrivals();
   void write_pid_file();
+
+  // leaving.cpp
+  void on_signal(int signal);
+  void leave_if_unneeded();
+  void check_room();
 
   // supervisor.cpp
   void step();
@@ -34,7 +42,6 @@ class Supervisor {
   void read_log();
   void on_event(const Event& event);
   void on_expel(const Event& event);
-  void on_stop_request(int signal);
   void check_deserters();
   void tend_nodes();
   void report_gone_nodes();
@@ -76,6 +83,15 @@ class Supervisor {
   // Ranks that left without ferry_finalize. That is no error of ours if they exit with 0, but it may explain one.
   std::optional<Rank> first_deserter_;
   std::deque<std::pair<Rank, Instant>> deserters_;
+
+  struct Warning {
+    int signal;
+    Instant at;
+    std::set<Incarnation> vacated;
+    std::future<std::string> room_check;  // Gives the obstacle, if any.
+    Instant check_at = at + 100ms;        // Neighbours that are warned together have said so by then.
+  };
+  std::optional<Warning> warning_;
 
   struct Ending {
     int status;

@@ -21,6 +21,10 @@ Fd bind_udp(Endpoint at);  // Empty if the port is taken.
 void send_udp(int fd, Endpoint to, Bytes datagram);
 
 std::string to_string(Endpoint endpoint);
+inline std::string address_text(std::uint32_t address) {
+  const std::string text = to_string(Endpoint{address});
+  return text.substr(0, text.find(':'));
+}
 
 // The IPv4 address that FERRY_INTERFACE names: an interface, an address, or (if empty) the interface of the default
 // route, else the first that is up and not loopback, else loopback. Throws std::runtime_error.

@@ -1,4 +1,4 @@
-add_library(ferry_store STATIC memory_log.cpp log_client.cpp log_server.cpp)
+add_library(ferry_store STATIC memory_log.cpp log_client.cpp log_server.cpp movable_log.cpp)
 target_link_libraries(ferry_store PUBLIC ferry_net)
 
 # Apart, because only the launcher meets other machines, or speaks to etcd.

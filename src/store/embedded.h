@@ -14,8 +14,9 @@ using LogFactory = std::function<std::unique_ptr<EventLog>(EventLog::Listener)>;
 // A log that lives in this process.
 std::unique_ptr<EventLog> make_memory_log(EventLog::Listener listener);
 
-// A log that a LogServer offers. It reconnects by itself.
-std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, EventLog::Listener listener);
+// A log that a LogServer offers. It reconnects by itself. The listener has had the first `known` events already.
+std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, EventLog::Listener listener,
+                                         std::uint64_t known = 0);
 
 // Offers the log that `backing` makes to members of the job, from a thread of its own.
 class LogServer {

@@ -130,6 +130,16 @@ std::int64_t EtcdClient::grant_lease(std::chrono::seconds life) {
 void EtcdClient::renew_lease(std::int64_t lease) { call("lease/keepalive", {{"ID", std::to_string(lease)}}); }
 void EtcdClient::revoke_lease(std::int64_t lease) { call("lease/revoke", {{"ID", std::to_string(lease)}}); }
 
+// An election would take a second or two, in which nobody could confirm that it is still in the job.
+void EtcdClient::retire_member(const std::string& heir) {
+  const Json status = call("maintenance/status", Json::object());
+  const std::string self = status.at("header").value("member_id", "");
+  if (status.value("leader", "") == self)
+    for (const Json& member : call("cluster/member/list", Json::object()).value("members", Json::array()))
+      if (member.value("name", "") == heir) call("maintenance/transfer-leadership", {{"targetID", member.at("ID")}});
+  call("cluster/member/remove", {{"ID", self}});
+}
+
 void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Watcher watcher) {
   log_in();
   Json request = range_of(prefix);
@@ -185,7 +195,7 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const std::string line = transfer->received.substr(0, transfer->received.find('\n')).substr(0, 200);
     fail(line.starts_with("CommonName") ? Kind::refused : Kind::unavailable, "unexpected reply: " + line);
   }
-  if (!reply.contains("header") && !reply.contains("result")) {
+  if (!reply.empty() && !reply.contains("header") && !reply.contains("result")) {
     const Json& error = reply.contains("error") && reply["error"].is_object() ? reply["error"] : reply;
     const std::string message = error.value("message", transfer->received.substr(0, 200));
     const int code = error.value("code", 0);

@@ -64,6 +64,8 @@ class EtcdClient {
   std::int64_t grant_lease(std::chrono::seconds life);
   void renew_lease(std::int64_t lease);
   void revoke_lease(std::int64_t lease);
+  // Takes the member that answers out of its cluster. If it leads, it first gives way to the one named `heir`.
+  void retire_member(const std::string& heir);
 
   // The watcher is called from within wait() and the requests above, until the watch ends.
   void watch(const std::string& prefix, std::int64_t from_revision, Watcher watcher);

@@ -97,6 +97,10 @@ class Attendee {
     return admission();
   }
 
+  void publish(const EtcdRun& run, const std::string& text) {
+    insist([&] { etcd_.put(fmt::format("{}contacts/{}", run.prefix, meeting_.machine), text, run.lease); });
+  }
+
  private:
   std::string prefix_of(std::int64_t lease) const { return run_prefix(meeting_.job, lease); }
   void open(std::int64_t lease, std::int64_t revision) { run_ = {prefix_of(lease), lease, revision}; }
@@ -223,15 +227,24 @@ Admission meet(const Meeting& meeting) {
 
 Admission find_running_job(const Meeting& meeting) { return Attendee(meeting).rejoin(); }
 
-std::map<std::string, EtcdRun> announced_runs(EtcdClient& etcd, const std::string& job) {
-  std::map<std::string, EtcdRun> runs;
-  for (const auto& entry : (job.empty() ? etcd.list(kRoot) : etcd.get(kRoot + job + "/run")).entries) {
-    const std::string name = entry.key.substr(kRoot.size(), entry.key.find('/', kRoot.size()) - kRoot.size());
-    if (entry.key != kRoot + name + "/run") continue;
-    const auto announcement = decode<Announcement>(entry);
-    runs[name] = {run_prefix(name, announcement.lease), announcement.lease, announcement.revision};
-  }
-  return runs;
+void publish_contact(const Meeting& meeting, const EtcdRun& run, const std::string& text) {
+  Attendee(meeting).publish(run, text);
+}
+
+std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job) {
+  EtcdClient etcd(access, 0);
+  for (std::size_t tries = 1;; ++tries) try {
+      std::map<std::string, std::vector<std::string>> texts;
+      for (const auto& entry : (job.empty() ? etcd.list(kRoot) : etcd.get(kRoot + job + "/run")).entries) {
+        const std::string name = entry.key.substr(kRoot.size(), entry.key.find('/', kRoot.size()) - kRoot.size());
+        if (entry.key != kRoot + name + "/run") continue;
+        for (const auto& contact : etcd.list(run_prefix(name, decode<Announcement>(entry).lease) + "contacts/").entries)
+          texts[name].push_back(contact.value);
+      }
+      return texts;
+    } catch (const EtcdError&) {
+      if (tries > access.urls.size()) throw;
+    }
 }
 
 bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit) {

@@ -32,8 +32,10 @@ struct Admission {
 Admission meet(const Meeting& meeting);
 Admission find_running_job(const Meeting& meeting);
 
-// By the names of their jobs; only that of `job`, unless it is empty. Tries once, and throws EtcdError.
-std::map<std::string, EtcdRun> announced_runs(EtcdClient& etcd, const std::string& job);
+// Leaves a text for observers, which goes with the run. Throws as `meet` does.
+void publish_contact(const Meeting& meeting, const EtcdRun& run, const std::string& text);
+// Those texts, by the names of their jobs; only of `job`, unless it is empty. Throws EtcdError.
+std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job);
 
 // Removes all keys of the run. False if etcd did not answer in time; they then expire by themselves.
 bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit);

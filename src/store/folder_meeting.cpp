@@ -124,6 +124,13 @@ FolderMeeting::Json FolderMeeting::rejoin() {
   return call->decision;
 }
 
+void FolderMeeting::revise(const Json& decision) const {
+  std::optional<Call> call = read_call();
+  if (!call || call->run != run_) return;
+  call->decision = decision;
+  folder_.write(run_folder() + "/.call", Json(*call).dump());
+}
+
 // One that cannot be understood is an earlier job's, from another version or cut short by a crash.
 std::optional<FolderMeeting::Call> FolderMeeting::read_call() const try {
   for (const std::string& run : run_folders())

@@ -37,7 +37,8 @@ class FolderMeeting {
   // what it decided.
   using Decide = std::function<Json(const std::vector<Json>& offers)>;
   Json meet(const Json& offer, const Decide& decide);
-  Json rejoin();  // What was decided for the job that is running.
+  Json rejoin();                            // What was decided for the job that is running.
+  void revise(const Json& decision) const;  // For those who rejoin.
 
   void leave();
   // Waits a few seconds at most for the machines that are `expected` to leave.

@@ -32,8 +32,8 @@ void give_up_on_silence(int fd) {
 
 class LogClient final : public EventLog {
  public:
-  LogClient(Endpoint server, const Secret& secret, Listener listener)
-      : server_(server), secret_(secret), listener_(std::move(listener)) {}
+  LogClient(Endpoint server, const Secret& secret, Listener listener, std::uint64_t known)
+      : server_(server), secret_(secret), listener_(std::move(listener)), delivered_(known) {}
 
   void append(const Event& event) override {
     const std::lock_guard lock(mutex_);
@@ -156,7 +156,7 @@ class LogClient final : public EventLog {
   const Secret secret_;
   const Listener listener_;
   const Wakeup wakeup_;
-  std::uint64_t delivered_ = 0;
+  std::uint64_t delivered_;
   std::size_t sent_ = 0;  // How many of unlanded_ went out on this connection.
 
   std::mutex mutex_;
@@ -168,8 +168,9 @@ class LogClient final : public EventLog {
 
 }  // namespace
 
-std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, EventLog::Listener listener) {
-  return std::make_unique<LogClient>(server, secret, std::move(listener));
+std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, EventLog::Listener listener,
+                                         std::uint64_t known) {
+  return std::make_unique<LogClient>(server, secret, std::move(listener), known);
 }
 
 }  // namespace ferry

@@ -25,6 +25,7 @@ void EtcdClient::erase(const std::string&) { refuse(); }
 std::int64_t EtcdClient::grant_lease(std::chrono::seconds) { refuse(); }
 void EtcdClient::renew_lease(std::int64_t) { refuse(); }
 void EtcdClient::revoke_lease(std::int64_t) { refuse(); }
+void EtcdClient::retire_member(const std::string&) { refuse(); }
 void EtcdClient::watch(const std::string&, std::int64_t, Watcher) { refuse(); }
 bool EtcdClient::is_watching() const { refuse(); }
 void EtcdClient::change_member() { refuse(); }

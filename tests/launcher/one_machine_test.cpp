@@ -129,10 +129,12 @@ TEST(Run, CtrlCLeavesNothing) {
   job.expect_end(130, "interrupted by SIGINT");
 }
 
-TEST(Run, RanksThatIgnoreSigtermAreKilled) {
+TEST(Run, RanksThatIgnoreSigtermAreKilledOnTheSecond) {
   Launcher job("--nodes 1", "sh -c 'trap \"\" TERM; echo started; sleep 600'");
   job.await_output("started");
   job.signal(SIGTERM);
+  job.await_output("passing SIGTERM on");
+  job.terminate_until_it_ends();
   job.expect_end(143);
 }
 

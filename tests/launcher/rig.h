@@ -34,6 +34,11 @@ class Launcher : private Scratch, public Child {
   void signal_agent(int n, int number) const { kill(node(n)["agent"], number); }
   void signal_rank(int n, int local_rank, int number) const { kill(node(n)["ranks"].at(local_rank), number); }
 
+  // A SIGTERM that follows another closely counts as the same.
+  void terminate_until_it_ends() {
+    await("the launcher to end", [&] { return !is_running() || (signal(SIGTERM), false); });
+  }
+
   std::size_t processes() const {
     std::size_t count = 0;
     for (const auto& process : std::filesystem::directory_iterator("/proc"))

@@ -53,10 +53,10 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
-                                    "ready",        "invite",    "quiesced",    "repaired",  "decline", "offer",
-                                    "agent_exited", "node_gone", "abort",       "deserted",  "joined",  "merged",
-                                    "forget",       "rejoin",    "vacate",      "reoccupy"};
+  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote",  "remirror",
+                                    "ready",        "invite",    "quiesced",    "repaired",  "decline",  "offer",
+                                    "agent_exited", "node_gone", "abort",       "deserted",  "joined",   "merged",
+                                    "forget",       "rejoin",    "vacate",      "reoccupy",  "launcher", "log_moves"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

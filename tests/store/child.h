@@ -35,6 +35,7 @@ class Child {
   explicit Child(const std::string& command);
   ~Child();
 
+  pid_t pid() const { return pid_; }
   void signal(int number) const;
   bool is_running();
   int wait();                  // The status, as a shell reports it.

@@ -79,6 +79,10 @@ void Failover::poll(Instant now, bool store_is_up) {
   if (alone_for_good_) return expel(self_, false);
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
+  // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
+  for (NodeId node : liveness_.watched())
+    if (view_.is_leaving(node) && liveness_.is_silent(node, now) && store_is_up && view_.roles_of(node) == 0)
+      expel(node, true);
   if (!hears || paths_.are_mending(now) || now < deaf_until_) return;
   for (NodeId node : liveness_.watched()) {
     if (!is_overdue(node, now)) continue;

@@ -50,6 +50,7 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
     peer.connected_at = std::min(now, peer.connected_at + absent);
     auto& held = memory_.entry(node).lease;
     if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
+    memory_.entry(node).silent.store(is_silent(node, now), std::memory_order_relaxed);
     if (!peer.watched) continue;
     if (now >= peer.ping_at) {
       peer.ping_at = now + lease / 4;

@@ -41,12 +41,17 @@ enum class EventKind : std::uint32_t {
   rejoin,    // The author's dormant copy equals the primary's, so it is the mirror again.
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
   reoccupy,  // That reason no longer holds.
+  // Appended by launchers for each other, and no part of the view.
+  launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves of the log, and if `status` is
+              // leaving.
+  log_moves,  // In its move number `epoch`, the log goes on in the memory of `machine`, at `endpoint`.
 };
 
 // Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others.
 enum class Vacancy : std::int32_t {
   drained = 1,  // Its operator wants it so.
   slow = 2,     // It holds up the others.
+  leaving = 4,  // Its machine has been warned that it will be taken away. This reason ends with its agent.
 };
 
 // What all agents must agree on. The first join of node 0 decides, or the first of all if node 0 fails before it.

@@ -66,6 +66,9 @@ bool View::apply(const Event& event) {
       break;
     case EventKind::abort:
       return true;
+    case EventKind::launcher:
+    case EventKind::log_moves:
+      return false;
   }
   version_ += effective;
   return effective;
@@ -105,6 +108,7 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   if (was == NodeState::failed) return news;
 
   info.state = NodeState::failed;
+  info.vacancies &= ~raw(Vacancy::leaving);
   info.incarnation = incarnation;
   if (info.original) {
     info.original = false;

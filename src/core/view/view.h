@@ -47,6 +47,7 @@ class View {
   bool is_live(NodeId id, Incarnation incarnation) const { return is_live(id) && node(id).incarnation == incarnation; }
   // Roles leave such a node, as far as that costs no protection. Its ranks and their unmirrored memory stay.
   bool is_vacating(NodeId id) const { return node(id).vacancies != 0; }
+  bool is_leaving(NodeId id) const { return is_live(id) && (node(id).vacancies & raw(Vacancy::leaving)) != 0; }
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   Placement placement(ShardId shard) const;
   NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.

@@ -1,0 +1,141 @@
+#include "inspect/inquiry.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <fstream>
+#include <list>
+
+#include "inspect/diagnosis.h"
+#include "inspect/processes.h"
+#include "inspect/survey.h"
+#include "net/socket.h"
+
+namespace ferry::inspect {
+namespace {
+
+constexpr Duration kAnswerWithin = 3s;
+constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers";
+
+struct Question {
+  Signature signature;
+  std::uint32_t has_order = false;
+  DrainOrder order;
+};
+
+Secret secret_of(const Contact& contact) { return Secret(contact.key, kPurpose); }
+
+void answer(const Fd& caller, const Secret& secret) {
+  const timeval patience{.tv_sec = 1};
+  fcntl(caller.get(), F_SETFL, 0);
+  for (const int way : {SO_RCVTIMEO, SO_SNDTIMEO})
+    setsockopt(caller.get(), SOL_SOCKET, way, &patience, sizeof patience);
+  const Nonce nonce = random_nonce();
+  send(caller.get(), &nonce, sizeof nonce, MSG_NOSIGNAL);
+  Question question;
+  if (recv(caller.get(), &question, sizeof question, MSG_WAITALL) != sizeof question) return;
+  if (!secret.verify(nonce, question.signature)) return;
+  for (const Snapshot& job : survey({.launcher = getpid()}).jobs) {
+    if (question.has_order) deliver(question.order, job);
+    const auto packed = nlohmann::json::to_msgpack(job);
+    send(caller.get(), packed.data(), packed.size(), MSG_NOSIGNAL);
+  }
+}
+
+// The observer's side of one connection.
+struct Call {
+  Fd socket;
+  Secret secret;
+  Question question;
+  bool has_asked = false;
+  std::string received;
+
+  // Returns whether it has ended.
+  bool advance(Snapshot& seen) {
+    char part[64 * KiB];
+    const ssize_t size = recv(socket.get(), part, sizeof part, 0);
+    if (size < 0) return errno != EAGAIN;
+    received.append(part, size);
+    if (!has_asked && received.size() == sizeof(Nonce)) {
+      question.signature = secret.sign(std::as_bytes(std::span(received)));
+      send(socket.get(), &question, sizeof question, MSG_NOSIGNAL);
+      received.clear();
+      has_asked = true;
+    }
+    if (size > 0) return false;
+    const auto report = nlohmann::json::from_msgpack(received, true, false);
+    if (report.is_object()) seen.merge(report.get<Snapshot>());
+    return true;
+  }
+};
+
+bool is_complete(const Snapshot& job) {
+  for (std::uint32_t node = 0; node < job.view.nodes; ++node)
+    if (!job.nodes.contains(node) && health_of(job, node) < Health::silent) return false;
+  return !job.nodes.empty();
+}
+
+}  // namespace
+
+Respondent::Respondent(Endpoint listen, std::uint32_t first_node, const Secret& secret)
+    : listener_(listen_tcp(listen)),
+      file_(or_throw(memfd_create(kFileName, MFD_CLOEXEC), "memfd_create")),
+      contact_{first_node, local_endpoint(listener_.get()),
+               fmt::format("{:02x}", fmt::join(secret.sign(bytes_of(kPurpose)), ""))},
+      thread_(std::bind_front(&Respondent::run, this)) {}
+
+void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
+  const std::string line = nlohmann::json(Contact{first_node, endpoint, contact_.key}).dump() + '\n';
+  if (write(file_.get(), line.data(), line.size()) < 0) spdlog::debug("observers will not see node {}", first_node);
+}
+
+void Respondent::run(std::stop_token stop) {
+  const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
+  for (pollfd ready{listener_.get(), POLLIN}; !stop.stop_requested(); poll(&ready, 1, -1)) {
+    try {
+      if (const Fd caller = accept_tcp(listener_.get())) answer(caller, secret_of(contact_));
+    } catch (const std::exception& error) {
+      spdlog::debug("cannot answer an observer: {}", error.what());
+    }
+  }
+}
+
+// A later line is of a machine that has rejoined.
+Contacts contacts_known_to(pid_t launcher) {
+  Contacts contacts;
+  const Fd file = open_memory_file(launcher, kFileName);
+  std::ifstream lines(fmt::format("/proc/self/fd/{}", file.get()));
+  for (std::string line; std::getline(lines, line) && !lines.eof();) {
+    const auto contact = nlohmann::json::parse(line).get<Contact>();
+    contacts[contact.first_node] = contact;
+  }
+  return contacts;
+}
+
+Snapshot inquire(const Contacts& contacts, Snapshot seen, const std::optional<DrainOrder>& order) try {
+  std::list<Call> calls;
+  for (const auto& [node, contact] : contacts)
+    if (!is_complete(seen))
+      calls.push_back(
+          {dial_tcp(contact.endpoint), secret_of(contact), {{}, bool(order), order.value_or(DrainOrder{})}});
+  for (const Instant until = Clock::now() + kAnswerWithin;
+       !calls.empty() && !is_complete(seen) && Clock::now() < until;) {
+    std::vector<pollfd> sockets;
+    for (const Call& call : calls) sockets.push_back({call.socket.get(), POLLIN});
+    poll(sockets.data(), sockets.size(), 100);
+    calls.remove_if([&](Call& call) { return call.advance(seen); });
+  }
+  for (std::uint32_t node = 0; node < seen.view.nodes; ++node)
+    if (const auto next = contacts.upper_bound(node);
+        next != contacts.begin() && health_of(seen, node) == Health::silent)
+      seen.addresses[node] = std::prev(next)->second.endpoint.address;
+  return seen;
+} catch (const nlohmann::json::exception&) {
+  throw std::runtime_error("the job runs another version of ferry");
+}
+
+}  // namespace ferry::inspect

@@ -1,0 +1,45 @@
+// How an observer sees a job on several machines: it asks each launcher for a snapshot of that one's nodes. This needs
+// no store, so it works while the log is down. An order to drain a node goes with a question.
+//
+//   launcher: a nonce    observer: the signed nonce, and any order    launcher: a snapshot, and the end
+#pragma once
+
+#include <thread>
+
+#include "agent/config.h"
+#include "inspect/drain.h"
+#include "net/secret.h"
+
+namespace ferry::inspect {
+
+// How to ask one launcher. The key is good for that alone: it does not give away the job's secret.
+struct Contact {
+  std::uint32_t first_node = 0;
+  Endpoint endpoint;
+  std::string key;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Contact, first_node, endpoint, key)
+using Contacts = std::map<std::uint32_t, Contact>;  // By their first nodes.
+
+// The launcher's side. It has a thread of its own, and so never delays the job's log.
+class Respondent {
+ public:
+  Respondent(Endpoint listen, std::uint32_t first_node, const Secret& secret);
+  const Contact& contact() const { return contact_; }
+  // Tells observers on this machine of a launcher, through a file that only this user can reach.
+  void introduce(std::uint32_t first_node, Endpoint endpoint);
+
+ private:
+  void run(std::stop_token stop);
+
+  const Fd listener_, file_;
+  const Contact contact_;
+  std::jthread thread_;
+};
+
+Contacts contacts_known_to(pid_t launcher);  // None if that process is no launcher of a job on several machines.
+
+// Adds what the launchers answer to what has been `seen` already. Those that take over a few seconds are left out.
+Snapshot inquire(const Contacts& contacts, Snapshot seen = {}, const std::optional<DrainOrder>& order = {});
+
+}  // namespace ferry::inspect

@@ -1,0 +1,80 @@
+// The supervisor's part in a warning: the ranks hear of it, and a machine that others outlive leaves in good order.
+#include <spdlog/spdlog.h>
+
+#include "launcher/supervisor.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kSameWarning = 50ms;  // `timeout` signals its child, and then the whole group.
+constexpr Duration kCheckRoomEvery = 1s;
+
+bool has_leaving_roles(const View& view) {
+  for (NodeId node{0}; raw(node) < view.layout().nodes(); node = NodeId{raw(node) + 1})
+    if (view.is_leaving(node) && view.roles_of(node) > 0) return true;
+  return false;
+}
+
+}  // namespace
+
+void Supervisor::on_signal(int signal) {
+  const bool may_leave = plan_.survive && plan_.machines > 1;
+  const bool is_warning = signal == SIGTERM || (signal == SIGHUP && may_leave);
+  const std::string cause = "interrupted by " + signal_name(signal);
+  if (signal == SIGUSR1 || signal == SIGUSR2) {
+    for (const Node& node : nodes_) node.signal(signal);
+  } else if (is_warning && !warning_ && pid_records_.size() == plan_.nodes) {
+    spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
+    warning_ = {.signal = signal, .at = Clock::now()};
+    for (const Node& node : nodes_) node.signal(SIGTERM);
+    if (may_leave) store_.announce_leaving();
+  } else if (is_warning && warning_ && Clock::now() < warning_->at + kSameWarning) {
+    return;
+  } else if (is_warning && may_leave) {
+    end_here(128 + signal, cause + "; this machine leaves the job at once");
+  } else {
+    abort_job(128 + signal, cause, {.rank = kNoRank});
+  }
+}
+
+// The machine goes only when its going is no failure to anybody: it has no rank, no copy and no part in the log.
+void Supervisor::leave_if_unneeded() {
+  if (!store_.roster().is_leaving(plan_.machine) || !warning_ || ending_ || is_finished() || !view_.started()) return;
+  bool has_roles = false, has_ranks = false;
+  for (const Node& node : nodes_) {
+    has_ranks |= node.has_ranks();
+    if (!view_.is_live(node.id(), node.incarnation())) continue;
+    if (warning_->vacated.insert(node.incarnation()).second)
+      store_.append({.kind = EventKind::vacate,
+                     .author = node.id(),
+                     .incarnation = node.incarnation(),
+                     .subject = node.id(),
+                     .status = raw(Vacancy::leaving)});
+    has_roles |= !view_.is_leaving(node.id()) || view_.roles_of(node.id()) > 0;
+    has_ranks |= view_.node(node.id()).original && !view_.node(node.id()).done;  // Their last writes are under way.
+  }
+  if (has_roles) return check_room();
+  // A move stands still while it waits for the log, so etcd is not disturbed until the moves are over.
+  if (!store_.let_go(view_, !has_leaving_roles(view_)) || has_ranks) return;
+  end_here(128 + warning_->signal, "nothing is left here that the others need, so this machine leaves the job");
+}
+
+// Other machines may take seconds to answer, so they are asked from a thread.
+void Supervisor::check_room() {
+  std::future<std::string>& check = warning_->room_check;
+  if (check.valid() && check.wait_for(0s) == std::future_status::ready) {
+    const std::string obstacle = check.get();
+    warning_->check_at = obstacle.empty() ? Clock::now() + kCheckRoomEvery : kNever;
+    if (!obstacle.empty())
+      spdlog::error("this machine cannot hand over its memory, and keeps serving it: {}", obstacle);
+  }
+  if (check.valid() || Clock::now() < warning_->check_at || !store_.roster().has_anybody_staying(view_)) return;
+  const auto node = std::ranges::find_if(nodes_, [&](const Node& one) { return view_.is_leaving(one.id()); });
+  if (node == nodes_.end()) return;
+  check = std::async(std::launch::async, [id = raw(node->id())] {
+    const inspect::Snapshot job = inspect::inquire(inspect::contacts_known_to(getpid()));
+    return job.nodes.empty() ? "" : obstacle_to_draining(job, id);
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,37 @@
+// What the job's launchers have last said of themselves in the log.
+#pragma once
+
+#include <map>
+
+#include "core/view/view.h"
+
+namespace ferry {
+
+class Roster {
+ public:
+  explicit Roster(std::uint32_t nodes_per_machine) : nodes_(nodes_per_machine) {}
+  void on_announcement(const Event& event) { latest_[event.machine] = event; }
+
+  bool is_leaving(std::uint32_t machine) const { return latest_.contains(machine) && latest_.at(machine).status != 0; }
+  bool stays(std::uint32_t machine, const View& view) const { return !is_leaving(machine) && is_live(machine, view); }
+  bool has_anybody_staying(const View& view) const {
+    return std::ranges::any_of(latest_, [&](const auto& entry) { return stays(entry.first, view); });
+  }
+  // Until then, some machine needs an earlier store, to learn from it where the log has gone.
+  bool have_all_followed(std::uint32_t moves, const View& view) const {
+    return std::ranges::none_of(
+        latest_, [&](const auto& entry) { return entry.second.epoch < moves && is_live(entry.first, view); });
+  }
+
+ private:
+  bool is_live(std::uint32_t machine, const View& view) const {
+    for (std::uint32_t i = 0; i < nodes_; ++i)
+      if (view.is_live(NodeId{machine * nodes_ + i})) return true;
+    return false;
+  }
+
+  const std::uint32_t nodes_;
+  std::map<std::uint32_t, Event> latest_;  // By machine.
+};
+
+}  // namespace ferry

@@ -1,0 +1,171 @@
+// Warnings, and machines that leave a job which goes on. Nobody is ever expelled for silence alone in these jobs.
+#include <deque>
+
+#include "launcher/rig.h"
+
+namespace ferry::test {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+const std::string kWithoutEtcd = "PATH=/nowhere";
+
+std::string deaf(const std::string& program) { return "/bin/sh -c 'trap \"\" TERM; exec " + program + "'"; }
+
+TEST(AWarning, ReachesTheRanksAndLeavesThemTheirAgents) {
+  const Barriers program;
+  const Scratch scratch;
+  const std::string script = scratch.write("rank", fmt::format(R"(
+    trap '' TERM USR1 USR2
+    {} &
+    for name in TERM USR1 USR2; do trap "echo rank ${{FERRY_CONNECT%@*}} got $name" $name; done
+    while kill -0 $! 2>/dev/null; do wait; done)",
+                                                               program.command()));
+  Launcher job("--nodes 2", "sh " + script);
+  await_ranks(job, 0, 1);
+  for (const auto& [number, name] : {std::pair(SIGUSR1, "USR1"), {SIGUSR2, "USR2"}, {SIGTERM, "TERM"}}) {
+    job.signal(number);
+    for (int rank : {0, 1}) job.await_output(fmt::format("rank {} got {}", rank, name));
+  }
+  program.finish();
+  job.expect_end(0, "rank 1 is done");
+}
+
+class Leaving : public testing::Test {
+ protected:
+  Launcher& start(int machine, const std::string& options = "") {
+    return machines.emplace_back(
+        fmt::format("--meet-in {} --interface lo --survive --job {} --machines {} --machine {} {}", shared.path(), job,
+                    count, machine, options),
+        command, "FERRY_EXPEL=1h " + environment);
+  }
+  void start_all(int machine_count, const std::string& settings = "", const std::string& other_program = "") {
+    count = machine_count;
+    environment = settings;
+    command = other_program.empty() ? program.command() : other_program;
+    for (int machine = 0; machine < count; ++machine) start(machine);
+    for (Launcher& machine : machines) machine.node(0);
+    if (command.find(BARRIERS_PROGRAM) != command.npos)
+      for (int machine = 0; machine < count; ++machine) await_ranks(machines[machine], machine, machine);
+  }
+  // As Slurm does.
+  void warn_every_process_of(int machine) const {
+    const pid_t launcher = machines[machine].pid();
+    shell(fmt::format("kill -TERM $(pgrep -P {0}) {0} || true", launcher));
+  }
+  void expect_to_leave(std::initializer_list<int> leavers) {
+    for (int machine : leavers) warn_every_process_of(machine);
+    for (int machine : leavers) machines[machine].expect_end(143, "nothing is left here that the others need");
+  }
+  json status() const { return json::parse(shell(FERRY_PROGRAM " status --json " + job)); }
+  void expect_no_harm() const {
+    const json now = status();
+    EXPECT_EQ(now["failovers"], 0);
+    for (const json& shard : now["shards"]) EXPECT_EQ(shard["state"], "moved");
+  }
+  void expect_success_on(std::initializer_list<int> indices) {
+    program.finish();
+    for (int index : indices) machines[index].expect_end(0);
+    EXPECT_TRUE(fs::is_empty(shared / fmt::format(".ferry-{}", geteuid())));
+  }
+
+  const Scratch shared;
+  const std::string job = fs::path(shared.path()).filename();
+  const Barriers program;
+  int count = 0;
+  std::string command, environment;
+  std::deque<Launcher> machines;
+};
+
+TEST_F(Leaving, NeighboursTakeNothingOfHalcyonsWithThem) {
+  start_all(4, "", HALCYON_PROGRAM " --mib-per-rank 2 --seconds 4 --iterations 1 --compute-us 1000");
+  machines[0].await_output("iteration 1");
+  for (int machine : {0, 1}) warn_every_process_of(machine);
+  for (int machine : {2, 3}) machines[machine].expect_end(0);
+  EXPECT_THAT(machines[2].output(), HasSubstr("verified=yes"));
+}
+
+TEST_F(Leaving, TheEmbeddedLogMovesAgainAndAgain) {
+  start_all(5, kWithoutEtcd);
+  expect_to_leave({0});
+  const auto keeper = [&] {
+    for (int machine = 1; machine < count; ++machine)
+      if (machines[machine].is_running() && machines[machine].output().find("taken over its log") != std::string::npos)
+        return machine;
+    return 0;
+  };
+  await("a new keeper", keeper);
+  const int first = keeper();
+  expect_to_leave({first});
+  await("another", keeper);
+  expect_no_harm();
+
+  start(0, "--rejoin").node(0);
+  await("its shard to be home", [&] { return status()["shards"].size() == 1; });
+  program.finish();
+  for (int index = 1; index <= count; ++index)
+    if (index != first) machines[index].expect_end(0);
+}
+
+TEST_F(Leaving, TheLogOutlivesEveryMemberOfEtcd) {
+  start_all(5, "FERRY_LEASE=3s");
+  expect_to_leave({0, 1, 2});
+  expect_no_harm();
+  shell(fmt::format("kill -KILL $(pgrep -x etcd -P {},{})", machines[3].pid(), machines[4].pid()));
+  expect_success_on({3, 4});
+}
+
+// Had the two not given up their votes, the crash would leave two members of five.
+TEST_F(Leaving, EtcdOutlivesACrashAfterTwoOfFiveMembersHaveLeft) {
+  start_all(5, "FERRY_LEASE=3s");
+  expect_to_leave({0, 1});
+  expect_no_harm();
+  machines[2].signal_node(0, SIGKILL);
+  machines[3].await_output("node 2 has died");
+  machines[2].signal(SIGKILL);
+  expect_success_on({3, 4});
+}
+
+TEST_F(Leaving, AJobThatIsWarnedAsAWholeKeepsItsAgentsAndItsLog) {
+  start_all(3, "", deaf(program.command()));
+  for (int machine = 0; machine < count; ++machine)
+    shell(fmt::format("kill -TERM $(pgrep -P {})", machines[machine].pid()));
+  for (Launcher& machine : machines) machine.signal(SIGTERM);
+  for (Launcher& machine : machines) machine.await_output("passing SIGTERM on");
+  expect_success_on({0, 1, 2});
+  for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("member of etcd has ended")));
+}
+
+TEST_F(Leaving, NobodyWaitsForMachinesWhoseRanksStayToTheEnd) {
+  start_all(4, kWithoutEtcd, deaf(program.command()));
+  for (int machine : {2, 3}) machines[machine].signal(SIGTERM);
+  await("their memory to move", [&] {
+    const json nodes = status()["nodes"];
+    return nodes[2].value("roles", 1) == 0 && nodes[3].value("roles", 1) == 0;
+  });
+  for (int machine : {2, 3}) machines[machine].signal(SIGKILL);
+  expect_success_on({0, 1});
+}
+
+TEST_F(Leaving, AMachineWhoseMemoryFitsNowhereSaysSoAndServesOn) {
+  start_all(3, kWithoutEtcd + " FERRY_MEMORY=40MiB",
+            HALCYON_PROGRAM " --mib-per-rank 8 --seconds 3 --iterations 1 --compute-us 1000");
+  machines[0].await_output("iteration 1");
+  machines[2].signal(SIGTERM);
+  machines[2].await_output("keeps serving it: the other nodes have no room");
+  machines[0].expect_end(0, "failovers=0");
+  EXPECT_THAT(machines[0].output(), HasSubstr("verified=yes"));
+}
+
+TEST_F(Leaving, ASecondSigtermEndsTheMachineAtOnce) {
+  start_all(3, kWithoutEtcd, deaf(program.command()));
+  machines[2].signal(SIGTERM);
+  await("its memory to move", [&] { return status()["nodes"][2].value("roles", 1) == 0; });
+  machines[2].terminate_until_it_ends();
+  machines[2].expect_end(143, "this machine leaves the job at once");
+  expect_success_on({0, 1});
+}
+
+}  // namespace
+}  // namespace ferry::test
