@@ -25,17 +25,6 @@ bool mentions(const std::filesystem::path& file, const std::string& text) {
   return contents << std::ifstream(file).rdbuf() && contents.view().find(text) != std::string::npos;
 }
 
-// Returns whether there were any. A process that has begun to exit no longer shows an environment.
-bool kill_marked(const std::string& mark) {
-  bool found = false;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    const pid_t pid = std::atoi(entry.path().filename().c_str());
-    if (pid > 0 && mentions(entry.path() / "environ", '@' + mark)) found |= kill(pid, SIGKILL) == 0;
-  }
-  return found;
-}
-
 // Returns whether any are left.
 bool reap_children() {
   pid_t reaped;
@@ -88,6 +77,20 @@ Janitor::~Janitor() {
 void Janitor::add_group(pid_t group) { shared_->groups.set(group); }
 void Janitor::remove_group(pid_t group) { shared_->groups.reset(group); }
 
+// A process that has begun to exit no longer shows an environment.
+bool Janitor::signal_marked(int number, const std::function<bool(pid_t)>& is_exempt) const {
+  bool found = false;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    const pid_t pid = std::atoi(entry.path().filename().c_str());
+    std::ostringstream environment;
+    if (pid > 0 && environment << std::ifstream(entry.path() / "environ").rdbuf() &&
+        environment.view().find('@' + mark_) != std::string::npos && !(is_exempt && is_exempt(pid)))
+      found |= kill(pid, number) == 0;
+  }
+  return found;
+}
+
 void Janitor::clean_up(bool seek_strays) const {
   if (shared_->groups.any())
     for (pid_t group = 2; group < kMostPids; ++group)
@@ -97,7 +100,7 @@ void Janitor::clean_up(bool seek_strays) const {
     unlink(pid_file_draft().c_str());
     if (std::filesystem::is_regular_file(pid_file_, ignored) && mentions(pid_file_, mark_)) unlink(pid_file_.c_str());
   }
-  for (int round = 0; seek_strays && round < 100 && kill_marked(mark_); ++round) std::this_thread::sleep_for(10ms);
+  for (int round = 0; seek_strays && round < 100 && signal_marked(SIGKILL); ++round) std::this_thread::sleep_for(10ms);
   reap_children();
   std::filesystem::remove_all(scratch_, ignored);
 }

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <string>
 
 #include "base/fd.h"
@@ -17,6 +18,7 @@ class Janitor {
 
   // Part of every rank's environment, by which descendants that have left their process group are recognised.
   const std::string& mark() const { return mark_; }
+  bool signal_marked(int number, const std::function<bool(pid_t)>& is_exempt = {}) const;  // Whether there were any.
   // The name for a folder on this machine, in memory if possible, which is removed if anybody makes it.
   const std::string& scratch() const { return scratch_; }
   // The pid file is written under this name first. It is removed only if it holds the mark, and so is this job's.

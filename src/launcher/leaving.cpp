@@ -22,11 +22,11 @@ void Supervisor::on_signal(int signal) {
   const bool is_warning = signal == SIGTERM || (signal == SIGHUP && may_leave);
   const std::string cause = "interrupted by " + signal_name(signal);
   if (signal == SIGUSR1 || signal == SIGUSR2) {
-    for (const Node& node : nodes_) node.signal(signal);
+    pass_on(signal);
   } else if (is_warning && !warning_ && pid_records_.size() == plan_.nodes) {
     spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
     warning_ = {.signal = signal, .at = Clock::now()};
-    for (const Node& node : nodes_) node.signal(SIGTERM);
+    pass_on(SIGTERM);
     if (may_leave) store_.announce_leaving();
   } else if (is_warning && warning_ && Clock::now() < warning_->at + kSameWarning) {
     return;
@@ -35,6 +35,14 @@ void Supervisor::on_signal(int signal) {
   } else {
     abort_job(128 + signal, cause, {.rank = kNoRank});
   }
+}
+
+// A wrapper may have put the program in a process group of its own.
+void Supervisor::pass_on(int signal) const {
+  janitor_.signal_marked(signal, [&](pid_t pid) {
+    return owners_.contains(pid) || std::ranges::count(nodes_, getpgid(pid), &Node::group) > 0;
+  });
+  for (const Node& node : nodes_) node.signal(signal);
 }
 
 // The machine goes only when its going is no failure to anybody: it has no rank, no copy and no part in the log.

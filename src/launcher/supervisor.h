@@ -31,6 +31,7 @@ class Supervisor {
 
   // leaving.cpp
   void on_signal(int signal);
+  void pass_on(int signal) const;
   void leave_if_unneeded();
   void check_room();
 

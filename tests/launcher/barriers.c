@@ -26,7 +26,9 @@ int main(int argc, char** argv) {
     do done = mine;
     while (!succeeded(ferry_allreduce(&done, 1, FERRY_INT64, FERRY_MAX)));
   }
-  while (!succeeded(ferry_finalize())) continue;
+  ferry_status status;
+  while ((status = ferry_finalize()) == FERRY_ERR_TIMEOUT) continue;
+  succeeded(status); /* It is final even if ranks have failed. */
   printf("rank %d is done\n", rank);
   return 0;
 }
