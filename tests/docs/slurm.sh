@@ -1,4 +1,4 @@
-# Runs docs/slurm.md under Slurm itself. Each of three machines has its own network, name, /dev/shm and processes.
+# Runs docs/slurm.md under Slurm itself. Each of four machines has its own network, name, /dev/shm and processes.
 # Slurm's daemons change their groups, which needs the real root. All that this starts ends with it.
 if [[ ${1-} != inside ]]; then
   isolated=(unshare --net --uts --pid --fork --kill-child --mount-proc)
@@ -11,7 +11,7 @@ trap 'tail -n 20 ./*.log ./*.out' ERR
 await() { timeout 120 bash -c "until $1; do sleep 0.1; done"; }
 
 hostname head
-printf '127.0.0.1 localhost\n10.0.0.9 head\n10.0.0.1 n1\n10.0.0.2 n2\n10.0.0.3 n3\n' >hosts
+printf '127.0.0.1 localhost\n10.0.0.9 head\n10.0.0.1 n1\n10.0.0.2 n2\n10.0.0.3 n3\n10.0.0.4 n4\n' >hosts
 mount --bind hosts /etc/hosts
 ip link set lo up
 ip link add switch up type bridge
@@ -31,11 +31,15 @@ StateSaveLocation=$PWD/state
 SlurmdSpoolDir=$PWD/spool-%n
 SlurmctldPidFile=$PWD/head.pid
 SlurmdPidFile=$PWD/%n.pid
-NodeName=n[1-3] CPUs=2
-PartitionName=all Nodes=ALL Default=YES
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+NodeName=n[1-4] CPUs=2
+PartitionName=all Nodes=n[1-3] Default=YES GraceTime=60
+PartitionName=urgent Nodes=n[1-3] PriorityTier=2
+PartitionName=later Nodes=n[2-4]
 END
 slurmctld -D -c &>head.log &
-for n in 1 2 3; do
+for n in 1 2 3 4; do
   unshare --net --uts --pid --fork --kill-child --mount-proc bash -ec "
     hostname n$n; mount -t tmpfs none /dev/shm; mkdir -p spool-n$n; touch n$n.up
     until ip address add 10.0.0.$n/24 dev eth0; do sleep 0.05; done
@@ -45,7 +49,7 @@ for n in 1 2 3; do
   await "[[ -e n$n.up ]]"
   ip link add port$n master switch up type veth peer name eth0 netns $!
 done
-await '[[ $(sinfo -h -t idle -o %D) == 3 ]]'
+await '[[ $(sinfo -h -t idle -p later -o %D) == 3 && $(sinfo -h -t idle -p all -o %D) == 3 ]]'
 
 mkdir bin
 export PATH=$PWD/bin:$PWD/build/bin:$PATH PYTHONPATH=$PWD/build/python
@@ -57,6 +61,19 @@ grep verified=yes plain.out
 
 source mpi.sh >mpi.out
 grep -F 'tickets [0, 1, 2, 3, 4, 5] on 3 nodes' mpi.out
+
+# Preempted on three machines, it goes on with two. Slurm would hold a requeued job back for two minutes.
+job=$(source submit.sh | grep -o '[0-9]*$')
+await 'grep -qs "step 2 on 6 ranks" machine-0.out'
+urgent=$(sbatch --parsable --partition=urgent --exclusive --wrap 'sleep 600')
+await "[[ \$(squeue -h -j $urgent -o %T) == RUNNING && \$(squeue -h -j $job -o %T) == PENDING ]]"
+scontrol update job="$job" StartTime=now
+await "[[ -e result && -z \$(squeue -h -j $job) ]]"
+[[ $(<result) == $((48 * 48 * 190)) ]]
+[[ $(cut -d' ' -f2 <(grep ^step machine-0.out)) == $(seq 20) ]]
+grep 'step 20 on 4 ranks' machine-0.out
+scancel "$urgent"
+rm -r result checkpoint machine-*.out
 
 # With etcd. The script runs on the head, as under salloc, since Slurm cannot outlive the machine of a batch script.
 # The tasks' busy time alone is 4 s for each rank, so the machine goes in mid-run.
@@ -72,3 +89,15 @@ await 'grep -q "rank 0 did not survive" batch.out'
 grep 'node 0 has been expelled' batch.out
 await 'grep "failovers=[1-9].* verified=yes" batch.out'
 await '[[ -z $(ls .ferry-0) ]]'
+
+# The batch host dies. Each machine sees only its own processes, so what it says of the others it has had to ask.
+job=$(FERRY_EXPEL=8s SBATCH_PARTITION=later source submit.sh | grep -o '[0-9]*$')
+await 'grep -qs "step 1 on 6 ranks" machine-0.out'
+export job machine=n3
+source look.sh | grep '3 up: 0-2'
+srun --jobid "$job" --overlap --nodes=1 --nodelist=n3 ferry drain "slurm-$job.0" 2 | grep 'node 2 is drained'
+ip link set port2 down
+kill -KILL "${machines[2]}"
+await 'bash look.sh | grep -F "node 0 (10.0.0.2) is silent"'
+await "[[ \$(squeue -h -j $job -o %T) != RUNNING ]]"
+[[ $(<result) == $((48 * 48 * 190)) ]]
