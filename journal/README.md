@@ -29,6 +29,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
+| [checkpoints](checkpoints.md) | Several arrays in one save, for a job of any size; removing only what ferry made |
 | [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |
 | [fortran-sections](fortran-sections.md) | Every kind of array section, and what gfortran makes of each |
 | [counters](counters.md) | Reading a job from outside, and what that costs |

@@ -60,6 +60,12 @@ leave out fetching the blocks.
 The last row grows with the number of tasks, and is 1% of the iteration here. If it ever matters, the hottest
 intervals can be split among ranks.
 
+## Not taking the library's word
+
+The check used to ask the pool how many tasks it had handed out, so a pool that ended after one claim was verified. Now every task
+is expected, unless the rank's own clock stopped the pool; then the pool's count is a claim that the elements must bear out. The
+ranks also add up how many blocks they checked and how many tasks they expected, so a reduction that gives zeros is noticed too.
+
 ## Printing once
 
 The lowest survivor prints the last line and then sets a mirrored flag. If it dies before printing, the next one

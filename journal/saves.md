@@ -3,6 +3,8 @@
 **Problem.** Chemists ask for restart more than for anything else: after a time limit, or a power cut. A save must be
 written by all nodes at once, and must replace the earlier one in a single step.
 
+[checkpoints](checkpoints.md) tells how the checksums and the removal of old saves have changed since.
+
 ## The format
 
 | Option | Why not, or why |

@@ -44,7 +44,8 @@ show_progress() {
 
 # install_packages PURPOSE...: installs what scripts/packages lists for these purposes and this machine lacks.
 install_packages() {
-  local wanted missing=() package as_root=()
+  local wanted missing=() known=() package as_root=()
+  local -; set -f  # A question mark is no pattern.
   wanted=$(awk -v purposes=" $* " 'index(purposes, " " $1 " ") && NF { for (i = 2; i <= NF; ++i) print $i }' \
     scripts/packages | sort -u)
   if ! command -v apt-get >/dev/null; then
@@ -52,19 +53,27 @@ install_packages() {
     return
   fi
   for package in $wanted; do
-    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] || missing+=("$package")
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "${package%\?}" 2>/dev/null) == installed* ]] || missing+=("$package")
   done
   ((${#missing[@]})) || return 0
 
   if ((EUID != 0)); then
-    command -v sudo >/dev/null || { say "ask root to run: apt-get install ${missing[*]}"; exit 1; }
+    command -v sudo >/dev/null || { say "ask root to run: apt-get install ${missing[*]%\?}"; exit 1; }
     as_root=(sudo)
   fi
-  say "installing missing Debian packages: ${missing[*]}"
   "${as_root[@]}" apt-get -qq update
+  for package in "${missing[@]}"; do
+    if apt-cache show "${package%\?}" &>/dev/null; then
+      known+=("${package%\?}")
+    elif [[ $package != *\? ]]; then
+      say "apt has no $package, which Debian 12 has; unless you have installed its like, the next steps will fail"
+    fi
+  done
+  ((${#known[@]})) || return 0
+  say "installing missing Debian packages: ${known[*]}"
   mkdir -p build
   with_progress installing build/packages.log "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "${missing[@]}"
+    apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "${known[@]}"
 }
 
 # configure DIRECTORY [CMAKE OPTION...]

@@ -25,8 +25,8 @@ namespace {
 namespace patient = apps::patient;
 
 template <class... Args>
-void say(fmt::format_string<Args...> format, Args&&... args) {
-  if (is_leader()) fmt::print(stderr, "halcyon: {}\n", fmt::format(format, std::forward<Args>(args)...));
+void say(std::string_view format, const Args&... args) {
+  if (is_leader()) fmt::print(stderr, "halcyon: {}\n", fmt::vformat(format, fmt::make_format_args(args...)));
 }
 
 void trace(const Options& options, std::string_view phase) {

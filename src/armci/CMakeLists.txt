@@ -1,6 +1,8 @@
 # One libarmci for each MPI, since their communicators differ in size and meaning: ferry-armci for the MPI of the
 # `mpicc` on the path (or of -DMPI_C_COMPILER), and ferry-armci-openmpi and -mpich for those that pkg-config knows.
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME armci)
+
 # add_armci(SUFFIX MPI_TARGET MPI_PKG_CONFIG_MODULE)
 function(add_armci suffix mpi_target mpi_module)
   set(target ferry-armci${suffix})

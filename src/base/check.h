@@ -4,6 +4,9 @@
 #include <cstdio>
 #include <cstdlib>
 
+#ifndef __FILE_NAME__  // Before GCC 12.
+#define __FILE_NAME__ __FILE__
+#endif
 #define FERRY_CHECK(condition) ((condition) ? void() : ::ferry::broken_invariant(#condition, __FILE_NAME__, __LINE__))
 
 namespace ferry {

@@ -3,6 +3,8 @@
 #include <httplib.h>
 #endif
 
+#include <optional>
+
 #include "cli/commands.h"
 #include "inspect/prometheus.h"
 #include "inspect/survey.h"

@@ -106,7 +106,10 @@ class Attendee {
   void open(std::int64_t lease, std::int64_t revision) { run_ = {prefix_of(lease), lease, revision}; }
   std::string shape() const { return fmt::format("--machines {} {}", meeting_.machines, meeting_.shape); }
   std::string signature() const {
-    return fmt::format("{:02x}", fmt::join(meeting_.secret.sign(std::as_bytes(std::span(run_.prefix))), ""));
+    std::string hex;
+    for (const std::byte byte : meeting_.secret.sign(std::as_bytes(std::span(run_.prefix))))
+      hex += fmt::format("{:02x}", unsigned(byte));
+    return hex;
   }
   Admission admission() const { return {run_, etcd_.local_address()}; }
 
