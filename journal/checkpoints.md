@@ -57,5 +57,8 @@ The proof of a save is also its state: `begun`, `saved`, `discarded`. A separate
 crash strands the parts, or last, so that a rank that wakes late can commit a folder that is half removed. A crash between making the
 folder and the proof leaves an empty folder for good, which is the right way to be wrong.
 
+**A wrong guess.** At first only folders with a proof counted when the next number was chosen. But NFS may show a new name late, and
+a save could then get a lower number than the one it replaces. So the number is above every `save-N`, whoever made it.
+
 The meeting folder was only a suspicion. **Our first test of it passed on the old code,** because it started the next job at the first
 `unlinkat`, when `remove_all` already held the old folder open. Started just before that folder is opened, the next job lost its call.

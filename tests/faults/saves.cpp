@@ -245,6 +245,18 @@ TEST_F(Saves, LeaveOneThatTheFirstRankSeesLate) {
   expect_restored(job, 10);
 }
 
+TEST_F(Saves, OutrankOneWhoseProofTheFirstRankSeesLate) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::rename(file("save-2/ferry-2.saved"), file("unseen"));
+  write(job, segment, 20);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::rename(file("unseen"), file("save-2/ferry-2.saved"));
+  expect_restored(job, 20);
+}
+
 TEST_F(Saves, ThatAreMissingCutShortOrAlteredAreRefused) {
   Job job({.nodes = 2, .ranks_per_node = 2});
   expect_refused(job, FERRY_ERR_DISK, {"no finished save"});
@@ -424,15 +436,15 @@ TEST_F(Saves, RemoveNothingThatTheyDidNotMake) {
   fs::create_directory(file(kept.emplace_back("save-5")));
   EXPECT_EQ(save(job, segment), FERRY_OK);
   for (const std::string& name : kept) ASSERT_TRUE(fs::exists(file(name))) << name;
-  fs::copy(file("save-2"), file("save-6"));  // A spare copy, under a name that ferry might have chosen.
+  fs::copy(file("save-100"), file("save-6"));  // A spare copy, under a name that ferry might have chosen.
   kept.push_back("save-6/rank-2");
-  keep("save-2/notes");
+  keep("save-100/notes");
 
   write(job, segment, 20);
   for (int i = 0; i < 2; ++i) EXPECT_EQ(save(job, segment), FERRY_OK);
   for (const std::string& name : kept) EXPECT_TRUE(fs::exists(file(name))) << name;
-  EXPECT_THAT(names_in("save-2"), testing::ElementsAre("notes"));
-  EXPECT_FALSE(fs::exists(file("save-7")));
+  EXPECT_THAT(names_in("save-100"), testing::ElementsAre("notes"));
+  EXPECT_FALSE(fs::exists(file("save-101")));
   expect_restored(job, 20);
 }
 

@@ -25,9 +25,9 @@ bool make_folder(const fs::path& folder) {
 }
 
 // Of a name that is exactly the prefix and a number.
-std::optional<std::uint32_t> number_in(const fs::path& path, const std::string& prefix) {
+std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& prefix) {
   const std::string name = path.filename();
-  std::uint32_t number = 0;
+  std::uint64_t number = 0;
   if (name.starts_with(prefix)) std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
   return name == prefix + std::to_string(number) ? std::optional(number) : std::nullopt;
 }
@@ -63,11 +63,15 @@ std::uint64_t SaveFolder::newest_save() const {
   return 0;
 }
 
-// A shared file system may list a new folder late, so only making one shows that its number was free.
+// A shared file system may show a proof late, so the number is above those of strangers too. It may list a new folder
+// late, so only making one shows that its number was free.
 std::uint64_t SaveFolder::begin_attempt() const {
   make_folder(fs::absolute(path_));
-  const std::vector<std::uint64_t> earlier = attempts();
-  std::uint64_t attempt = earlier.empty() ? 1 : earlier.front() + 1;
+  std::uint64_t highest = 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_))
+    highest = std::max(highest, number_in(entry, "save-").value_or(0));
+  if (highest > INT64_MAX / 2) throw std::runtime_error(folder_of(highest).string() + " leaves no higher number");
+  std::uint64_t attempt = highest + 1;
   while (!make_folder(fs::absolute(folder_of(attempt)))) ++attempt;
   File::write(proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
   sync_folder(folder_of(attempt));  // Or a power cut could leave parts that nobody may remove.
