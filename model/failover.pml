@@ -5,6 +5,7 @@
  * A failed node carries on with its old view until it is restarted, empty.
  *
  * A repair is one step here, during which nothing is served. filling.pml shows that serving meanwhile keeps that picture.
+ * A primary that goes on alone forgets the previous holder at once. dormant.pml has the time in between.
  *
  * Time is abstract: a holder gives a lease up at any moment, and a grantor's wait ends only after that. Reads are
  * checked on node 0, which starts as the primary, so only its leases are kept.
@@ -251,7 +252,6 @@ end:
   :: d_step { filled[n] && MAY_APPEND(L.epoch) && NOW.mirror == n && NOW.phase == repairing ->
               append(NOW.epoch, serving, NOW.primary, n, NOBODY) }
   :: d_step { SERVES && L.mirror != NOBODY -> stopped[n] = 1 }
-  :: d_step { MAY_MOVE -> begin_epoch(NOW.mirror, n, n) }
   /* Any node may be the best primary, and any the best mirror. */
   :: d_step { MAY_MOVE && DRAINED -> serve_at_once(NOW.mirror, n) }
   :: d_step { MAY_MOVE && DRAINED -> serve_at_once(n, NOW.mirror) }

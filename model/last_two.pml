@@ -93,8 +93,6 @@ end:
   :: d_step { MAY_PROPOSE && WANTS_TO_REMIRROR -> propose(remirror) }
   :: d_step { MINE.kind != 0 -> land() }
   :: d_step { !parted && NOW.phase == repairing && NOW.mirror == n -> NOW.phase = serving; NOW.previous = NOBODY }
-  :: d_step { !parted && NOW.phase == serving && NOW.primary == n && NOW.mirror != NOBODY ->
-              set(NOW, repairing, OTHER, n, n); end_epoch() } /* A hand-over. */
   :: d_step { NOW.phase == serving && NOW.primary == n && NOW.mirror != NOBODY && !parted ->
               set(NOW, serving, OTHER, n, NOBODY); end_epoch() } /* A swap, after draining. */
   od

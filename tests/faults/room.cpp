@@ -1,6 +1,8 @@
 // Jobs whose memory is nearly full. Every node holds its own shards and as many mirrors, and has room for no more.
 #include <unistd.h>
 
+#include <csignal>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "faults/job.h"
@@ -82,6 +84,26 @@ TEST_P(TightMemory, EachPauseEndsWithFullProtectionAndACrashThenLosesNothing) {
   }
   job.crash_node(0);
   expect_everywhere(job, segment, 3);
+}
+
+// The access is several pieces long, and neither begins nor ends at the edge of one.
+TEST(Room, ADeathInAnAccessCostsOnlyItsBytes) {
+  Job job(filled_to(90, 3, 1));
+  const ferry_segment segment = allocate_and_fill(job);
+  const uint64_t before = bytes_sent(job, {1, 2});
+  job.start(0, [=] {
+    void* memory;
+    ASSERT_OK(ferry_access_begin({segment, 0, MiB + 3}, MiB + 5, FERRY_WRITE, &memory));
+    std::memset(memory, 0xee, MiB + 5);
+    raise(SIGSTOP);
+  });
+  job.await_paused(0);
+  job.crash_rank(0);
+  job.expect_failures_reported();
+  job.on(2, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, 3 * MiB, 1)); });
+  EXPECT_LT(bytes_sent(job, {1, 2}) - before, 2 * MiB);
+  job.crash_node(1);
+  expect_everywhere(job, segment, 1);
 }
 
 TEST(Room, GoingHomeCopiesAShardOnce) {

@@ -52,6 +52,11 @@ Stream* Lane::find_stream(ShardId shard) {
   return found == streams_.end() ? nullptr : &found->second;
 }
 
+Refetch* Lane::refetch_from(NodeId node, ShardId shard) {
+  Holding* mine = holding(shard);
+  return mine && mine->primary() && mine->placement().mirror == node ? &mine->primary()->refetch() : nullptr;
+}
+
 const Replica* Lane::copy_of(ShardId shard) const {
   const auto found = holdings_.find(shard);
   return found == holdings_.end() ? nullptr : found->second.replica();
@@ -86,8 +91,7 @@ void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
 void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
   if (data.format.is_packed()) payload = wire::unpack_image(payload.bytes(), data.format);
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
-  if (Holding* mine = holding(data.shard); mine && mine->primary() && from == mine->placement().mirror)
-    return mine->primary()->refetch().on_data(data, payload.bytes());
+  if (Refetch* refetch = refetch_from(from, data.shard)) return refetch->on_data(data, payload.bytes());
   if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
 }
 
@@ -140,6 +144,8 @@ Primary* Lane::primary_for(NodeId from, const Request& request) {
 MutableBytes Lane::landing(NodeId from, const Message& message) {
   const auto data = message.as<wire::Data>();
   if (data && data->epoch == kAnyEpoch) return sealed_gets_.landing(from, *data, message.payload_bytes);
+  if (Refetch* refetch = data ? refetch_from(from, data->shard) : nullptr)
+    return refetch->landing(*data, message.payload_bytes);
   Stream* stream = data ? find_stream(data->shard) : nullptr;
   return stream ? stream->landing(from, *data, message.payload_bytes) : MutableBytes();
 }

@@ -52,6 +52,7 @@ class Lane {
   template <class Request>
   Primary* primary_for(NodeId from, const Request& request);
   Stream* find_stream(ShardId shard);
+  Refetch* refetch_from(NodeId node, ShardId shard);  // Null unless this node leads the shard, and that one mirrors it.
 
   Stream& stream(ShardId shard);
   Holding* holding(ShardId shard);

@@ -19,25 +19,30 @@ class Refetch {
       return range.begin >= range.end || replica_.find(range.segment, range.end) == nullptr;
     });
     if (!replica_.is_damaged() || context_.outbox.now() < ask_at_) return ask_at_;
-    if (asked_in_ == 0) asked_in_ = context_.round;
+    if (landing_.empty()) asked_in_ = context_.round;
+    landing_.resize(next(Verb::get).bytes);
     context_.send(placement_.mirror,
                   wire::Get{.shard = shard_, .epoch = placement_.epoch, .tag = pieces_, .action = next(Verb::get)});
     return ask_at_ = context_.outbox.now() + context_.view->rules().lease / 4;
   }
+  // As in Stream.
+  MutableBytes landing(const wire::Data& data, std::size_t bytes) {
+    const bool wanted = data.epoch == placement_.epoch && data.tag == pieces_ && bytes == landing_.size();
+    return wanted ? MutableBytes(landing_) : MutableBytes();
+  }
   void on_data(const wire::Data& data, Bytes bytes) {
-    if (asked_in_ == 0 || data.epoch != placement_.epoch || data.tag != pieces_) return;
-    if (bytes.size() != next(Verb::put).bytes) return;
+    if (landing(data, bytes.size()).empty()) return;
     replica_.execute(next(Verb::put), bytes);
     replica_.doubts().front().begin += bytes.size();
     ++pieces_;
-    asked_in_ = 0;
+    landing_ = std::vector<std::byte>();
     ask_at_ = {};
   }
 
   // As in ReplicationLog.
-  NodeId awaited_node() const { return asked_in_ != 0 ? placement_.mirror : kNoNode; }
+  NodeId awaited_node() const { return landing_.empty() ? kNoNode : placement_.mirror; }
   void add_unanswered(std::uint64_t before, Unanswered& unanswered) const {
-    if (asked_in_ < before) unanswered.add(next(Verb::get).bytes);
+    if (asked_in_ < before) unanswered.add(landing_.size());
   }
 
  private:
@@ -52,7 +57,8 @@ class Refetch {
   const Placement& placement_;
   Replica& replica_;
   std::uint64_t pieces_ = 0;    // That have arrived, so that a repeated reply matches nothing.
-  std::uint64_t asked_in_ = 0;  // LaneContext::round, while a piece is awaited.
+  std::vector<std::byte> landing_;  // Empty unless a piece is awaited.
+  std::uint64_t asked_in_ = 0;      // LaneContext::round.
   Instant ask_at_;
 };
 
