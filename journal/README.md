@@ -19,6 +19,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |
 | [task-pools](task-pools.md) | Tasks that count exactly once, and receipts that stay bounded |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
+| [last-copies](last-copies.md) | Keeping a copy that may be the last, a death in an access, moves without the store, and fair turns |
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
