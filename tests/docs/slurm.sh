@@ -62,6 +62,10 @@ grep verified=yes plain.out
 source mpi.sh >mpi.out
 grep -F 'tickets [0, 1, 2, 3, 4, 5] on 3 nodes' mpi.out
 
+# The program stays in its third step until it is warned, or the file `hold` has gone.
+sed -i 's/time.sleep(0.02).*/while state["step"] == 2 and not warnings and pathlib.Path("hold").exists(): time.sleep(0.02)/' steps.py
+touch hold
+
 # Preempted on three machines, it goes on with two. Slurm would hold a requeued job back for two minutes.
 job=$(source submit.sh | grep -o '[0-9]*$')
 await 'grep -qs "step 2 on 6 ranks" machine-0.out'
@@ -89,15 +93,18 @@ await 'grep -q "rank 0 did not survive" batch.out'
 grep 'node 0 has been expelled' batch.out
 await 'grep "failovers=[1-9].* verified=yes" batch.out'
 await '[[ -z $(ls .ferry-0) ]]'
+scontrol update nodename=n1 state=down reason=off # As SlurmdTimeout would.
+await '[[ -z $(squeue -h -t running) ]]'
 
 # The batch host dies. Each machine sees only its own processes, so what it says of the others it has had to ask.
 job=$(FERRY_EXPEL=8s SBATCH_PARTITION=later source submit.sh | grep -o '[0-9]*$')
-await 'grep -qs "step 1 on 6 ranks" machine-0.out'
+await 'grep -qs "step 2 on 6 ranks" machine-0.out'
 export job machine=n3
 source look.sh | grep '3 up: 0-2'
 srun --jobid "$job" --overlap --nodes=1 --nodelist=n3 ferry drain "slurm-$job.0" 2 | grep 'node 2 is drained'
 ip link set port2 down
 kill -KILL "${machines[2]}"
 await 'bash look.sh | grep -F "node 0 (10.0.0.2) is silent"'
+rm hold
 await "[[ \$(squeue -h -j $job -o %T) != RUNNING ]]"
 [[ $(<result) == $((48 * 48 * 190)) ]]
