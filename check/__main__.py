@@ -37,7 +37,7 @@ SHORT_RUNS = {
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
 # The other plants need an order of events that only the simulator can arrange: see journal/independent-check.md.
 WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
-WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save"}
+WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save", "mixed"}
 PLANTS = {
     "no_duplicate_filter": [],
     "flush_without_mirror": [],

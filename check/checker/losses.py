@@ -87,7 +87,8 @@ def _whole_elsewhere(history, target: int, first: Fault, second: Fault) -> bool:
 def check_reported(history: History):
     """A write that is accepted after its unmirrored target has crashed is not dropped in silence."""
     proofs = None
-    told = (call for call in history.calls if call.status == "LOST" and call.op not in ("read", "write", "count"))
+    about_itself = ("read", "write", "count", "mixed")
+    told = (call for call in history.calls if call.status == "LOST" and call.op not in about_itself)
     told = group(told, lambda call: call.rank)
     # A pool keeps what its fences have met for its end, which the rank may not live to see.
     ends = (call for call in history.of("collective") if call.name == "tasks_end")

@@ -15,7 +15,7 @@ def check_deadlines(history: History):
     for call in history.calls:
         if call.steps:  # Its steps are recorded too.
             continue
-        limit = (2 if call.op in WAITS_TWICE or call.first else 1) * timeout + SLACK
+        limit = (2 if call.op in WAITS_TWICE or call.first or call.verb == "get" else 1) * timeout + SLACK
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
         if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
             if _time_stuck(history, call.rank, call.start, end) > limit:

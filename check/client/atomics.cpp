@@ -2,11 +2,8 @@
 #include "load.h"
 
 namespace check {
-namespace {
 
-// Sees an atomic through its timeouts. `issue` takes a request, or null to block.
-template <class Issue>
-void complete(Worker& worker, const char* op, Json arguments, Issue issue) {
+ferry_status complete(Worker& worker, const char* op, Json arguments, const IssueAtomic& issue) {
   arguments["steps"] = true;
   const Call call(op, arguments);
   Word old = -1;
@@ -16,8 +13,10 @@ void complete(Worker& worker, const char* op, Json arguments, Issue issue) {
   if (blocking && status == FERRY_ERR_TIMEOUT)
     status = recorded("resume", Json::object(), [&] { return ferry_resume(&request); });
   if (request.id != 0) status = finish(request);
-  call.returned(status, {{"old", old}});
+  return call.returned(status, {{"old", old}});
 }
+
+namespace {
 
 Json describe(const Segment& segment, int target) { return {{"segment", segment.name}, {"target", target}}; }
 
@@ -68,7 +67,7 @@ void use_counter(Worker& worker, const Segment& segment) {
     const auto value = static_cast<Word>(static_cast<std::uint64_t>(expected) + add);
     return ferry_compare_swap(at, FERRY_INT64, expected, value, old, request);
   };
-  if (!worker.one_in(3)) return complete(worker, "count", arguments, fetch_add);
+  if (!worker.one_in(3)) return void(complete(worker, "count", arguments, fetch_add));
   const auto get = [&] { return ferry_get(&expected, at, sizeof expected, nullptr); };
   if (!done(recorded("get", describe(segment, target), get))) return;
   arguments["expected"] = expected;

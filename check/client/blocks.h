@@ -88,6 +88,7 @@ struct Memory {
   Segment unmirrored{"unmirrored", {.size = sizeof(ferry_alloc_options), .unmirrored = 1}};
   Segment exact{"exact", {.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_EXACT}};
   Segment sealed{"sealed", {.size = sizeof(ferry_alloc_options)}};
+  Segment mixed{"mixed", {.size = sizeof(ferry_alloc_options)}, 512 << 10};  // It has no blocks: see mixed.h.
   std::vector<Block> blocks;
   mutable std::mutex resealing;  // Held from unsealing to sealing, and by another thread that reads that segment.
 };

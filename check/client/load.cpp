@@ -4,6 +4,7 @@
 
 #include "chatter.h"
 #include "holder.h"
+#include "mixed.h"
 
 namespace check {
 namespace {
@@ -216,6 +217,12 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     repeat(1, [&open = memory.named("open")](Worker& w) { keep_open(w, open); });
     repeat(4, [file = options.records / "quiet"](Worker&) { set_quiet(exists(file)); });
   }
+  threads.emplace_back([&memory, &options](std::stop_token stop) {
+    MixedLoad load(memory.mixed);
+    for (Worker worker(mix(options.seed + 1) ^ ferry_rank()); !stop.stop_requested(); worker.nap(2 * options.pace_us))
+      load.burst(worker);
+    load.compare_all();
+  });
   return threads;
 }
 

@@ -24,6 +24,10 @@ struct Options {
 // The threads stop when they are destroyed.
 std::vector<std::jthread> start_load(const Memory& memory, const Options& options);
 
+// Sees an atomic through its timeouts. `issue` takes a request, or null to block.
+using IssueAtomic = std::function<ferry_status(Word* old, ferry_request* request)>;
+ferry_status complete(Worker& worker, const char* op, Json arguments, const IssueAtomic& issue);
+
 // Steps of the load.
 void use_counter(Worker& worker, const Segment& segment);
 void read_counter(const Segment& segment, int target);
