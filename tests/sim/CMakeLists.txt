@@ -2,19 +2,38 @@
 add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
   process_transfers.cpp store.cpp world.cpp)
+target_sources(sim_rig PRIVATE mixer.cpp process_mixing.cpp word_history.cpp)
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
 add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp repair_faults.cpp)
 target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)
 add_subdirectory(library)
+target_sources(ferry-sim PRIVATE mixed_campaign.cpp one_crash.cpp)
+
+# The lanes' code once more, with a call in each basic block (work_meter.h). The sanitizers bring their own versions of
+# those calls, and are slow enough already.
+if(NOT FERRY_SANITIZE)
+  get_target_property(metered ferry_core SOURCES)
+  list(FILTER metered INCLUDE REGEX "^(lane|replication)/")
+  list(TRANSFORM metered PREPEND ${PROJECT_SOURCE_DIR}/src/core/)
+  add_library(sim_metered OBJECT ${metered} ${PROJECT_SOURCE_DIR}/src/memory/node/heap.cpp)
+  target_link_libraries(sim_metered PRIVATE ferry_core)
+  target_compile_options(sim_metered PRIVATE -fsanitize-coverage=trace-pc)
+  target_sources(ferry-sim PRIVATE work_meter.cpp $<TARGET_OBJECTS:sim_metered>)
+  target_link_options(ferry-sim PRIVATE LINKER:--wrap=memcpy,--wrap=memmove,--wrap=memset,--wrap=memcmp)
+endif()
+
 # One seed in four aims at repairs, which leaves 300 or 5,000 for all other faults.
 if(FERRY_SANITIZE)
   set(seeds 1..400)
+  set(mixed_seeds 1..100)
 else()
   set(seeds 1..6700)
+  set(mixed_seeds 1..1200)
 endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
+add_test(NAME sim.mixed COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --mixed)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
 # A seed of the whole library takes five times as long. ThreadSanitizer knows nothing of its fibers.
 if(NOT FERRY_SANITIZE)
@@ -25,7 +44,7 @@ endif()
 
 add_executable(sim_scenarios large_job_test.cpp lifetimes_test.cpp regressions_test.cpp room_test.cpp
                stalled_ranks_test.cpp traps_test.cpp)
-target_sources(sim_scenarios PRIVATE default_lease_test.cpp shedding_test.cpp)
+target_sources(sim_scenarios PRIVATE default_lease_test.cpp shedding_test.cpp word_history_test.cpp)
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)

@@ -2,6 +2,7 @@
 
 #include "memory/node/cache.h"
 #include "sim/describe.h"
+#include "sim/work_meter.h"
 
 namespace ferry::sim {
 namespace {
@@ -15,7 +16,7 @@ NodeShape shape_of(const Surroundings& around, NodeId node) {
           .nodes = layout.nodes(),
           .local_ranks = std::uint32_t(layout.ranks_on(node).size()),
           .ops_per_rank = around.config.library_ops.value_or(kOpsPerRank),
-          .staging_bytes = around.config.library_ops ? MiB : kOpsPerRank * kStagingPerOp,
+          .staging_bytes = around.config.library_ops ? MiB : kOpsPerRank * around.config.staging_per_op,
           .cache_bytes = 9 * Cache::kLineBytes,  // One set.
           .heap_bytes = 64 * MiB};
 }
@@ -42,6 +43,8 @@ void AgentThread::lend(NodeId to, const Message& message, Bytes payload) {
 }
 
 void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Network::Handling handling) {
+  count_bytes(payload.size());
+  const Unmetered unmetered;
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
   agent_.memory.header().inboxes[index_].bytes_sent += sizeof message + payload.size();
@@ -71,6 +74,7 @@ void AgentThread::propose(Event event) {
 }
 
 bool AgentThread::admit(const Port& from, const Packet& packet) {
+  const Unmetered unmetered;
   const bool known = view().is_live(from.node, from.incarnation);
   if (around_.world.is_tracing())
     around_.world.trace("  {} <- {}: {}{}", describe(agent_.node), describe(from.node), describe(packet.message),
@@ -104,14 +108,17 @@ void LaneThread::offer(std::shared_ptr<const View> view) {
 void LaneThread::step() {
   memory_is_short = around_.world.now() < agent_.machine().full_until;
   around_.has_been_short_of_memory |= memory_is_short;
-  if (offered_) {
-    view_ = std::move(offered_);
-    around_.world.trace("  n{} lane {} has view {}", raw(agent_.node), index_, view_->version());
-    lane->on_view(view_);
-  }
+  if (offered_) around_.world.trace("  n{} lane {} has view {}", raw(agent_.node), index_, offered_->version());
+  work_done = 0;
+  if (offered_) lane->on_view(view_ = std::move(offered_));
   if (!view_) return;
   const Time arrival = around_.network.receive(port, *this);
   const bool busy = lane->poll(now());
+  const std::uint64_t work = work_done;
+  around_.world.require(work > 0 || !counts_blocks, "the lanes' work is not being counted");
+  around_.longest_turn = std::max(around_.longest_turn, work);
+  around_.world.require(work <= around_.config.most_work, "one turn of a lane of n{} took {} units of work",
+                        raw(agent_.node), work);
   sleep_until(arrival, busy ? now() : lane->next_poll());
 }
 

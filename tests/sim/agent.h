@@ -6,11 +6,11 @@
 #include "sim/network.h"
 #include "sim/pages.h"
 #include "sim/store.h"
+#include "sim/word_history.h"
 
 namespace ferry::sim {
 
 inline constexpr std::uint32_t kOpsPerRank = 12;
-inline constexpr std::size_t kStagingPerOp = 1 * KiB;
 
 class Agent;
 
@@ -27,6 +27,8 @@ struct Surroundings {
   Network network{world, config};
   Store store{world, config};
   std::vector<Machine> machines;
+  WordHistory words{world};
+  std::uint64_t longest_turn = 0;  // Of a lane, in units of work.
   std::function<void(Agent&)> on_expelled;
   bool has_been_short_of_memory = false;  // Some lane has run on a machine that was full.
 };

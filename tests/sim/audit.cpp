@@ -190,6 +190,7 @@ void Cluster::finish() {
   audit_collectives(survivors);
   audit_copies(survivors);
   on_audit(survivors);
+  words.judge();
   if (survivors != 0) wind_up();
 }
 
@@ -227,7 +228,9 @@ void Cluster::audit_copies(RankSet survivors) {
       if (segment.unmirrored != is_unmirrored(shard) || !(allocation.holders & set_of(owner_of(shard)))) continue;
       const std::byte* base = primary->find(id, segment.bytes());
       world.require(base != nullptr, "{} has lost a segment", describe(shard));
-      if (base != nullptr) model.audit({shard, id}, load<Words>(base + segment.start), survivors);
+      if (base == nullptr) continue;
+      model.audit({shard, id}, load<Words>(base + segment.start), survivors);
+      if (config.mixes) words.audit({shard, id}, {base, segment.start});
     }
   }
 }

@@ -1,14 +1,20 @@
 #include "sim/campaign.h"
 
 #include "sim/library/pool_load.h"
+#include "sim/mixed_campaign.h"
 #include "sim/nemesis.h"
+#include "sim/one_crash.h"
 #include "sim/repair_faults.h"
 
 namespace ferry::sim {
 namespace {
 
+// In one turn of a lane. That is some milliseconds, or 32 MiB. Filling the largest shards here takes about a third of
+// it.
+constexpr std::uint64_t kMostWork = 2'000'000;
+
 Config draw_config(Random& random, bool datagrams) {
-  Config config{.datagrams = datagrams};
+  Config config{.most_work = kMostWork, .datagrams = datagrams};
   config.node_of.clear();
   // A collective's tree has a third level only from ten nodes on.
   const std::uint32_t nodes =
@@ -152,9 +158,16 @@ void add_up(Cluster& cluster, Coverage& total) {
   total.steps += cluster.world.steps();
   total.writes += cluster.model.writes_confirmed;
   total.reads += cluster.model.reads_checked;
+  total.mixed += cluster.words.operations;
+  total.words_judged += cluster.words.words_judged;
+  total.words_undecided += cluster.words.words_undecided;
+  total.longest_turn = std::max(total.longest_turn, cluster.longest_turn);
   total.failovers += cluster.view().failovers();
   total.failures += cluster.view().failures();
   for (const Process& process : cluster.processes) {
+    total.mixed_in_repairs += process.mixed_in_repairs;
+    total.mixed_in_moves += process.mixed_in_moves;
+    total.mixed_in_merges += process.mixed_in_merges;
     total.direct_writes += process.direct_writes;
     total.direct_reads += process.direct_reads;
     total.cache_hits += process.cache_hits;
@@ -227,6 +240,37 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
   cluster.world.run_for(length);
   cluster.finish();
   if (victim != kNoNode) require_contained(cluster, victim);
+  add_up(cluster, coverage);
+  return cluster.world.violation();
+}
+
+std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
+  enum { anything, in_repairs, one_crash };
+  Random random(~seed);
+  Config drawn = draw_config(random, datagrams);
+  const auto faults = random.one_of({anything, in_repairs, in_repairs, one_crash, one_crash});
+  if (faults != anything) RepairFaults::slow_down_repairs(drawn, random);
+  drawn.limits.third_copy_backlog = random.one_of<std::size_t>({32 * KiB, MiB, MiB});
+  drawn.limits.keeps_leftovers = !random.one_in(4);
+  drawn.rules.waits_for_repairs = random.one_in(8);
+  MixedJob job(drawn, random);
+  Cluster cluster(drawn, seed, tracing);
+  cluster.world.trace("ranks on nodes {}; memory {}; chunks of {}", fmt::join(drawn.node_of, " "),
+                      fmt::join(drawn.memory, " "), drawn.limits.image_bytes);
+  const Duration length = random.between(6, 10) * kLease;
+  job.write_programs(cluster, length);
+  if (faults == in_repairs) {
+    run_with_faults_in_repairs(cluster, length / 2);
+  } else if (faults == one_crash) {
+    OneCrash story(cluster, length);
+    cluster.world.run_for(length);
+    cluster.finish();
+    story.require_nothing_lost();
+  } else {
+    const Nemesis nemesis(cluster, length);
+    cluster.world.run_for(length);
+    cluster.finish();
+  }
   add_up(cluster, coverage);
   return cluster.world.violation();
 }

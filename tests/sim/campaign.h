@@ -11,10 +11,14 @@ struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
   std::uint64_t failovers, failures, lost_shards;
   std::uint64_t pools_checked, tasks_repeated, tasks_given_back;
+  std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, mixed_in_merges, words_judged, words_undecided;
+  std::uint64_t longest_turn;  // The most, and not a sum.
 };
 
 // With `pools` the ranks run pools of tasks, and otherwise transfers of every kind.
 // Returns the first broken promise, or nothing. Adds to `coverage`.
 std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracing, Coverage& coverage);
+// The same for a job of mixed_campaign.h.
+std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 
 }  // namespace ferry::sim

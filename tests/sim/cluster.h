@@ -43,7 +43,7 @@ class Cluster : public Surroundings {
   // Agent and ranks at once. Unless `reported`, the launcher died with them.
   void crash(NodeId node, bool reported);
   void drain(NodeId node, bool drained);  // As `ferry drain`, through any agent that runs.
-  void restart(NodeId node);  // Does nothing while an agent runs there.
+  void restart(NodeId node);              // Does nothing while an agent runs there.
 
   // Ends every fault, demands that the job finishes and every shard is home and mirrored, and audits what is left.
   void finish();

@@ -26,6 +26,9 @@ struct Config {
   // Accumulates are packed exact sums, and not integers. Any story can be told both ways.
   bool exact_sums = std::getenv("SIM_EXACT_SUMS") != nullptr;
   std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
+  bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.
+  std::size_t staging_per_op = 1 * KiB;
+  std::uint64_t most_work = UINT64_MAX;  // In one turn of a lane. See work_meter.h.
   bool may_expel_the_living = true;
   bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
 };

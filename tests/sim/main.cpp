@@ -31,7 +31,7 @@ struct Board {
 
 struct Campaign {
   std::uint64_t last, most_failures;
-  bool datagrams, pools;
+  bool datagrams, pools, mixed;
   Board& board;
 
   void report(std::uint64_t seed, const std::string& violation) const {
@@ -44,7 +44,8 @@ struct Campaign {
     if (const pid_t pid = fork(); pid != 0) return void(worker.pid = pid);
     while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
       alarm(kSecondsPerSeed);
-      const std::string violation = run_seed(worker.seed, datagrams, pools, false, worker.coverage);
+      const std::string violation = mixed ? run_mixed_seed(worker.seed, datagrams, false, worker.coverage)
+                                          : run_seed(worker.seed, datagrams, pools, false, worker.coverage);
       if (!violation.empty()) report(worker.seed, violation);
     }
     std::exit(0);
@@ -78,9 +79,16 @@ void print_totals(const Board& board, Duration elapsed) {
   fmt::print("{} retries, {} failovers, {} failures of ranks or nodes, {} shards lost with every copy\n",
              total(&Coverage::retries), total(&Coverage::failovers), total(&Coverage::failures),
              total(&Coverage::lost_shards));
+  std::uint64_t longest_turn = 0;
+  for (const Board::Worker& worker : board.workers) longest_turn = std::max(longest_turn, worker.coverage.longest_turn);
+  fmt::print("the longest turn of a lane took {} units of work\n", longest_turn);
+  if (total(&Coverage::mixed) != 0)
+    fmt::print("{} mixed operations ({} in repairs, {} in moves, {} in merges) met in {} words, {} of them undecided\n",
+               total(&Coverage::mixed), total(&Coverage::mixed_in_repairs), total(&Coverage::mixed_in_moves),
+               total(&Coverage::mixed_in_merges), total(&Coverage::words_judged), total(&Coverage::words_undecided));
   if (total(&Coverage::pools_checked) == 0) return;
-  fmt::print("{} checks of a pool's sums, {} tasks run again, {} given back\n",
-             total(&Coverage::pools_checked), total(&Coverage::tasks_repeated), total(&Coverage::tasks_given_back));
+  fmt::print("{} checks of a pool's sums, {} tasks run again, {} given back\n", total(&Coverage::pools_checked),
+             total(&Coverage::tasks_repeated), total(&Coverage::tasks_given_back));
 }
 
 }  // namespace
@@ -90,17 +98,20 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
   std::string seeds = "1..1000";
   unsigned jobs = 1;
-  bool datagrams = true, pools = false;
+  bool datagrams = true, pools = false, mixed = false;
   const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
   app.add_option("--failures", most_failures, "Stop after this many failing seeds")->capture_default_str();
   app.add_flag("!--no-datagrams", datagrams, "Let no datagram pass, as within one machine");
   app.add_flag("--pools", pools, "Have the ranks run pools of tasks");
+  app.add_flag("--mixed", mixed,
+               "Mix all verbs, types and shapes on the same words, in long repairs and on full nodes");
   CLI11_PARSE(app, argc, argv);
 
   if (*replay) {
     Coverage coverage{};
+    if (mixed) return run_mixed_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     return run_seed(seed, datagrams, pools, true, coverage).empty() ? 0 : 1;
   }
   if (std::sscanf(seeds.c_str(), "%lu..%lu", &first, &last) != 2 || first > last)
@@ -109,7 +120,7 @@ int main(int argc, char** argv) {
   void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Board& board = *new (shared) Board{first};
   const Instant start = Clock::now();
-  Campaign{last, most_failures, datagrams, pools, board}.run(jobs);
+  Campaign{last, most_failures, datagrams, pools, mixed, board}.run(jobs);
   print_totals(board, Clock::now() - start);
   return board.failures == 0 ? 0 : 1;
 }

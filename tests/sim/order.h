@@ -34,7 +34,11 @@ struct Order {
     free,
     seal,
     unseal,
+    // `which` operations that a Mixer draws, on the target's part of a mirrored segment that is never sealed.
+    mixed,
+    chase,  // Thinks for `duration`, but sends a few of those to any shard that it finds being copied.
   };
+  enum class Mix { anything, scattered_atomics, fill };
 
   What what;
   Segment segment;
@@ -46,6 +50,7 @@ struct Order {
   Duration duration{};
   RankSet team = 0;         // Of an allreduce; 0 is everybody.
   std::size_t padding = 0;  // Bytes that make its messages larger.
+  Mix mix{};
 };
 
 // Where a rank can be stopped or killed on the shared-memory path.

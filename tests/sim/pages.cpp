@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/check.h"
+#include "sim/work_meter.h"
 
 namespace ferry {
 
@@ -15,10 +16,15 @@ Mapping::Mapping(int, std::size_t bytes, std::size_t) : bytes_(bytes) {
 
 Mapping::~Mapping() { munmap(base_, bytes_); }
 
-bool reserve_pages(std::byte*, std::size_t) { return !sim::memory_is_short; }
+bool reserve_pages(std::byte*, std::size_t bytes) {
+  sim::count_bytes(bytes);
+  return !sim::memory_is_short;
+}
 
 // Pages that were never written stay untouched, since a fault costs more than the comparison.
 void discard_pages(std::byte* start, std::size_t bytes) {
+  sim::count_bytes(bytes);
+  const sim::Unmetered unmetered;
   if (sim::before_discard) sim::before_discard({start, bytes});
   if (bytes >= MiB) {
     FERRY_CHECK(madvise(start, bytes, MADV_DONTNEED) == 0);

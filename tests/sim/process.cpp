@@ -8,7 +8,7 @@ namespace {
 
 constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",   "compare_swap", "put",       "get",
                                    "access",     "stray",     "think",  "fence",        "allreduce", "alloc",
-                                   "free",       "seal",      "unseal"};
+                                   "free",       "seal",      "unseal", "mixed",        "chase"};
 constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "half applied", "applied",
                                    "begun reading",  "half copied", "copied", "a hold",       "stored"};
 
@@ -110,6 +110,9 @@ Task Process::execute(Order order) {
   if (order.what == Order::get) co_await get(order, allocation->sealing, allocation->seal);
   if (order.what == Order::access) co_await access(order);
   if (order.what == Order::stray) stray(order);
+  if (order.what == Order::mixed && allocation != nullptr && (allocation->holders & set_of(order.target)))
+    co_await mix(order);
+  if (order.what == Order::chase && allocation != nullptr) co_await chase(order, allocation->holders);
   if (order.what == Order::think)
     for (const Time until = world_.now() + order.duration; world_.now() < until; reap()) co_await wait(until);
   if (order.what == Order::fence) co_await fence();
@@ -148,17 +151,18 @@ Place Process::usable_staging() {
 // The first half of an op's staging is for its payload, and the second for what it gets.
 Process::Slot& Process::prepare(ShardId shard, const Action& action) {
   const Place staging = usable_staging();
+  const std::size_t room = agent_.around.config.staging_per_op;
   Slot& slot = *free_slot();
   slot = {.op = slot.op, .busy = true};
   Op& op = *slot.op;
   op.state = Op::watched;
   op.shard = shard;
   op.action = action;
-  op.payload = Place{raw(staging) + (&slot - slots_.data()) * kStagingPerOp};
-  op.landing = Place{raw(op.payload) + kStagingPerOp / 2};
+  op.payload = Place{raw(staging) + (&slot - slots_.data()) * room};
+  op.landing = Place{raw(op.payload) + room / 2};
   op.result = {};
   op.sealing = op.checksum = 0;
-  std::memset(memory_.at(op.payload), 0, kStagingPerOp);
+  std::memset(memory_.at(op.payload), 0, std::min(room, KiB));
   return slot;
 }
 
@@ -194,6 +198,9 @@ void Process::complete(Slot& slot) {
                    raw(rank));
   } else if (slot.stray) {
     world_.require(status == FERRY_ERR_BOUNDS, "a write to a freed segment gave status {}", status);
+  } else if (slot.mixed != nullptr && (status == FERRY_OK || status == FERRY_ERR_UNPROTECTED ||
+                                       (status == FERRY_ERR_INEXACT && op.action.has(Action::exact)))) {
+    end_mixed(slot);
   } else if (status != FERRY_OK && status != FERRY_ERR_UNPROTECTED) {
     // The survivors may have freed the segment of a rank that has not yet heard of its own failure.
     const bool excused = status == FERRY_ERR_BOUNDS ? truth.failed_at(rank) != 0

@@ -58,6 +58,7 @@ class Process : public Actor {
   std::function<void(RankSet team, const Outcome&)> on_outcome;
   std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
   std::uint64_t pools_checked = 0, tasks_repeated = 0, tasks_given_back = 0;
+  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0, mixed_in_merges = 0;
 
   struct Allocation {
     Segment segment;
@@ -73,6 +74,7 @@ class Process : public Actor {
     Op* op = nullptr;
     bool busy = false, relayed_write = false, stray = false;
     Write* write = nullptr;
+    WordHistory::Operation* mixed = nullptr;
     std::optional<Read> read;
     std::optional<CacheKey> line;
   };
@@ -111,6 +113,13 @@ class Process : public Actor {
   Slot& prepare(const Order& order, const Write& write);
   bool has_relayed_writes(ShardId shard) const;
 
+  // process_mixing.cpp
+  Task mix(Order order);
+  Task chase(Order order, RankSet holders);
+  Task get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& done);
+  Task apply_mixed(Action action, Bytes payload, std::byte* base);
+  void end_mixed(const Slot& slot);
+
   // process_collectives.cpp
   Task agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding = 0);
   Task allocate(Segment segment);
@@ -129,6 +138,7 @@ class Process : public Actor {
   std::map<SegmentId, Allocation> allocations_;
   std::map<RankSet, std::uint64_t> rounds_of_era_;  // By group.
   RankSet reported_ = 0;
+  std::int64_t last_old_value_ = 0;  // Of a mixed atomic.
   bool waiting_ = false, in_collective_ = false;
   Task main_;
   std::coroutine_handle<> resume_at_;

@@ -99,7 +99,9 @@ Task Process::write_directly(LocalPath path, Slot& slot, bool& done) {
   co_await reach(Point::logged);
 
   Result result;
-  if (action.verb == Verb::accumulate) {
+  if (slot.mixed != nullptr) {
+    co_await apply_mixed(action, payload, path.base());
+  } else if (action.verb == Verb::accumulate) {
     const std::size_t half = action.bytes / 2;
     std::byte* const to = path.base() + action.offset;
     std::byte terms[kLedgerWords * kWord];

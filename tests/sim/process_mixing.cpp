@@ -1,0 +1,108 @@
+// A rank's mixed operations, which the WordHistory judges.
+#include "lib/rma/route.h"
+#include "memory/ops/packing.h"
+#include "sim/describe.h"
+#include "sim/mixer.h"
+#include "sim/process.h"
+
+namespace ferry::sim {
+
+Task Process::mix(Order order) {
+  const Part part = order.segment.part(order.target);
+  Mixer mixer(world_.random, order, model_.exact_sums);
+  for (std::uint32_t left = order.which; left > 0; --left) {
+    for (reap(); free_slot() == nullptr; reap()) co_await wait();
+    mixer.saw(last_old_value_);
+    const Mixer::Drawn drawn = mixer.draw();
+    const Action& action = drawn.action;
+    WordHistory::Operation& operation = agent_.around.words.begin(rank, part, action, drawn.payload);
+    if (world_.is_tracing())
+      world_.trace("rank {} issues #{}, verb {} on {}: {} bytes from {} to {}", raw(rank), operation.began_at,
+                   raw(action.verb), describe(part.shard), action.bytes, range_of(action, drawn.payload).begin,
+                   reach_of(action, drawn.payload));
+    const Placement placement = agent_.around.store.view().placement(part.shard);
+    mixed_in_repairs += placement.is_being_repaired();
+    mixed_in_moves += placement.invited != kNoNode;
+    mixed_in_merges += placement.partial != kNoNode;
+    const bool relayed = world_.random.one_in(8);
+    bool done = false;
+    if (action.verb == Verb::get && !relayed) co_await get_mixed_directly(operation, drawn.payload, done);
+    if (done) continue;
+
+    Slot& slot = prepare(part.shard, action);
+    slot.mixed = &operation;
+    std::ranges::copy(drawn.payload, payload_of(slot).begin());
+    if (action.verb == Verb::get) {
+      for (relay(slot); slot.busy; reap()) co_await wait();
+      continue;
+    }
+    if (can_pack(action) && !world_.random.one_in(4))
+      (void)pack_in_place(slot.op->action, payload_of(slot).data(), std::vector<std::byte>(kMostMixedBytes).data());
+    co_await send(slot, relayed);
+  }
+}
+
+Task Process::chase(Order order, RankSet holders) {
+  const View& truth = agent_.around.store.view();
+  for (const Time until = world_.now() + order.duration; world_.now() < until; reap()) {
+    order.target = Rank{world_.random.below(truth.layout().ranks())};
+    order.which = world_.random.between(2, 12);
+    const Placement shard = truth.placement(order.segment.part(order.target).shard);
+    if ((shard.is_being_repaired() || shard.transfer() != 0) && (holders & set_of(order.target))) co_await mix(order);
+    co_await wait(std::min(until, world_.now() + world_.random.up_to(4 * agent_.around.config.latency)));
+  }
+}
+
+// A rank may see its own writes before they are durable, and a failover may then put them in another order. So no
+// history need explain such a get, and it is left to the agent.
+Task Process::get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& done) {
+  const Action& action = get.action;
+  LocalPath path(memory_, get.part.shard, action.segment, reach_of(action, runs), local_rank);
+  const auto is_to_shard = [&](const Slot& slot) { return slot.busy && slot.op->shard == get.part.shard; };
+  if (route_of_get({.served_here = bool(path), .behind_unapplied_write = std::ranges::any_of(slots_, is_to_shard)}) !=
+      GetRoute::shared_memory)
+    co_return;
+  co_await reach(Point::found_gate);
+  if (!path.begin_read(stripes_of(action, runs), false)) co_return;
+  co_await reach(Point::reading);
+  std::vector<std::byte> found(action.bytes);
+  gather(action, runs, path.base(), found.data());
+  if (!path.end_read()) co_return;
+  co_await reach(Point::copied);
+  if (!path.may_trust([this] { return now(); })) co_return;
+  done = true;
+  ++direct_reads;
+  agent_.around.words.end_get(get, runs, found);
+}
+
+// Row by row, and it can be stopped after any one of them.
+Task Process::apply_mixed(Action action, Bytes payload, std::byte* base) {
+  if (action.runs == 0) co_return void(apply(action, payload, base));
+  const Unpacked plain(action, payload);
+  std::vector<Run> rows;
+  for_each_run(action, payload, [&](const Run& run) {
+    for (std::uint32_t row = 0; row < run.count; ++row)
+      rows.push_back({run.offset + row * run.stride, 0, run.bytes, 1});
+  });
+  const Run* const stop = &rows[world_.random.below(rows.size())];
+  Bytes data = plain.payload().subspan(action.data_offset());
+  for (const Run& row : rows) {
+    Action alone = plain.action();
+    alone.offset = row.offset, alone.bytes = row.bytes, alone.runs = 0;
+    apply(alone, data.first(row.bytes), base);
+    data = data.subspan(row.bytes);
+    if (&row == stop) co_await reach(Point::half_applied);
+  }
+}
+
+void Process::end_mixed(const Slot& slot) {
+  const Op& op = *slot.op;
+  WordHistory& words = agent_.around.words;
+  if (is_atomic(op.action.verb)) last_old_value_ = op.result.value;
+  if (op.action.verb == Verb::get)
+    words.end_get(*slot.mixed, payload_of(slot), {memory_.at(op.landing), op.action.bytes});
+  else
+    words.end_write(*slot.mixed, op.result.value);
+}
+
+}  // namespace ferry::sim
