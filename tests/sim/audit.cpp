@@ -37,7 +37,8 @@ void Cluster::on_view_change(const Event& event, const View& before) {
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
                   "a move cost s{} its service or its mirror", rank);
-    if (event.kind == EventKind::forget) holders_[rank].resize(1);  // Only the primary is left.
+    if (was.dormant && was.led_by(placement.primary) && placement.previous == kNoNode)
+      holders_[rank].resize(1);  // Only the primary is left.
     check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
     on_placement(placement);
   }

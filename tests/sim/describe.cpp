@@ -17,7 +17,9 @@ std::string describe(const Placement& placement) {
                      describe(placement.previous), placement.dormant ? " (dormant)" : "",
                      placement.partial == kNoNode ? "" : ", partial " + describe(placement.partial),
                      placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
-                     placement.frozen ? ", frozen" : "");
+                     placement.apart    ? ", apart"
+                     : placement.frozen ? ", frozen"
+                                        : "");
 }
 
 // A message's name, and those of its fields that tell a story.

@@ -9,8 +9,8 @@ using enum Order::What;
 class Holders : public Scenario {
  protected:
   // The shard of r0 is on n0 and n1, and no node has room for a third copy of anything.
-  void start_full() {
-    start({.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+  void start_full(bool waits = false) {
+    start({.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease, .waits_for_repairs = waits},
            .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
     complete(r2, accumulate);
     pass(kLease / 4);
@@ -51,7 +51,7 @@ class Holders : public Scenario {
 INSTANTIATE_TEST_SUITE_P(Seeds, Holders, testing::Combine(kSeeds, testing::Bool()));
 
 TEST_P(Holders, APausedNodesCopyServesAgainIfTheOtherWasOnlyReadBeforeItCrashed) {
-  start_full();
+  start_full(seed() > 5);
   const NodeId alone = pause_a_holder(5 * kLease);
   complete(r2, get);
   job->crash(alone, true);

@@ -127,7 +127,7 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 bool Primary::must_withhold() const {
   const bool may_return = placement_.serves() && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  const bool may_be_ahead = placement_.dormant && (placement_.frozen || !tail_.empty());
+  const bool may_be_ahead = placement_.dormant && (placement_.apart || !tail_.empty());
   return replica_.is_damaged() || (may_return && may_reappear) || may_be_ahead;
 }
 

@@ -16,10 +16,10 @@ void Placement::lose_mirror() {
   if (state == PlacementState::copying && previous != kNoNode && !planted(Bug::takeover_without_merge)) {
     partial = mirror;
     ++transfers;
-    frozen = true;
+    apart = true;
   }
   if (!dormant) previous = successor();
-  frozen = frozen && previous != kNoNode;
+  frozen = false;
   mirror = invited = kNoNode;
   call = 0;
   state = PlacementState::repairing;
@@ -32,7 +32,7 @@ void Placement::promote_successor() {
   primary = previous;
   previous = deposed;
   dormant = false;
-  frozen = frozen && previous != kNoNode;
+  apart = apart && previous != kNoNode;
 }
 
 void Placement::forget_dormant_copy() {
@@ -41,12 +41,10 @@ void Placement::forget_dormant_copy() {
 
 void Placement::set_mirror(NodeId node) {
   mirror = node;
-  if (node == kNoNode) {
-    state = PlacementState::serving;
-    dormant = previous != kNoNode;
-  } else if (node == previous && !dormant) {
-    frozen = true;
-  }
+  frozen = node != kNoNode && (apart || node == previous);
+  if (node != kNoNode) return;
+  state = PlacementState::serving;
+  dormant = previous != kNoNode;
 }
 
 bool Placement::lose_holder(NodeId node) {
@@ -55,8 +53,7 @@ bool Placement::lose_holder(NodeId node) {
   if (was_primary) state = PlacementState::orphaned;
   if (invited == node) invited = kNoNode;
   // Neither is of any use without the other.
-  if (previous == node || partial == node) previous = partial = kNoNode, dormant = false;
-  if (mirror == kNoNode && previous == kNoNode) frozen = false;
+  if (previous == node || partial == node) previous = partial = kNoNode, dormant = apart = false;
   if (state == PlacementState::orphaned && previous == kNoNode) *this = {.epoch = epoch + 1};
   return was_primary || was_mirror;
 }

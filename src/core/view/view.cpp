@@ -139,7 +139,7 @@ bool View::move_shard(const Event& event) {
     // A choice that has failed meanwhile leaves the shard waiting for another, and not unprotected.
     if (mirror == kNoNode ? !comes_second : mirror != author && is_live(mirror)) shard.set_mirror(mirror);
     // Even if there is a previous holder: it is silent, and may have crashed.
-    if (rules_.waits_for_repairs != 0 && shard.mirror != kNoNode && !shard.is_rejoining()) shard.frozen = true;
+    if (rules_.waits_for_repairs != 0 && shard.mirror != kNoNode) shard.frozen = true;
   };
   switch (event.kind) {
     case EventKind::promote:
@@ -189,7 +189,7 @@ bool View::move_shard(const Event& event) {
       if (shard.mirror != author || !shard.is_being_repaired()) return false;
       shard.state = PlacementState::serving;
       shard.previous = shard.partial = kNoNode;
-      shard.frozen = shard.dormant = false;
+      shard.frozen = shard.dormant = shard.apart = false;
       return true;
     case EventKind::decline:
       if (shard.mirror != author) return false;
