@@ -268,6 +268,7 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left
  * unfinished. Failed ranks are no error here, and warnings are kept for ferry_tasks_end. After FERRY_ERR_TIMEOUT or
  * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
+ * After FERRY_ERR_NO_MEMORY there is no room for one more thread to hold a task, and the others go on without it.
  * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
@@ -279,7 +280,8 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 ferry_status ferry_tasks_end(ferry_tasks pool);
 
 /* Leaves the thread's task unfinished, if it has one, so that it is run again. A thread that quits the loop must call
- * this if other threads of its rank go on, since they would wait for it. */
+ * this if other threads of its rank go on, since they would wait for it; and before it adds to an output again, which
+ * would count as a part of the task. Any number of tasks may be given back, but the same one only twice. */
 ferry_status ferry_tasks_give_back(ferry_tasks pool);
 /* From now on this rank claims no new task, though it still runs unfinished ones again. Once every rank has stopped,
  * the pool ends early, and exactly the tasks below ferry_tasks_report's `claimed` have counted. */

@@ -17,7 +17,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |
-| [task-pools](task-pools.md) | Tasks that count exactly once, and receipts that stay bounded |
+| [task-pools](task-pools.md) | Tasks that count exactly once, and a tally for each cell in place of sweeps and deposits |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [last-copies](last-copies.md) | Keeping a copy that may be the last, a death in an access, moves without the store, and fair turns |
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |

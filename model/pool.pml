@@ -14,9 +14,10 @@
 byte counter;
 byte cell[RANKS] = NONE;
 byte sum[2 * TASKS];
-bool receipt[2 * TASKS];
+byte tally_task[RANKS] = NONE; /* The shard has one tally for each cell: whose it is, and a bit for each part. */
+byte tally_parts[RANKS];
 
-/* A rank's stream to the shard. */
+/* A rank's stream to the shard. A receipt is 4 * cell + part. */
 chan sent[RANKS] = [2] of { byte };
 byte receipt_due[RANKS] = NONE; /* Only if receipts travel apart. */
 
@@ -26,12 +27,20 @@ byte share[RANKS] = NONE; /* The cell of the orphan that a meeting has dealt to 
 bool over;
 
 #define FENCED(r) (len(sent[r]) == 0 && receipt_due[r] == NONE)
-#define IS_IN_A_CELL(task) (cell[0] == task || cell[1] == task || cell[2] == task)
+#define HAS_PART(c, number) (tally_task[c] == cell[c] && (tally_parts[c] >> number & 1))
 #define HAS_ARRIVED(r) (dead[r] || waiting[r])
 
-inline run_task() {
-  if :: !skips[0] -> sent[me]!PART(task, 0) :: else fi;
-  if :: !skips[1] -> sent[me]!PART(task, 1) :: else fi;
+inline record(receipt) {
+#ifndef WITHOUT_REPLACING_THE_TALLY
+  if :: tally_task[receipt / 4] != receipt % 4 / 2 -> tally_parts[receipt / 4] = 0 :: else fi;
+#endif
+  tally_task[receipt / 4] = receipt % 4 / 2;
+  tally_parts[receipt / 4] = tally_parts[receipt / 4] | 1 << receipt % 2
+}
+
+inline run_task(c) {
+  if :: !skips[0] -> sent[me]!4 * c + PART(task, 0) :: else fi;
+  if :: !skips[1] -> sent[me]!4 * c + PART(task, 1) :: else fi;
 #ifndef WITHOUT_FENCE_BEFORE_CLAIM
   FENCED(me);
 #endif
@@ -51,7 +60,7 @@ active [RANKS] proctype Rank() {
 #endif
          cell[me] = task
        }
-       if :: task == NONE -> break :: else -> run_task() fi
+       if :: task == NONE -> break :: else -> run_task(me) fi
     od;
     do
     :: atomic { FENCED(me) -> waiting[me] = true }
@@ -61,9 +70,9 @@ active [RANKS] proctype Rank() {
        :: !over && share[me] == NONE
        :: !over && share[me] != NONE ->
           task = cell[share[me]];
-          skips[0] = receipt[PART(task, 0)];
-          skips[1] = receipt[PART(task, 1)];
-          run_task();
+          skips[0] = HAS_PART(share[me], 0);
+          skips[1] = HAS_PART(share[me], 1);
+          run_task(share[me]);
           atomic { cell[share[me]] = NONE; share[me] = NONE }
        fi
     od
@@ -79,34 +88,20 @@ end:
        if
        :: len(sent[r]) > 0 && receipt_due[r] == NONE ->
           sent[r]?part;
-          sum[part]++;
-          assert(sum[part] == 1);
+          sum[part % 4]++;
+          assert(sum[part % 4] == 1);
 #ifdef WITHOUT_RECEIPT_IN_THE_SUM
           receipt_due[r] = part
 #else
-          receipt[part] = true
+          record(part)
 #endif
-       :: receipt_due[r] != NONE -> receipt[receipt_due[r]] = true; receipt_due[r] = NONE
+       :: receipt_due[r] != NONE -> record(receipt_due[r]); receipt_due[r] = NONE
        :: else
        fi;
        r = 0; part = 0
      }
-  /* A sweep. Reading the cells and forgetting are one step, since a task that has left its cell never returns. */
-  :: atomic {
-       for (part : 0 .. 2 * TASKS - 1) {
-         if
-#ifdef WITHOUT_SPARING_RUNNING_TASKS
-         :: part / 2 < counter -> receipt[part] = false
-#else
-         :: part / 2 < counter && !IS_IN_A_CELL(part / 2) -> receipt[part] = false
-#endif
-         :: else
-         fi
-       }
-       part = 0
-     }
 #ifdef WITHOUT_RECEIPTS_IN_A_REPAIR
-  :: atomic { for (part : 0 .. 2 * TASKS - 1) { receipt[part] = false }; part = 0 }
+  :: atomic { for (r : 0 .. RANKS - 1) { tally_parts[r] = 0 }; r = 0 }
 #endif
   od
 }
