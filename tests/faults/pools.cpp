@@ -425,21 +425,29 @@ TEST(Pool, ReceiptsDoNotPileUpBehindASlowTask) {
   });
 }
 
-// A receipt for each accumulate would take 11 MiB on each node.
-TEST(Pool, ALongTaskTakesNoMoreRoomThanAShortOne) {
+// A receipt for each accumulate would take 11 MiB on each node, and 46 requests to read.
+TEST(Pool, ALongTaskTakesNoMoreToRememberAndTakeUpThanAShortOne) {
   Job job(ring(2, 1));
   const ferry_segment output = job.allocate(kPart);
+  const auto run = [output] {
+    for (size_t i = 0; i < 500'000; ++i) add_pattern({output, 0, 8 * (i % 100)}, 8, 1);
+  };
   job.on_all([=] { begin(output, 1); });
   const size_t before = private_bytes_of(job.agent(1));
   job.on(0, [=] {
-    next();
-    for (size_t i = 0; i < 500'000; ++i) add_pattern({output, 0, 8 * (i % 100)}, 8, 1);
+    next(), run();
     EXPECT_OK(patiently(ferry_fence));
+    EXPECT_OK(ferry_tasks_give_back(pool));
   });
   EXPECT_LT(private_bytes_of(job.agent(1)), before + 4 * MiB);
-  job.on_all([] {
-    EXPECT_FALSE(next());
+  const uint64_t served = job.counter(0, &ferry_counters::requests_served);
+  job.on_all([=] {
+    while (next()) run();
+  });
+  EXPECT_LT(job.counter(0, &ferry_counters::requests_served), served + 30);
+  job.on_all([=] {
     EXPECT_OK(end());
+    EXPECT_TRUE(holds_pattern({output, 0, 0}, 8, 5000));
   });
 }
 #endif
