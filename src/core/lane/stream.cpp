@@ -14,11 +14,14 @@ bool can_merge(const Action& action) {
   return action.verb == Verb::accumulate && action.has(Action::mergeable) && action.runs == 0;
 }
 
+// A write has room for one receipt, so of tasks' writes only consecutive ones of the same task can be merged.
+bool can_join(const Action& sum, const Action& term) { return sum == term && sum.receipt.is_followed_by(term.receipt); }
+
 template <class Requests>
 auto* find_recent(Requests& requests, const Action& action) {
   int budget = kLookBack;
   for (auto at = requests.rbegin(); at != requests.rend() && budget-- > 0; ++at)
-    if (at->work.action == action) return &*at;
+    if (at->work.action == action && at->work.action.receipt.task == action.receipt.task) return &*at;
   return decltype(&requests.back()){};
 }
 
@@ -42,7 +45,8 @@ void Stream::submit(const Work& work) {
   puts_begun_ += work.action.verb == Verb::put;
   // Whatever this rank has waiting must now go first, unless this op can join it.
   const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.local_rank); });
-  if (earlier != held_.end() && earlier->work.action != work.action) ready_.splice(ready_.end(), held_, earlier);
+  if (earlier != held_.end() && !can_join(earlier->work.action, work.action))
+    ready_.splice(ready_.end(), held_, earlier);
   if (!merge(work)) {
     // While one sum is on its way to a range, the next one gathers here.
     const bool hold = can_merge(work.action) && held_.size() < kLookBack && is_ahead(work.action);
@@ -62,7 +66,7 @@ bool Stream::share_fetch(const Work& get) {
 
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
-  if (sum == nullptr) return false;
+  if (sum == nullptr || !can_join(sum->work.action, write.action)) return false;
   sum->wants_packing |= sum->work.action.packed_bytes != 0 || write.action.packed_bytes != 0;
   sum->work.unpack(context_.scratch.get());
   const bool can_be_put_off = is_unmirrored(shard_) || context_.view->layout().nodes() == 1;
@@ -71,6 +75,8 @@ bool Stream::merge(const Work& write) {
   term.offset = 0;
   if (apply(term, write.payload, sum->work.payload.data()).status != FERRY_OK) sum->warning = FERRY_ERR_INEXACT;
   sum->work.checksum = 0;
+  sum->work.action.receipt.parts += term.receipt.parts;
+  sum->work.action.receipt.check = term.receipt.check;
   sum->merged.push_back(write);
   context_.inbox.merges += 1;
   return true;

@@ -71,7 +71,6 @@ Status Attempt::accumulate(PartialSums* sums, Write write, const Patch& patch) {
     if (const Status status = move_window()) return status;
   }
 
-  write.model.flags &= ~Action::mergeable;  // A write has room for one receipt.
   write.model.receipt = last_;
   Status status;
   if (const auto rows = patch.as_one_run(); rows && sums == nullptr && counted_.is_empty()) {
@@ -130,7 +129,7 @@ bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const
   return true;
 }
 
-// The pieces of one call go to one shard, so they too apply in order.
+// The pieces of one call go to one shard, so they too apply in order. With a window each, no two are ever merged.
 bool Attempt::add(PiecewiseWrite& out, Write write, const Piece& piece) const {
   if (in_order_) write.model.receipt.window = write.model.receipt.first;
   return out.add(write, piece);
