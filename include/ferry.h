@@ -236,8 +236,9 @@ ferry_status ferry_fence(void); /* every target */
  * survivor's fence met, so FERRY_ERR_LOST too means that the collective itself was carried out. Once a rank is
  * reported as failed, nothing more that it wrote will appear. Ranks whose calls differ all get FERRY_ERR_ARGUMENT. */
 ferry_status ferry_barrier(void);
-/* Combines the values of the ranks not reported as failed. Complex values have no minimum or maximum.
- * It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and keep their values. */
+/* Combines the values of the ranks not reported as failed. Complex values have no minimum or maximum,
+ * and one NaN makes either NaN. It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and
+ * keep their values. */
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction);
 int ferry_rank_failed(int rank); /* as of the last collective */
 

@@ -65,6 +65,11 @@ class Values(unittest.TestCase):
             self.assertRaises(OverflowError, narrow[0].put, 2**32 + 1)
             self.assertRaises(OverflowError, narrow[0].swap, 2**32 + 1)
 
+    def test_no_rank_has_its_nan_overlooked(self):
+        values = np.where(np.arange(4) == ferry.rank(), np.nan, 1)
+        for reduction in "min", "max":
+            self.assertTrue(np.isnan(ferry.allreduce(values, reduction)).all())
+
     def test_a_mask_is_not_taken_for_indices(self):
         mask = self.model % 2 == 1
         assert_array_equal(self.remote.get_at(mask), self.model[mask])

@@ -93,7 +93,7 @@ template <class T>
 void keep_extreme(bool least, std::byte* to, const std::byte* from, std::size_t bytes) {
   for (std::size_t at = 0; at < bytes; at += sizeof(T)) {
     const T a = load<T>(to + at), b = load<T>(from + at);
-    store(to + at, least ? std::min(a, b) : std::max(a, b));
+    store(to + at, std::isnan(b) ? b : least ? std::min(a, b) : std::max(a, b));  // Both keep an `a` that is NaN.
   }
 }
 
