@@ -4,8 +4,8 @@
 each rank, and every program had to work out who owns an element.
 
 **Reading gives a copy.** NumPy's basic indexing gives views, and so does a segment's. But a lazy view is what made
-`segment[1][0, 0] == 1.0` false. A global array follows h5py and Zarr instead: `a[index]` reads at once. The price is
-that `a[0][1] = x` changes only the copy, as it does in those two.
+`segment[1][0, 0] == 1.0` false. A global array follows h5py and Zarr instead: `a[index]` reads at once. In those two,
+`a[0][1] = x` changes only the copy. Here it did too, until the copy [became read-only](python-arithmetic.md).
 
 **Tiles of one shape, dealt out in turn.** Global Arrays gives each rank one block and a table of boundaries. Equal tiles
 need no table, cover that case, and also let a program choose tiles that match its tasks. Tiles at the edges waste room.
@@ -15,7 +15,7 @@ Otherwise a write across four owners could time out after two, and be neither do
 timeout of the fifth promise for the rule of the collectives: it waits until the node is back or expelled. Segments keep
 the timeout.
 
-**The shape is in the segment.** Each part begins with a page of text that describes the array. A separate file beside a
+**The shape was in the segment,** until a save could hold state of its own. Each part began with a page of text that described the array. A separate file beside a
 save could not be replaced in the same step as the save.
 
 **pip.** The usual build backends are downloaded at each installation, which the machines of a cluster often cannot do.
