@@ -93,6 +93,38 @@ TEST_P(Holders, ANodeThatServedAloneAndWasExpelledAnswersNoGetOnceTheOldCopyServ
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+// As above, but the other holder is awake, and could take over while that node still trusts the store's last answer.
+TEST_P(Holders, ADormantCopyWaitsUntilTheExpelledNodeHasStoppedAnswering) {
+  start_full();
+  job->cut(n0, n1, kLong);
+  await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror == kNoNode; });
+  pass(2 * kLease);
+  const NodeId alone = placement(r0).primary;
+  job->store.cut_off(alone, kLong);
+  job->agent(n2).conductor.propose(
+      {.kind = EventKind::expel, .subject = alone, .subject_incarnation = job->agent(alone).incarnation});
+  await([&] { return !job->view().is_live(alone); });
+  pass(kLease / 16);
+  complete(r2, put);
+  issue(Rank{raw(alone)}, get);
+  pass(kLease);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// The put has reached only the primary, and its origin cannot send it again.
+TEST_P(Holders, AGetShowsNoWriteThatADormantCopyLacks) {
+  start({.node_of = {0, 1}});
+  job->cut(n0, n1, kLong);
+  issue(r1, put);
+  pass(kLease / 16);
+  job->pause(n1, 5 * kLease);
+  await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror == kNoNode; });
+  pass(kLease);
+  EXPECT_EQ(placement(r0).previous, n1);
+  complete(r0, get);
+  EXPECT_EQ(placement(r0).previous, kNoNode);
+}
+
 TEST_P(Holders, ADeathInAnAccessNeedsNoRoomAndCostsNoCopy) {
   start_full();
   issue(r0, Order::access);
