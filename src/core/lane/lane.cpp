@@ -133,6 +133,7 @@ void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) {
 template <class Request>
 Primary* Lane::primary_for(NodeId from, const Request& request) {
   if (!context_.owns(request.shard)) return nullptr;
+  context_.repair_pace.on_request(request.action.bytes);
   Holding* mine = holding(request.shard);
   const bool leads = mine && mine->primary() && mine->placement().epoch == request.epoch;
   // An origin that knows of a failure is served only once this lane, too, has cut the failed node off.
@@ -162,6 +163,7 @@ void Lane::on_reset(NodeId node) {
 bool Lane::poll(Instant now) {
   trials_.answer_roll_call();
   link_meter_.poll(now);
+  context_.repair_pace.on_turn(now);
   on_timers(now);
   bool worked = read_inbox();
   clear_exited_ranks();

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "core/outbox.h"
+#include "core/replication/repair_pace.h"
 #include "core/view/view.h"
 #include "memory/node/heap.h"
 
@@ -88,6 +89,7 @@ class LaneContext {
   std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
+  RepairPace repair_pace;
 
   // kMaxPayload bytes, for the length of one call.
   const std::unique_ptr<std::byte[]> scratch = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);

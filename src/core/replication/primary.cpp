@@ -441,6 +441,7 @@ void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
 void Primary::confirm(NodeId origin, std::uint64_t sequence) {
   std::uint64_t& durable = replica_.filter()[origin].durable;
   durable = std::max(durable, sequence);
+  context_.repair_pace.on_answer();
   if (to_confirm_.empty() || to_confirm_.back() != origin) to_confirm_.push_back(origin);
 }
 

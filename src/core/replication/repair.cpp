@@ -17,7 +17,9 @@ std::size_t cost_of(const auto&) { return 0; }
 }  // namespace
 
 Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, ReplicationLog& log, To to, const Tail& tail)
-    : limits_(context.limits),
+    : context_(context),
+      limits_(context.limits),
+      shard_(shard),
       replica_(replica),
       log_(log),
       to_(to),
@@ -60,8 +62,14 @@ void Repair::send_tail() {
   stage_ = Stage::filling;
 }
 
+// A shard that waits for its repair has nothing to gain from a rest.
 void Repair::sweep() {
-  while (has_room()) {
+  RepairPace& pace = context_.repair_pace;
+  const Instant now = context_.outbox.now();
+  const std::size_t before = in_flight_;
+  const std::size_t allowance = context_.view->placement(shard_).serves() ? pace.allowance(now) : SIZE_MAX;
+  if (allowance == 0) context_.set_alarm(pace.next_step());
+  while (has_room() && in_flight_ - before < allowance) {
     if (const auto blocks = take_unsent(differing_)) {
       send_chunk(*blocks, false);
       continue;
@@ -71,6 +79,10 @@ void Repair::sweep() {
     if (!blocks) break;
     swept_ = *blocks;
     compares_ ? send_digest(swept_) : send_chunk(swept_, false);
+  }
+  if (in_flight_ > before) {
+    pace.on_step(now);
+    step_ends_at_ = log_.end();
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
   if (!unsent_.empty()) return;
@@ -82,6 +94,7 @@ void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
   const std::size_t cost = std::visit([](const auto& body) { return cost_of(body); }, entry);
   FERRY_CHECK(cost <= in_flight_);
   in_flight_ -= cost;
+  if (position_of(entry).index == step_ends_at_) context_.repair_pace.on_step_acknowledged(context_.outbox.now());
   if (std::holds_alternative<wire::LogBegin>(entry)) compares_ = listed;
   if (std::holds_alternative<wire::LogEnd>(entry)) stage_ = Stage::whole;
   if (const auto* digest = std::get_if<wire::LogDigest>(&entry))
