@@ -49,6 +49,7 @@ target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp refill_test.cpp)
+target_sources(sim_scenarios PRIVATE blocks_test.cpp)
 add_test(NAME sim.scenarios COMMAND sim_scenarios --gtest_brief=1)
 
 add_test(NAME sim.seeds_with_packed_sums COMMAND ferry-sim --seeds ${seeds} -j 4)

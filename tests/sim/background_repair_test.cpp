@@ -98,6 +98,19 @@ TEST_P(Background, WhatTheSilentMirrorMissedGoesToTheNewOneFirst) {
   complete(r4, get);
 }
 
+// The accumulate needs sixteen round trips for its blocks, and the put one.
+TEST_P(Background, OnlyItsOwnStreamWaitsForTheBlocksOfAWrite) {
+  start_slowly();
+  job->pause(n0, 4 * kLease);
+  await_copying();
+  complete(r3, get);
+  complete(r4, get);
+  job->process(r4).give({.what = accumulate, .segment = segment, .target = r0, .which = 1});
+  pass(2ms);
+  complete_while_copying(r3, put);
+  EXPECT_FALSE(is_idle(r4));
+}
+
 TEST_P(Background, AReportedRanksWriteDoesNotComeBackWithTheOldCopy) {
   start_slowly();
   mute(n0, 5 * kLease);

@@ -18,6 +18,7 @@ Mapping::~Mapping() { munmap(base_, bytes_); }
 
 bool reserve_pages(std::byte*, std::size_t bytes) {
   sim::count_bytes(bytes);
+  sim::bytes_reserved += bytes;
   return !sim::memory_is_short;
 }
 

@@ -29,6 +29,9 @@ namespace ferry::sim {
 // While this is set, reserve_pages fails. It is set for the length of a step on a machine that is full.
 inline bool memory_is_short = false;
 
+// What reserve_pages has been asked for, in all.
+inline thread_local std::uint64_t bytes_reserved = 0;
+
 // Told of pages while they still hold their bytes.
 inline std::function<void(Bytes)> before_discard;
 

@@ -8,8 +8,6 @@
 namespace ferry {
 namespace {
 
-constexpr int kLookBack = 32;  // Finding a partner is worth only a bounded search.
-
 bool can_merge(const Action& action) {
   return action.verb == Verb::accumulate && action.has(Action::mergeable) && action.runs == 0;
 }
@@ -19,7 +17,7 @@ bool can_join(const Action& sum, const Action& term) { return sum == term && sum
 
 template <class Requests>
 auto* find_recent(Requests& requests, const Action& action) {
-  int budget = kLookBack;
+  int budget = Stream::kLookBack;
   for (auto at = requests.rbegin(); at != requests.rend() && budget-- > 0; ++at)
     if (at->work.action == action && at->work.action.receipt.task == action.receipt.task) return &*at;
   return decltype(&requests.back()){};

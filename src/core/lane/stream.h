@@ -10,6 +10,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <vector>
 
 #include "base/backoff.h"
@@ -19,6 +20,8 @@ namespace ferry {
 
 class Stream {
  public:
+  static constexpr std::size_t kLookBack = 32;  // Finding a partner is worth only a bounded search.
+
   Stream(LaneContext& context, ShardId shard);
 
   void submit(const Work& work);
@@ -80,6 +83,7 @@ class Stream {
   void pump();
   bool must_wait_aside(const Request& request) const;
   void set_next_aside();
+  void note_aside(Requests::iterator first);  // It and those after it are new in aside_.
   bool unmerge(Requests& list, Requests::iterator sum);
   void put_off(Requests& list, Requests::iterator request, std::int64_t reason);
   void retry_blocked();
@@ -109,6 +113,8 @@ class Stream {
   // For any one rank, the order of its writes is: aside_, returned_, writes_, ready_, held_.
   Requests aside_;     // Blocked, or waiting for a request that is. No write here is merged.
   Requests returned_;  // Writes that were put off only for being behind another.
+  std::map<std::uint32_t, std::vector<ByteRange>> writes_aside_;  // The bytes of those in aside_, by local rank.
+  std::vector<ByteRange> blocked_;  // And of the first few requests there that were blocked.
   // Every write up to this number is put off, once one before it has been. Nothing is sent until all are back.
   std::uint64_t put_off_until_ = 0;
   std::uint64_t acked_ = 0, numbered_ = 0, last_tag_ = 0;

@@ -8,19 +8,28 @@ namespace ferry {
 
 // A write waits for every earlier write of its rank, and a get only for those to the bytes that it reads. A request
 // that spans the whole of a blocked one would be blocked too, and is not sent in vain; unless a write of its rank is
-// under way, which might come back and must then be ahead of it.
+// under way, which might come back and must then be ahead of it. That saving is worth only a bounded search.
 bool Stream::must_wait_aside(const Request& request) const {
-  const bool is_get = request.work.action.verb == Verb::get;
   const ByteRange range = range_of(request.work.action, request.work.payload);
-  const bool is_first = request.merged.empty() && std::ranges::none_of(writes_, [&](const Request& sent) {
-                          return sent.carries(request.work.local_rank);
-                        });
-  return std::ranges::any_of(aside_, [&](const Request& earlier) {
-    const ByteRange its_range = range_of(earlier.work.action, earlier.work.payload);
-    if (is_first && earlier.was_blocked && range.contains(its_range)) return true;
-    if (earlier.work.action.verb == Verb::get || !request.carries(earlier.work.local_rank)) return false;
-    return !is_get || range.overlaps(its_range);
-  });
+  const auto must_follow = [&](const Work& work) {
+    const auto earlier = writes_aside_.find(work.local_rank);
+    if (earlier == writes_aside_.end()) return false;
+    return work.action.verb != Verb::get ||
+           std::ranges::any_of(earlier->second, [&](const ByteRange& write) { return range.overlaps(write); });
+  };
+  if (must_follow(request.work) || std::ranges::any_of(request.merged, must_follow)) return true;
+  return request.merged.empty() && writes_.size() <= kLookBack &&
+         std::ranges::any_of(blocked_, [&](const ByteRange& blocked) { return range.contains(blocked); }) &&
+         std::ranges::none_of(writes_, [&](const Request& sent) { return sent.carries(request.work.local_rank); });
+}
+
+void Stream::note_aside(Requests::iterator first) {
+  for (; first != aside_.end(); ++first) {
+    const Request& request = *first;
+    const ByteRange range = range_of(request.work.action, request.work.payload);
+    if (request.work.action.verb != Verb::get) writes_aside_[request.work.local_rank].push_back(range);
+    if (request.was_blocked && blocked_.size() < kLookBack) blocked_.push_back(range);
+  }
 }
 
 // A sum is taken apart first, since perhaps not all of its ranks have to wait.
@@ -28,6 +37,7 @@ void Stream::set_next_aside() {
   if (unmerge(ready_, ready_.begin())) return;
   ready_.front().was_blocked = false;
   aside_.splice(aside_.end(), ready_, ready_.begin());
+  note_aside(std::prev(aside_.end()));
   release_held();  // Another rank's sum must not go on gathering behind one that is not on its way.
 }
 
@@ -54,6 +64,7 @@ void Stream::put_off(Requests& list, Requests::iterator request, std::int64_t re
   if (reason != kBlocked) return;
   request->was_blocked = true;
   unmerge(aside_, request);
+  note_aside(request);
   if (retry_blocked_at_ == kNever)
     retry_blocked_at_ = context_.set_alarm(blocked_backoff_.after(context_.outbox.now()));
 }
@@ -67,6 +78,8 @@ void Stream::retry_blocked() {
   }
   retry_blocked_at_ = kNever;
   ready_.splice(ready_.begin(), aside_);
+  writes_aside_.clear();
+  blocked_.clear();
   pump();
 }
 
@@ -75,7 +88,7 @@ void Stream::drop_blocked_writes(std::uint32_t local_rank) {
   const auto is_its_write = [local_rank](const Request& request) {
     return request.work.action.verb != Verb::get && request.carries(local_rank);
   };
-  if (is_returning() || std::ranges::none_of(aside_, is_its_write)) return;
+  if (is_returning() || aside_.empty() || writes_aside_.erase(local_rank) == 0) return;
   ready_.splice(ready_.end(), held_);  // The terms of a sum are not each the latest op of their rank.
   for (Requests* list : {&aside_, &ready_})
     for (auto request = list->begin(); request != list->end();) {

@@ -122,8 +122,8 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 }
 
 // Once a rank has been reported, nothing more from it may appear. But the previous holder would bring back any write of
-// it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts. Nor is anybody
-// shown a write that a dormant copy may lack.
+// it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts. Nor is
+// anybody shown a write that a dormant copy may lack.
 bool Primary::must_withhold() const {
   const bool may_return = placement_.serves() && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
