@@ -27,8 +27,8 @@ struct Request {
 };
 Request request(Action action, const auto&... parts) {
   Request made{action, std::vector<std::byte>((sizeof parts + ...))};
-  auto next = made.payload.begin();
-  ((next = std::ranges::copy(bytes_of(parts), next).out), ...);
+  std::size_t at = 0;
+  ((std::memcpy(&made.payload[at], &parts, sizeof parts), at += sizeof parts), ...);
   return made;
 }
 Request add(std::uint64_t offset, std::int64_t term) { return request(on_word(Verb::accumulate, offset), term); }
@@ -40,10 +40,10 @@ Request claim(std::uint32_t cell) {
 }
 // Adds a number to the first word of each row.
 Request column(std::uint64_t stride, std::uint32_t rows) {
-  Request made =
-      request({.segment = kSegment, .bytes = 4 * rows, .runs = 1, .verb = Verb::accumulate, .type = FERRY_INT32},
-              ferry::Run{0, stride, 4, rows});
-  made.payload.resize(made.action.payload_bytes(), std::byte{1});
+  const Action sum{.segment = kSegment, .bytes = 4 * rows, .runs = 1, .verb = Verb::accumulate, .type = FERRY_INT32};
+  Request made{sum, std::vector(sum.payload_bytes(), std::byte{1})};
+  const ferry::Run run{0, stride, 4, rows};
+  std::memcpy(made.payload.data(), &run, sizeof run);
   return made;
 }
 
