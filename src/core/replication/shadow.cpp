@@ -71,7 +71,7 @@ Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row)
   alone.bytes = row.size();
   if (alone.has(Action::fill)) {
     auto pattern = load<Pattern>(write.payload().data());
-    std::ranges::rotate(pattern, pattern.begin() + packed % sizeof pattern);
+    std::rotate(pattern.begin(), pattern.begin() + packed % sizeof pattern, pattern.end());
     return apply(alone, pattern, row.data());
   }
   return apply(alone, write.payload().subspan(write.action().data_offset() + packed, alone.payload_bytes()),
