@@ -277,7 +277,8 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
  * the same. After FERRY_ERR_TASK or FERRY_ERR_LOST they are not. Here, as in ferry_finalize, FERRY_ERR_INEXACT comes
  * first. The next collective then reports the failed ranks.
  * A rank may come here without having been given -1. Its unfinished tasks are then run again by the ranks that are
- * still in the loop. If none is, and tasks remain, the end gives FERRY_ERR_TASK. */
+ * still in the loop. If none is, and tasks remain, the end gives FERRY_ERR_TASK. One thread calls this, once the rank's
+ * others have returned from their last ferry_tasks_next. */
 ferry_status ferry_tasks_end(ferry_tasks pool);
 
 /* Leaves the thread's task unfinished, if it has one, so that it is run again. A thread that quits the loop must call

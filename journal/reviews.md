@@ -359,6 +359,7 @@ The reviewer had written none of this code. Each finding has a test, which was s
 - An inexact sum still goes unreported if a run that never finished took it out of its range, and later terms brought it back.
   The same holds if one thread's fence takes another's warning, and the rank dies before it has stored that. Only a mark
   kept by each copy would close both, and on one node no lane sees the write. Both were found by reading.
+  The second has since been reproduced, and closed without a mark ([task-pools](task-pools.md#the-second-design)).
 - By reading: a rank that runs out of heap between two rounds of a pool's meeting returns, and is then a round behind the others.
 - By reading: in Python, an `Inexact` left from earlier sums is raised by the first barrier of `fill`, before anything is filled.
 

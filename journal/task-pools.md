@@ -4,9 +4,9 @@
 much of its last claim a failed rank had added, so the survivors cleared the output and ran every task again. We paid
 for a mirror of the output, and then threw it away.
 
-**The design.** Each piece of an accumulate carries a receipt, which every copy records in the step that adds the piece.
-A task in doubt is run again without the pieces that have one. That idea is Ma and Krishnamoorthy's (ICS 2012), and
-[the architecture](../docs/architecture.md#pools-of-tasks) has ours. It left five choices. Only the last was built both ways.
+**The first design.** Much of it stands, and [the second](#the-second-design) says what does not. Each piece of an accumulate carries a receipt, which every copy records in the step that adds the piece.
+A task in doubt is run again without the pieces that have one. That idea is Ma and Krishnamoorthy's (ICS 2012).
+It left five choices. Only the last was built both ways.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -47,18 +47,81 @@ With four nodes of two ranks on four busy cores, and the counter's node killed 1
 to 3.74 s, against 3.17 to 3.37 s without the crash. Each ran 32 of its 16,000 tasks again, which is one claim for each
 dead rank.
 
+## The second design
+
+A separate review broke the first design four times, always where it kept a receipt for every piece and then had to get rid of it.
+
+| Defect | Cause | Before | Now |
+|---|---|---|---|
+| A task counted twice after one crash | The sweep read the cells in shared memory, where one thread saw another's claim before the mirror did | 10,000 for 5,000 | 5,000 |
+| Both holders' agents ran out of memory, with no fault | 24 bytes for each accumulate, which nothing counted | Fenced data lost | The pool ends well |
+| Taking up a task of 4 million accumulates | Each page of receipts sorted all the rest | 59 s | 0.5 s, running it included |
+| A pool failed after 1,024 give-backs a rank | Each abandoned a cell | `FERRY_ERR_TASK` | No limit |
+
+Now a copy keeps one **tally** for each cell, and the cell's next task replaces it. That task's writes begin only when its claim is
+durable, so nothing is forgotten on anybody's reading of anything. The sweep, its verb, the deposits and the paging are gone.
+[The architecture](../docs/architecture.md#pools-of-tasks) has the result.
+
+**What is in a tally?** A rank's writes to one shard apply in order, so we first thought that one number would do. Partial sums spoil
+that: part 7 may have gone to one and been lost, while part 8 went home and arrived. These were weighed on paper.
+
+| Option | Why, or why not |
+|---|---|
+| Ranges of parts, or a bit for each | Hot and cold blocks alternate, so both grow with the task. A write would have to be refused for its receipt, and a rank has applied a local write before any lane sees it. |
+| A fence after every 256 parts, and a bit for each since | A fixed size, but one call can have any number of parts, and cannot stop in the middle. |
+| Only a task's first 256 parts may be diverted | A fixed size, but a long task would send its hot blocks home. |
+| **The last part, and bits for a window of 256 that may be diverted** | 56 bytes. A fence between two calls moves the window. What lies beyond it goes home, where the last part says it all. |
+| The tallies as bytes of a hidden segment | Repairs and allocation would come for free. But every write would have two ranges, and the number of threads would have to be known at the start. |
+
+The price is a table that grows with the job's threads on every shard that they all write to, which over the whole job is their square.
+By arithmetic it is 7 MiB on each of Halcyon's 256 nodes, beside 16 GiB of data and mirrors. We took that over any kind of sweep.
+It counts against `FERRY_MEMORY`. Since no write can be refused for it, a rank refuses the pool, or one more thread, if its own node has
+no room for the table. A node that fills up later, or whose table other nodes' threads enlarge, keeps it all the same.
+
+**Does merging earn its deposits?** In Halcyon on 4 × 4 and 8 × 2, 2,038 and 432 accumulates were merged in runs of some 800,000 and
+700,000 operations: partial sums have taken the hot blocks. So we dropped merging in pools ("Keep one tally for each cell in place of
+receipts, sweeps and deposits, and let pools survive threads, breaks and give-backs"), and guessed that nothing else would notice. That
+was wrong for a task that adds to one block again and again. But its receipts are consecutive, so one can stand for all, with no deposit.
+Thousands of accumulates of 64 KiB a second into one block, on 2 × 2; three runs each on a crowded machine, in two sittings:
+
+| Accumulates in a task | With deposits | No merging | With deposits, again | Merging within a task |
+|--:|--:|--:|--:|--:|
+| 5,000 | 117 to 306 | 38 to 44 | 227 to 314 | 137 to 199 |
+| 16 | 126 to 162 | 36 to 48 | 84 to 112 | 82 to 116 |
+| 1 | | | 21 to 25 | 22 to 27 |
+
+**Does one node need its own store?** Yes, since logging its writes would cost each a copy and a lane's time. But there a task's writes
+apply strictly in order, so the store is one word for each cell, which whoever takes up the task reads where it lies. Storing that word
+is what makes a write count. So the lane no longer adopts or restores receipts, and a give-back sends nothing. The check for that order
+takes a lock, and accumulates of 8 bytes on 1 × 2 ran at 3.5 to 3.6 million a second, against 3.6 to 4.7 before.
+
+**Give-backs.** A task that is given back stays in its cell, and we still prefer that a meeting deals it to some rank. A rank that has
+more than four runs the oldest again itself, and goes on with that cell. Doing so always would be simpler, but three threads that each
+leave their loop would hand one task round until it counted as hopeless.
+
+**Python.** A loop is now a generator, which CPython closes at `break` or an exception, and closing gives the task back. We had avoided
+one for fear of a collective in a destructor, but giving back is none. An iterator that is kept in a variable is not closed, so the next
+loop or collective raises.
+
+**An inexact sum** was lost if another thread's fence took the warning and the rank then died. A test showed it. The pool now goes by a
+count of such sums, which no fence resets.
+
+**Halcyon** took the same processor time, in four alternating runs of 1.5 s. In µs an operation, before and after: 58.8 to 66.3 and
+56.7 to 63.3 on 4 × 4; 74.4 to 89.0 and 77.6 to 83.7 on 8 × 2; 4.5 to 4.8 and 4.1 to 4.9 on 1 × 8. The machine had twice as much work
+as cores, so its rates say little. The code is hardly shorter: what the sweep and the deposits took, the window and give-backs now take.
+
 ## How it is checked
 
-- `ferry-sim --pools` runs the shipped claims, merges, receipts and repairs under all the simulator's faults. It catches four
-  planted bugs: a repair without receipts (seed 1), a sweep that does not spare running tasks (1), a merge that drops
-  receipts (6), and receipts that count before their sum (680). Its ranks follow the steps of `src/lib/tasks`, but are not
-  that code, and it has no job of one node.
-- `model/pool.pml` holds in 364,573 states, and fails without any one of six safeguards.
+- `ferry-sim --pools` runs the shipped library, with threads, under all the simulator's faults. It catches a repair without tallies
+  (seed 28), and a window that moves without a fence (1,005). It missed parts that are diverted beyond the window in 5,000 seeds,
+  since its calls are small. `tests/behaviour/pools.cpp` catches that.
+- `model/pool.pml` holds in 384,901 states, and fails without any one of six safeguards. It has tallies, but no window.
 - `tests/faults/pools.cpp` kills real ranks inside a local accumulate, in a repeated run, during the fold and at random.
-  Deaths inside a claim on one node are left to chance there.
 
 ## What is not done
 
 - A pool with an unmirrored output runs no task twice. A dead node takes that output with it anyway, but a single dead rank
   need not have been fatal.
+- An exact sum that an unfinished run took out of its range, and that later terms brought back, still goes unreported.
+- In C and Fortran nothing can notice a `break`. A thread must give its task back before it adds to an output again, or exits.
 - On one node, the threads of a rank make their tasks' accumulates one at a time, since they share one record.

@@ -14,7 +14,6 @@ enum class Bug {
   repair_without_filter,
   repair_without_receipts,
   window_without_fence,
-  divert_beyond_window,
   write_before_copy,
   join_without_tail,
   takeover_without_merge,

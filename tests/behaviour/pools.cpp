@@ -178,31 +178,40 @@ TEST_F(InPool, ReceiptsOfAnUnfinishedTaskOutlastThoseOfLaterOnes) {
   EXPECT_EQ(get<int64_t>({output, 0, 0}), 15'000);
 }
 
-// Parts of the hot block go to partial sums while they are in the window, which the last call of a round outgrows.
 TEST_F(InPool, ALongTaskCountsOnceWhereverItIsCutShort) {
-  const std::vector<int64_t> ones(kWords, 1);
-  const std::vector<ferry_piece> pieces(20, {const_cast<int64_t*>(ones.data()), 0, kPart});
-  constexpr int kTasks = 4, kSteps = 700;
+  constexpr int64_t kTasks = 4, kSteps = 700, kOne = 1;
+  const auto word_of = [](int step) { return step % 3 == 0 ? 0 : step % 16 * kBlock / 8; };
   begin(kTasks, {output});
   for (int64_t task; (task = next()) >= 0;) {
     const int64_t earlier = earlier_runs(task);
     const int steps = earlier < 2 ? 100 + 130 * task + 90 * earlier * (task % 2 ? 1 : -1) : kSteps;
-    for (int step = 0; step < steps; ++step) {
-      const ferry_address to{output, step % ranks, step % 3 == 0 ? 0 : step % 16 * kBlock};
-      if (step == 300) {
-        EXPECT_OK(ferry_accumulate_vector({output, 0, 0}, pieces.data(), pieces.size(), FERRY_INT64, nullptr, nullptr));
-      }
-      EXPECT_OK(ferry_accumulate(to, ones.data(), 8, FERRY_INT64, nullptr, nullptr));
-    }
+    for (int step = 0; step < steps; ++step)
+      EXPECT_OK(ferry_accumulate({output, step % ranks, 8 * word_of(step)}, &kOne, 8, FERRY_INT64, nullptr, nullptr));
     if (steps < kSteps) {
       EXPECT_OK(ferry_tasks_give_back(pool));
     }
   }
   EXPECT_OK(ferry_tasks_end(pool));
-  std::vector<int64_t> model(kWords, me == 0 ? kTasks * pieces.size() : 0), sums(kWords);
-  for (int step = me; step < kSteps; step += ranks) model[step % 3 == 0 ? 0 : step % 16 * kBlock / 8] += kTasks;
+  std::vector<int64_t> model(kWords), sums(kWords);
+  for (int step = me; step < kSteps; step += ranks) model[word_of(step)] += kTasks;
   EXPECT_OK(ferry_get(sums.data(), {output, me, 0}, kPart, nullptr));
   EXPECT_TRUE(sums == model);
+}
+
+// The call has more parts than a tally has bits, so the last ones must go home though their block is hot.
+TEST_F(InPool, ALargeCallIntoAHotBlockCountsOnce) {
+  std::vector<int64_t> ones(kBlock / 8, 1);
+  const std::vector<ferry_piece> pieces(1200, {ones.data(), 0, kBlock});
+  begin(1, {output});
+  for (int64_t task; (task = next()) >= 0;) {
+    const ferry_address hot{output, ranks - 1, 0};
+    EXPECT_OK(ferry_accumulate_vector(hot, pieces.data(), pieces.size(), FERRY_INT64, nullptr, nullptr));
+    if (earlier_runs(task) == 0) {
+      EXPECT_OK(ferry_tasks_give_back(pool));
+    }
+  }
+  EXPECT_OK(ferry_tasks_end(pool));
+  EXPECT_EQ(get<int64_t>({output, ranks - 1, 0}), 1200);
 }
 
 TEST_F(InPool, TheOthersFinishTheTaskOfARankThatLeavesEarly) {

@@ -100,7 +100,7 @@ Status Attempt::accumulate_by_pieces(PartialSums* sums, Write& write, const Patc
     receipt = receipt_after(receipt, write, piece);
     differs_ = differs_ || counted_.differs_at(receipt);
     if (differs_ || !going) return !differs_;
-    const bool in_window = receipt.end() - receipt.window <= kWindowParts || planted(Bug::divert_beyond_window);
+    const bool in_window = receipt.end() - receipt.window <= kWindowParts;
     going = sums != nullptr && in_window ? add_in_phase(whole, *sums, write, piece)
                                          : add_what_is_missing(whole, write, piece);
     return true;
