@@ -24,6 +24,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
+| [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |
 | [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
 | [clusters-as-they-are](clusters-as-they-are.md) | Slurm with no set-up, Global Arrays 5.9, and older systems |

@@ -141,11 +141,14 @@ std::optional<Headroom> headroom_of(const Snapshot& job) {
 
 std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying) {
   Holdings holdings;
+  std::uint64_t moving = 0;  // Third copies have taken their room already, though nobody reports them as held.
   for (const auto& [id, report] : job.nodes) {
     if (staying.contains(id)) holdings.add(id, report);
     for (const auto& [rank, bytes] : report.copies) holdings.add_elsewhere(rank, bytes);
+    for (const auto& [rank, repair] : report.repairs)
+      if (!job.view.shards.contains(rank) || !repair_of(job, rank)) moving += repair.total_bytes;
   }
-  return holdings.find_mirrors();
+  return std::max(holdings.find_mirrors(), moving) - moving;
 }
 
 std::string describe(const Headroom& headroom) {

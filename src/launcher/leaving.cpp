@@ -72,9 +72,10 @@ void Supervisor::check_room() {
   std::future<std::string>& check = warning_->room_check;
   if (check.valid() && check.wait_for(0s) == std::future_status::ready) {
     const std::string obstacle = check.get();
-    warning_->check_at = obstacle.empty() ? Clock::now() + kCheckRoomEvery : kNever;
-    if (!obstacle.empty())
-      spdlog::error("this machine cannot hand over its memory, and keeps serving it: {}", obstacle);
+    // One look may catch the nodes at different moments.
+    const bool is_sure = std::exchange(warning_->saw_obstacle, !obstacle.empty()) && !obstacle.empty();
+    if (is_sure) spdlog::error("this machine cannot hand over its memory, and keeps serving it: {}", obstacle);
+    warning_->check_at = is_sure ? kNever : Clock::now() + (obstacle.empty() ? kCheckRoomEvery : kCheckRoomEvery / 4);
   }
   if (check.valid() || Clock::now() < warning_->check_at || !store_.roster().has_anybody_staying(view_)) return;
   const auto node = std::ranges::find_if(nodes_, [&](const Node& one) { return view_.is_leaving(one.id()); });

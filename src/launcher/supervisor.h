@@ -90,7 +90,8 @@ class Supervisor {
     Instant at;
     std::set<Incarnation> vacated;
     std::future<std::string> room_check;  // Gives the obstacle, if any.
-    Instant check_at = at + 100ms;        // Neighbours that are warned together have said so by then.
+    bool saw_obstacle = false;
+    Instant check_at = at + 100ms;  // Neighbours that are warned together have said so by then.
   };
   std::optional<Warning> warning_;
 

@@ -1,4 +1,5 @@
 // No command calls memory mirrored unless it has two copies.
+#include "inspect/headroom.h"
 #include "inspect/stage.h"
 
 namespace ferry::test {
@@ -41,6 +42,16 @@ TEST(Copies, NothingIsMirroredOnOneNode) {
   EXPECT_THAT(text, HasSubstr("48.0 MiB is unprotected"));
   EXPECT_THAT(text, Not(HasSubstr(" mirrored")));
   stage.finish();
+}
+
+// Node 2 mirrors rank 0's shard, which node 0 is copying to node 1. That has taken all of node 1's room.
+TEST(Room, ThatAMoveHasTakenIsNotMissed) {
+  inspect::Snapshot job;
+  for (const std::uint32_t node : {0, 1, 2}) job.nodes[node].host = std::to_string(node);
+  job.nodes[0].copies[0] = job.nodes[2].copies[0] = MiB;
+  EXPECT_EQ(inspect::bytes_without_room(job, {0, 1}), MiB);
+  job.nodes[0].repairs[0] = {.total_bytes = MiB};
+  EXPECT_EQ(inspect::bytes_without_room(job, {0, 1}), 0);
 }
 
 }  // namespace
