@@ -14,7 +14,7 @@ const std::string kWithoutEtcd = "PATH=/nowhere";
 std::string deaf(const std::string& program) { return "/bin/sh -c 'trap \"\" TERM; exec " + program + "'"; }
 
 TEST(AWarning, ReachesTheRanksAndLeavesThemTheirAgents) {
-  const Barriers program;
+  const Barriers program{};
   const Scratch scratch;
   const std::string script = scratch.write("rank", fmt::format(R"(
     trap '' TERM USR1 USR2
@@ -72,7 +72,7 @@ class Leaving : public testing::Test {
 
   const Scratch shared;
   const std::string job = fs::path(shared.path()).filename();
-  const Barriers program;
+  const Barriers program{};
   int count = 0;
   std::string command, environment;
   std::deque<Launcher> machines;
@@ -106,6 +106,17 @@ TEST_F(Leaving, TheEmbeddedLogMovesAgainAndAgain) {
   program.finish();
   for (int index = 1; index <= count; ++index)
     if (index != first) machines[index].expect_end(0);
+}
+
+TEST_F(Leaving, ALauncherThatSleptThroughTheMoveStillFindsTheLog) {
+  start_all(4, kWithoutEtcd);
+  machines[3].signal(SIGSTOP);
+  machines[0].signal(SIGTERM);
+  await("a new keeper",
+        [&] { return (machines[1].output() + machines[2].output()).find("its log") != std::string::npos; });
+  machines[3].signal(SIGCONT);
+  machines[0].expect_end(143, "nothing is left here");
+  expect_success_on({1, 2, 3});
 }
 
 TEST_F(Leaving, TheLogOutlivesEveryMemberOfEtcd) {
