@@ -2,7 +2,7 @@
 add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
   process_transfers.cpp store.cpp world.cpp)
-target_sources(sim_rig PRIVATE mixer.cpp process_mixing.cpp word_history.cpp)
+target_sources(sim_rig PRIVATE last_copies.cpp mixer.cpp process_mixing.cpp word_history.cpp)
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 

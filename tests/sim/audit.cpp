@@ -40,6 +40,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     if (was.dormant && was.led_by(placement.primary) && placement.previous == kNoNode)
       holders_[rank].resize(1);  // Only the primary is left.
     check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
+    if (before.started()) last_copies_.on_change(shard, before);
     on_placement(placement);
   }
 }

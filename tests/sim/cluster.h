@@ -1,6 +1,7 @@
 // A whole job, and everything that can be done to it. Random runs and named scenarios both drive this.
 #pragma once
 
+#include "sim/last_copies.h"
 #include "sim/process.h"
 
 namespace ferry::sim {
@@ -75,6 +76,7 @@ class Cluster : public Surroundings {
   bool has_unnoticed_death();
 
   RankSet stalled_ = 0;
+  LastCopies last_copies_{*this};
   std::deque<Store::Client> launchers_;
   // By rank: the sets of agents of which each had all of its shard when that last served.
   using Agents = std::vector<std::pair<NodeId, Incarnation>>;
