@@ -22,7 +22,8 @@ MixedJob::MixedJob(Config& config, Random& random) : random_(random) {
   for (std::uint32_t slot = 1, slots = random.between(1, 2); slot <= slots; ++slot) {
     const std::uint64_t chunks = random.one_in(40) ? 160 : random.between(2, 32);
     const std::uint64_t field = chunks * config.limits.image_bytes - 8 * random.below(64);
-    shard_bytes += round_up(segments_.emplace_back(SegmentId{kSegmentSlots + slot}, false, field).bytes(), kPageBytes);
+    shard_bytes +=
+        round_up(segments_.emplace_back(Segment{SegmentId{kSegmentSlots + slot}, false, field}).bytes(), kPageBytes);
   }
 
   // A full node has room for its two copies of everything, and perhaps for a part of one more, or for just one.
