@@ -14,6 +14,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       log_(log),
       spin_(spin),
       patience_(file.memory().header().polling.lane_patience),
+      round_trip_(file.memory().header().round_trip),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   transport_->on_view(*view);
   lane_.on_view(std::move(view));
@@ -75,7 +76,7 @@ void LaneThread::run() {
     }
     count_busy_time();
     const Instant due = lane_.next_poll();
-    const Duration limit = usual_gap < spin_ / 4 ? std::min(spin_, due - now) : Duration{};
+    const Duration limit = std::min(polling_time(spin_, std::max(usual_gap, round_trip_.load())), due - now);
     if (!spinner.spin(limit, patience_, finds_work)) sleep_until(due, has_work);
     usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
   }

@@ -13,6 +13,11 @@ inline constexpr Duration kNeverPoll{};
 inline constexpr Duration kAnyOtherThread = 20us;
 inline constexpr Duration kTimeSlice = 1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
 
+// Polling saves a few wake-ups, which is nothing beside a long wait. So nobody polls who expects one.
+constexpr Duration polling_time(Duration spin, Duration expected_wait) {
+  return expected_wait < spin / 4 ? spin : Duration{};
+}
+
 struct Polling {
   Duration rank_patience;
   Duration lane_patience;

@@ -93,6 +93,9 @@ void Conductor::poll(Instant now) {
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
     liveness_.set_partners(partners, now, paths_.on_trial());
+    Duration round_trip{};
+    for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
+    memory_.header().round_trip = round_trip;
   }
   liveness_.poll(now, lanes_at);
   if (tick) failover_.poll(now, store_is_up(now));

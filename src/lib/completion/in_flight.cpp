@@ -134,8 +134,9 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   thread_local Spinner spinner;
   const ShardId shard = op.shard;
   lock.unlock();
-  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().polling.rank_patience,
-                    [&] { return op.is_done(); })) {
+  const NodeHeader& node = attachment_.memory().header();
+  if (!spinner.spin(std::min(limit, polling_time(attachment_.settings().spin, node.round_trip)),
+                    node.polling.rank_patience, [&] { return op.is_done(); })) {
     Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)

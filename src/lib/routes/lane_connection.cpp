@@ -158,8 +158,9 @@ void LaneConnection::sleep(Lock& lock, Duration limit) {
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
   watched_ = true;
   lock.unlock();
-  if (!spinner.spin(std::min(limit, attachment_.settings().spin), attachment_.memory().header().polling.rank_patience,
-                    is_ready)) {
+  const NodeHeader& node = attachment_.memory().header();
+  if (!spinner.spin(std::min(limit, polling_time(attachment_.settings().spin, node.round_trip)),
+                    node.polling.rank_patience, is_ready)) {
     const timespec timeout{limit / 1s, (limit % 1s).count()};
     ppoll(&socket, 1, &timeout, nullptr);
   }

@@ -121,6 +121,7 @@ struct NodeHeader {
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
   Polling polling;
+  std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner. It decides who polls.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
   std::atomic<bool> unprotected;         // Some RankEntry says so.
