@@ -58,10 +58,11 @@ Launchers on one machine of 32 cores that was busy with other work, under Halcyo
 |---|---|--:|--:|--:|
 | 16 × 2, 16 | 4, with two members of etcd | 27 | 1.8 s | 0.43 s |
 | 8 × 4, 128 | 2, both members | 94 | 7.6 s | 0.56 s |
+| 16 × 2, 128 | 4, with two members | 34 to 76 | 21 s | 0.93 s |
 | 16 × 4, 128 | 4, with two members | 47 | 11.6 s | 0.92 s |
 | The same | | 66 to 77 | 31 s | 2.4 s |
 
-In the last two, fences took 0.7 and 1.0 s at the 99th percentile, and the moves ended only after the work had. A move sends one window
+In the last three, fences took 0.4 to 1.0 s at the 99th percentile, and in the last two the moves ended only after the work had. A move sends one window
 a round trip, behind the program's own traffic, so a job that fills its cores or links leaves slowly. Nothing hurries it yet.
 
 ## Wrong guesses

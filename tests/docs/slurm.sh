@@ -71,7 +71,7 @@ job=$(source submit.sh | grep -o '[0-9]*$')
 await 'grep -qs "step 2 on 6 ranks" machine-0.out'
 urgent=$(sbatch --parsable --partition=urgent --exclusive --wrap 'sleep 600')
 await "[[ \$(squeue -h -j $urgent -o %T) == RUNNING && \$(squeue -h -j $job -o %T) == PENDING ]]"
-scontrol update job="$job" StartTime=now
+scontrol update job="$job" StartTime=now+3seconds # A start in the second of the last end has its credential refused.
 await "[[ -e result && -z \$(squeue -h -j $job) ]]"
 [[ $(<result) == $((48 * 48 * 190)) ]]
 [[ $(cut -d' ' -f2 <(grep ^step machine-0.out)) == $(seq 20) ]]
