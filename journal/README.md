@@ -17,6 +17,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |
+| [whole-blocks](whole-blocks.md) | Rebuilding the copy that is being made: whole or absent blocks, a keyed digest, and a pace for repairs |
 | [task-pools](task-pools.md) | Tasks that count exactly once, and a tally for each cell in place of sweeps and deposits |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [last-copies](last-copies.md) | Keeping a copy that may be the last, a death in an access, moves without the store, and fair turns |

@@ -1,5 +1,7 @@
 # Repairs in the background
 
+[Whole blocks](whole-blocks.md) has since replaced the gaps, the digests and the handling of the primary's tail that this page describes.
+
 **The problem.** A shard served nothing while it was copied to a new mirror. Only the lost node's shards stood still, but every
 rank soon waited for one of them. So a silent machine stalled sixteen others for 13.8 s, of which 2 s were the lease, and the
 stall grew with the data. A node that came back was sent everything again, and stalled its shards a second time.

@@ -119,8 +119,8 @@ struct LogChunk {
   LogPosition at;
   ByteRange range;
   ImageFormat format;
-  Flag is_early;  // It goes ahead of a write, and its neighbours may not follow for long.
-  std::uint32_t unused = 0;
+  Flag is_early;              // It goes ahead of a write, and its neighbours may not follow for long.
+  std::uint32_t skipped = 0;  // Otherwise, the bytes between the last such chunk and this one, up to a huge page.
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const {

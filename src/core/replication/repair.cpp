@@ -9,7 +9,10 @@ namespace {
 constexpr std::size_t kSmallChunk = 64 * KiB;
 
 // What an entry counts against the window. Zeros and digests take no room on the wire, but as much work as bytes.
-std::size_t cost_of(const wire::LogChunk& chunk) { return weight_of(chunk.range.end - chunk.range.begin); }
+// Skipped blocks are copied when their huge page is made.
+std::size_t cost_of(const wire::LogChunk& chunk) {
+  return weight_of(chunk.range.end - chunk.range.begin + chunk.skipped / 2);
+}
 std::size_t cost_of(const wire::LogDigest& digest) { return weight_of(digest.range.end - digest.range.begin); }
 std::size_t cost_of(const wire::LogTail& write) { return weight_of(write.action.bytes); }
 std::size_t cost_of(const auto&) { return 0; }
@@ -154,6 +157,10 @@ void Repair::send(const Entry& entry, Payload payload) {
 void Repair::send_chunk(const ByteRange& blocks, bool is_early) {
   if (!still_exists(blocks)) return;
   wire::LogChunk chunk{.range = blocks, .is_early = is_early};
+  if (!is_early) {
+    chunk.skipped = std::min<std::uint64_t>(blocks.begin - std::min(blocks.begin, last_chunk_end_), kHugePageBytes);
+    last_chunk_end_ = blocks.end;
+  }
   Payload bytes = read(blocks);
   if (is_all_zero(bytes.bytes())) bytes = {};
   if (bytes.bytes().size() >= limits_.pack_images_from)

@@ -84,8 +84,9 @@ class Repair {
 
   const Tail* const tail_;  // Null if none is sent.
   std::size_t tail_sent_ = 0;
-  BlockSet unsent_;                 // As far as is known here, the receiver lacks these blocks. It has all others.
-  ByteRange swept_;                 // For each unsent block up to the end of this, a digest is under way or has failed.
+  BlockSet unsent_;  // As far as is known here, the receiver lacks these blocks. It has all others.
+  ByteRange swept_;  // For each unsent block up to the end of this, a digest is under way or has failed.
+  std::uint64_t last_chunk_end_ = 0;
   std::uint64_t step_ends_at_ = 0;  // In the log.
   bool compares_ = false;
   Ranges differing_;  // Those that failed. No digest is sent while there are any, so they fit the window.
