@@ -64,6 +64,7 @@ Launchers on one machine of 32 cores that was busy with other work, under Halcyo
 
 In the last three, fences took 0.4 to 1.0 s at the 99th percentile, and in the last two the moves ended only after the work had. A move sends one window
 a round trip, behind the program's own traffic, so a job that fills its cores or links leaves slowly. Nothing hurries it yet.
+With a window of 16 MiB in place of 4, one run of 16 × 2 left after 14 s and not 21, but stalled for 1.2 s and not 0.9. We kept 4.
 
 ## Wrong guesses
 
