@@ -1,10 +1,12 @@
 // How ranks and lanes share cores.
 #include <filesystem>
+#include <fstream>
 
 #include "base/spinner.h"
 #include "base/time_slice.h"
 #include "core/view/lane_count.h"
 #include "faults/job.h"
+#include "faults/steps.h"
 
 namespace ferry::test {
 namespace {
@@ -20,6 +22,30 @@ TEST(Scheduling, EveryThreadOfAnAgentHasAShortSliceAndNoRankHas) {
     EXPECT_EQ(thread.nice, usual->nice);
   }
   EXPECT_EQ(scheduling_of(job.process_of(0))->slice_ns, usual->slice_ns);
+}
+
+// A process keeps the page faults of its threads that have ended.
+std::int64_t faults_of_ended_threads(pid_t process) {
+  const auto faults_of = [](const std::filesystem::path& folder) {
+    std::ifstream stat(folder / "stat");
+    std::string field;
+    for (int i = 0; i < 10; ++i) stat >> field;
+    return std::stoll(field);
+  };
+  const std::filesystem::path folder = "/proc/" + std::to_string(process);
+  std::int64_t faults = faults_of(folder);
+  for (const auto& task : std::filesystem::directory_iterator(folder / "task")) faults -= faults_of(task);
+  return faults;
+}
+
+TEST(Scheduling, MoreThreadsThanLanesTakeThePagesOfALargeSegmentAndNoneThoseOfASmallOne) {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0 || CPU_COUNT(&cores) < 2) GTEST_SKIP() << "this needs two cores";
+  Job job({1, 1, {"FERRY_LANES=1"}});
+  job.allocate(4 * MiB);
+  EXPECT_LE(faults_of_ended_threads(job.agent(0)), 0);
+  job.allocate(16 * MiB);
+  await("the faults of other threads", [&] { return faults_of_ended_threads(job.agent(0)) > 0; });
 }
 
 TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {

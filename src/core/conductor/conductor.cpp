@@ -155,6 +155,7 @@ void Conductor::publish_view() {
       machine.ranks += view_.layout().ranks_on(NodeId{node}).size();
       machine.lanes += header.lanes;
     }
+    header.cores = join_.cores / (machine.lanes / header.lanes);
     header.polling = polling_for(machine);
     confirm_at_ = {};
   }

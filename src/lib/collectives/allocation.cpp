@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "memory/pages/pages.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -72,7 +73,8 @@ Status Allocation::admit(const Segment& segment) const {
   return FERRY_OK;
 }
 
-// A few steps at a time, so that the lanes get on with other work in between.
+// A few steps at a time, so that the lanes get on with other work in between. A step is one share for each of the cores
+// that fall to a lane: it takes no longer than one share, and all lanes together keep all cores busy.
 Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, std::uint64_t bytes,
                            std::uint64_t backed) {
   Action define{.segment = id, .offset = bytes, .verb = Verb::define};
@@ -80,11 +82,14 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
     define.flags = Action::exact;
     define.quantum_exponent = segment.quantum_exponent;
   }
+  const NodeHeader& node = attachment_.memory().header();
+  const std::uint64_t shares = (node.cores + node.lanes - 1) / node.lanes;
+  const std::uint64_t step_bytes = std::clamp(shares * kReserveShare, kReserveShare, kMaxReserve);
   for (std::uint64_t at = 0; at < backed;) {
     const RequestId request = rma_.requests.open();
     if (at == 0) rma_.routes.via_agent.send_control(shard, define, request);
-    for (int step = 0; step < 2 && at < backed; ++step, at += kMaxReserve) {
-      const std::uint32_t part = std::min(backed - at, kMaxReserve);
+    for (int step = 0; step < 2 && at < backed; ++step, at += step_bytes) {
+      const std::uint32_t part = std::min(backed - at, step_bytes);
       rma_.routes.via_agent.send_control(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve},
                                          request);
     }

@@ -70,16 +70,23 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const std::uint64_t prepaid = std::min(bytes, earmarked.spare);
   earmarked.spare -= prepaid;
   promised_ -= prepaid;
-  const std::uint64_t unchecked = unchecked_.fetch_add(bytes) + bytes;
-  if (unchecked >= kCheckEvery) {
-    if (spare_memory() < kCheckEvery) {
-      const std::lock_guard lock(mutex_);
-      if (shelf_.empty()) return false;
-      clear_shelf();
-    }
-    unchecked_ = 0;
+  // The kernel does not know yet of what other lanes are about to take.
+  const std::uint64_t being_taken = being_taken_ += bytes;
+  const bool is_unchecked = (unchecked_ += bytes) >= kCheckEvery;
+  const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery));
+  const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
+  being_taken_ -= bytes;
+  return is_reserved;
+}
+
+bool Heap::can_spare(std::uint64_t bytes) {
+  if (spare_memory() < bytes) {
+    const std::lock_guard lock(mutex_);
+    if (shelf_.empty()) return false;
+    clear_shelf();
   }
-  return reserve_pages(memory_.at(place), bytes);
+  unchecked_ = 0;
+  return true;
 }
 
 void Heap::release(Place place, std::uint64_t bytes) {

@@ -58,6 +58,7 @@ class Heap {
   };
 
   Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
+  bool can_spare(std::uint64_t bytes);
 
   // These three need the mutex.
   void use_allowance(std::uint64_t bytes);
@@ -65,7 +66,7 @@ class Heap {
   void add_garbage(const Block& block);
 
   NodeMemory memory_;
-  std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0;
+  std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0;
   std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all that is earmarked.
   std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.

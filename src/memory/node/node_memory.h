@@ -120,6 +120,7 @@ struct NodeHeader {
   AgentInfo agent;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
+  std::uint32_t cores;  // This node's share of its machine's, which may be less than one.
   Polling polling;
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner. It decides who polls.
   std::int32_t agent_pid;

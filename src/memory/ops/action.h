@@ -31,7 +31,7 @@ enum class Verb : std::uint8_t {
 };
 constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= Verb::compare_swap; }
 constexpr bool touches_bytes(Verb verb) { return verb <= Verb::compare_swap; }
-inline constexpr std::size_t kMaxReserve = 4 * MiB;  // So that one reservation holds up a lane only briefly.
+inline constexpr std::size_t kMaxReserve = 64 * MiB;  // It bounds the threads that one reservation starts.
 
 // A fill is a contiguous put whose payload is only a Pattern, which it repeats from its first byte on.
 using Pattern = std::array<std::byte, 16>;

@@ -1,10 +1,13 @@
 #include "memory/pages/pages.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <string>
+#include <vector>
 
 #include "base/check.h"
 #include "base/newer_linux.h"
@@ -46,21 +49,53 @@ std::uint64_t spare_in_control_groups() {
   return spare;
 }
 
+// One thread's share of a reservation. A std::thread would come with megabytes of stack, and with an arena of malloc's,
+// for which ulimit -v may leave no room.
+struct Share {
+  MutableBytes pages;
+  bool is_reserved = false, has_thread = false;
+  pthread_t thread{};
+
+  void reserve() { is_reserved = reserve_pages(pages.data(), pages.size()); }
+  void start_thread() {
+    const auto run = [](void* share) -> void* { return static_cast<Share*>(share)->reserve(), nullptr; };
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, 256 * KiB);
+    has_thread = pthread_create(&thread, &attributes, run, this) == 0;
+    pthread_attr_destroy(&attributes);
+  }
+};
+
 }  // namespace
 
 bool reserve_pages(std::byte* start, std::size_t bytes) {
   // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
-  // and one page to start from; where it is refused, small pages do.
+  // and one page to start from; where it is refused, small pages do. Each call of it disturbs every core.
   using newer_linux::kCollapse, newer_linux::kPopulateWrite;
-  for (std::size_t at = -reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes; at + kHugePageBytes <= bytes;
-       at += kHugePageBytes)
-    if (madvise(start + at, kPageBytes, kPopulateWrite) != 0 || madvise(start + at, kHugePageBytes, kCollapse) != 0)
-      break;
+  const std::size_t first = -reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes;
+  std::size_t end = first;
+  while (end + kHugePageBytes <= bytes && madvise(start + end, kPageBytes, kPopulateWrite) == 0) end += kHugePageBytes;
+  if (end > first) madvise(start + first, end - first, kCollapse);
   if (madvise(start, round_up(bytes, kPageBytes), kPopulateWrite) == 0) return true;
   if (errno != EINVAL) return false;
   for (std::size_t at = 0; at < bytes; at += kPageBytes)  // Before Linux 5.14.
     (void)*static_cast<volatile const std::byte*>(start + at);
   return true;
+}
+
+bool reserve_pages_in_parallel(std::byte* start, std::size_t bytes) {
+  std::vector<Share> shares;
+  for (std::size_t at = 0; at < bytes; at += kReserveShare)
+    shares.push_back({{start + at, std::min(bytes - at, kReserveShare)}});
+  for (std::size_t i = 1; i < shares.size(); ++i) shares[i].start_thread();
+  for (Share& share : shares) {
+    if (share.has_thread)
+      pthread_join(share.thread, nullptr);
+    else
+      share.reserve();
+  }
+  return std::ranges::all_of(shares, &Share::is_reserved);
 }
 
 void discard_pages(std::byte* start, std::size_t bytes) {
