@@ -66,5 +66,6 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [halcyon-check](halcyon-check.md) | Checking every element of a large result cheaply |
 | [real-process-tests](real-process-tests.md) | Stopping and killing real processes at the right moment |
 | [simulator](simulator.md) | The simulator, the Spin models and the fuzzers |
+| [mixed-loads](mixed-loads.md) | Loads that mix everything on the same words, a bound on a lane's turn, and a stricter audit of losses |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
 | [reviews](reviews.md) | What separate reviews of the code and the tests found |
