@@ -36,6 +36,9 @@ back. Every campaign fails at 2 million units in one turn.
 The longest turn was 1.5 million in 35,000 mixed seeds of the rebuilt repair, and 0.82 million in pools. On the old code it reached
 80 million. Counting costs a third: 2,000 ordinary seeds took 12.0 and 12.7 CPU-seconds, against 9.0 and 9.5.
 
+The seed with that longest turn had a lane take thousands of log entries at once, which had piled up behind a fault. A simulated lane
+takes all that has arrived, so such a backlog could one day pass the bound with no loop in the core to blame.
+
 It does not count the inside of the arithmetic, of checksums or of hashes, and under the sanitizers it counts no blocks. Shards reach
 only 5 MiB, so it finds work that grows faster than its input, and would miss a single pass over a whole shard.
 
