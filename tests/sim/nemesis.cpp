@@ -110,7 +110,7 @@ void Nemesis::on_rare_code(Process& process) {
   if (deaths_left_ == 0 || world_.now() >= end_ || random_.one_in(2)) return on_point(process);
   --deaths_left_;
   const NodeId home = cluster_.view().layout().home(process.rank);
-  const Duration moment = random_.up_to(4 * (cluster_.config.latency + cluster_.config.reaction));
+  const Duration moment = random_.up_to(random_.one_of<Duration>({4 * cluster_.config.latency, kLease}));
   for (NodeId other{0}; raw(other) < cluster_.nodes(); other = NodeId{raw(other) + 1})
     if (other != home && random_.one_in(2)) cluster_.cut(home, other, moment + 1ns);
   world_.after(moment, [=, this] { cluster_.crash(home, true); });

@@ -5,7 +5,7 @@
 namespace ferry::sim {
 namespace {
 
-bool has_long_tasks(std::uint64_t seed) { return Random(seed + 1).one_in(8); }
+bool has_large_pool(std::uint64_t seed) { return Random(seed + 1).one_in(8); }
 
 }  // namespace
 
@@ -16,16 +16,20 @@ void PoolLoad::adapt(Config& config, std::uint64_t seed) {
   config.library_ops = random.one_of({16, 1024});
   config.limits.image_bytes = random.one_of<std::size_t>({16 * KiB, 64 * KiB});
   for (std::uint64_t& bytes : config.memory) bytes *= 32;
-  if (!has_long_tasks(seed)) return;
+  if (!has_large_pool(seed)) return;
+  // With few ranks, some tasks are still left when a long one ends.
+  if (config.node_of.back() > 0)
+    config.node_of.erase(std::ranges::unique(config.node_of).begin(), config.node_of.end());
+  config.node_of.resize(std::min<std::size_t>(config.node_of.size(), 4));
   config.library_ops = 1024;
   config.limits.stream_window = config.limits.shard_quota = MiB;
 }
 
 PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : cluster_(cluster) {
   Random random(seed + 3);
-  const int pools = has_long_tasks(seed) ? 1 : random.between(1, 3);
+  const int pools = has_large_pool(seed) ? 1 : random.between(1, 3);
   for (int pool = 0; pool < pools; ++pool) {
-    const PoolScript script(random, cluster.processes.size(), length / pools, has_long_tasks(seed));
+    const PoolScript script(random, cluster.processes.size(), length / pools, has_large_pool(seed));
     const std::vector<std::uint32_t> never(script.tasks.size());
     pools_.push_back({.script = script, .begun = never, .given_back = never});
   }

@@ -12,27 +12,28 @@ PoolScript::Output draw_output(Random& random) {
 
 }  // namespace
 
-PoolScript::PoolScript(Random& random, std::uint32_t ranks, Duration length, bool has_long_tasks)
-    : tasks(random.between(has_long_tasks ? kMostTasks / 2 : 0, kMostTasks)),
+PoolScript::PoolScript(Random& random, std::uint32_t ranks, Duration length, bool is_large)
+    : tasks(is_large ? random.between(kColumns, 16 * kColumns) : random.between(0, kColumns)),
       give_back_odds(random.one_of({0, 0, 30, 8})),
       leaving_odds(random.one_of({0, 0, 0, 20})),
       stop_odds(random.one_of({0, 0, 0, 0, 10, 2})) {
   for (int count = random.one_of({1, 1, 2}); count > 0; --count) outputs.push_back(draw_output(random));
   std::int64_t all_threads = 0;
-  for (std::uint32_t most = random.one_of({1, 2, 3, 4}); threads.size() < ranks;)
+  for (std::uint32_t most = random.between(is_large ? 3 : 1, 4); threads.size() < ranks;)
     all_threads += threads.emplace_back(random.between((most + 1) / 2, most));
 
   const Duration usual = length * all_threads / std::int64_t(tasks.size() + all_threads) / random.one_of({1, 1, 8});
+  const bool thinks = !random.one_in(is_large ? 2 : 8);  // Otherwise its threads are in the library all the time.
   const std::uint32_t hot = random.below(ranks), most_terms = random.one_of({2, 6, 12});
   for (std::vector<Term>& terms : tasks) {
-    const bool is_long = has_long_tasks && random.one_in(tasks.size() / 2);
-    terms.resize(random.between(0, is_long ? kLongestTask : most_terms));
+    const bool is_long = is_large && random.one_in(tasks.size() / 3);
+    terms.resize(random.between(0, is_long ? kLongestTask >> random.one_of({0, 0, 4}) : most_terms));
     for (Term& term : terms)
       term = {.output = random.below(outputs.size()),
               .target = random.one_of({hot, random.below(ranks)}),
               .value = random.between(1, 1 << 30),
               .as_whole_row = random.one_in(is_long ? 20 : 2),
-              .thinking = !is_long && random.one_in(terms.size()) ? random.up_to(2 * usual) : Duration{}};
+              .thinking = thinks && !is_long && random.one_in(terms.size()) ? random.up_to(2 * usual) : Duration{}};
   }
 }
 
@@ -40,11 +41,11 @@ bool PoolScript::has_unmirrored_output() const {
   return std::ranges::any_of(outputs, [](const Output& output) { return output.options.unmirrored != 0; });
 }
 
-std::vector<std::int64_t> PoolScript::sums(std::uint32_t output, std::uint32_t target) const {
-  std::vector<std::int64_t> sums(kMostTasks);
-  for (std::size_t task = 0; task < tasks.size(); ++task)
+std::vector<std::int64_t> PoolScript::sums(std::size_t first_tasks, std::uint32_t output, std::uint32_t target) const {
+  std::vector<std::int64_t> sums(kColumns);
+  for (std::size_t task = 0; task < first_tasks; ++task)
     for (const Term& term : tasks[task])
-      if (term.output == output && term.target == target) sums[task] += term.value;
+      if (term.output == output && term.target == target) sums[task % kColumns] += term.value;
   return sums;
 }
 

@@ -1,7 +1,7 @@
 // What the tasks of one pool add, and how its ranks behave. The seed decides all of it before the job starts.
 //
-// A rank's part of an output ends in a row, which has a word for each task, twice over. Each accumulate of a task adds
-// a random term to its two words in some row. So the sums say whether any term is missing, repeated or torn.
+// A rank's part of an output ends in a row, of two equal halves. Each accumulate of a task adds a random term to that
+// task's column in both halves of some row. So the sums say whether any term is missing, repeated or torn.
 #pragma once
 
 #include <array>
@@ -13,9 +13,9 @@
 namespace ferry::sim {
 
 struct PoolScript {
-  static constexpr std::uint32_t kMostTasks = 64;
+  static constexpr std::uint32_t kColumns = 64;          // Tasks take them in turn.
   static constexpr std::uint32_t kLongestTask = 10'000;  // Accumulates.
-  using Row = std::array<std::int64_t, 2 * kMostTasks>;
+  using Row = std::array<std::int64_t, 2 * kColumns>;
 
   struct Output {
     ferry_alloc_options options;
@@ -29,12 +29,12 @@ struct PoolScript {
     Duration thinking;  // Before it.
   };
 
-  // The pool should take about `length`.
-  PoolScript(Random& random, std::uint32_t ranks, Duration length, bool has_long_tasks);
+  // The pool should take about `length`. A large one has hundreds of tasks, of which a few are very long.
+  PoolScript(Random& random, std::uint32_t ranks, Duration length, bool is_large);
 
   bool has_unmirrored_output() const;
-  // What each task should have added to that rank's row.
-  std::vector<std::int64_t> sums(std::uint32_t output, std::uint32_t target) const;
+  // What the first so many tasks add to that rank's row, by column.
+  std::vector<std::int64_t> sums(std::size_t first_tasks, std::uint32_t output, std::uint32_t target) const;
 
   std::vector<Output> outputs;
   std::vector<std::vector<Term>> tasks;

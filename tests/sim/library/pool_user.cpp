@@ -160,12 +160,13 @@ bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
 ferry_status PoolUser::add(std::int64_t task, const PoolScript::Term& term) {
   const PoolScript::Output& output = script_.outputs[term.output];
   PoolScript::Row row{};
-  row[task] = row[PoolScript::kMostTasks + task] = to_word(term.value, output.type);
+  const std::size_t column = task % PoolScript::kColumns;
+  row[column] = row[PoolScript::kColumns + column] = to_word(term.value, output.type);
   ferry_address to{outputs_[term.output], int(term.target), output.start};
   if (term.as_whole_row) return ferry_accumulate(to, &row, sizeof row, output.type, nullptr, nullptr);
-  to.offset += task * sizeof row[0];
+  to.offset += column * sizeof row[0];
   const ferry_shape two_words{2, {sizeof row[0], 2}, {0, kHalfRow}, {0, kHalfRow}};
-  return ferry_accumulate_strided(to, &row[task], &two_words, output.type, nullptr, nullptr);
+  return ferry_accumulate_strided(to, &row[column], &two_words, output.type, nullptr, nullptr);
 }
 
 // Not if that rank had failed before the allocation.
@@ -198,13 +199,13 @@ void PoolUser::check_sums(std::uint32_t output, std::uint32_t target, bool compl
   const ferry_address from{outputs_[output], int(target), kind.start};
   PoolScript::Row row;
   if (call("ferry_get", [&] { return ferry_get(&row, from, sizeof row, nullptr); }) != FERRY_OK || is_out()) return;
-  const std::vector<std::int64_t> sums = script_.sums(output, target);
-  const std::int64_t handed_out = tasks_handed_out();
+  const std::vector<std::int64_t> sums = script_.sums(tasks_handed_out(), output, target);
   for (std::size_t word = 0; word < row.size(); ++word) {
-    const std::int64_t task = word % PoolScript::kMostTasks, due = task < handed_out ? sums[task] : 0;
-    const double sum = from_word(row[word], kind.type);
-    world_.require(sum == due || (!complete && sum < due), "task {} added {:.0f} to rank {} in place of {}: {}", task,
-                   sum, target, due, sum > due ? "some of it counted twice" : "some of it is missing");
+    const std::size_t column = word % PoolScript::kColumns;
+    const double sum = from_word(row[word], kind.type), due = sums[column];
+    world_.require(sum == due || (!complete && sum < due),
+                   "task {} (modulo {}) {} on rank {}: {:.0f} in place of {:.0f}", column, PoolScript::kColumns,
+                   sum > due ? "counted twice" : "did not count in full", target, sum, due);
   }
 }
 

@@ -6,8 +6,11 @@
 namespace ferry::sim {
 namespace {
 
-// Code that a rank first runs after this many blocks of other code is surely rare; after fewer, in proportion.
-constexpr std::uint32_t kBlocksBeforeRareCode = 1'000'000;
+// The later a rank first comes to some code, the rarer that is. After this many blocks it counts as rare every other
+// time.
+constexpr std::uint64_t kBlocksOfLongRun = 4'000'000;
+constexpr std::uint64_t kBlocksBetweenStretches = 16;  // New blocks that are closer are one stretch of new code.
+constexpr char kAnotherWaits{};                        // Only its address matters.
 
 }  // namespace
 
@@ -101,6 +104,7 @@ void Threads::suspend(const void* awaited, Time until) {
 }
 
 void Threads::wait(const void* address, Instant until) {
+  wake(&kAnotherWaits);
   const Time end = agent_.machine().watch.when(until);
   suspend(address, end == kForever ? kForever : std::max(end, time()) + reaction());
 }
@@ -116,11 +120,10 @@ void Threads::wake(const void* address) {
 // ---- Where a thread loses its turn ----
 
 void Threads::on_block(std::uint64_t place) {
-  if (auto seen = seen_[place % seen_.size()]; seen) {
-    ++familiar_blocks_;
-  } else {
+  ++blocks_;
+  if (auto seen = seen_[place % seen_.size()]; !seen) {
     seen = true;
-    on_new_code();
+    if (blocks_ - std::exchange(last_new_block_, blocks_) > kBlocksBetweenStretches) on_new_code();
   }
   if (--blocks_left_ == 0) preempt();
 }
@@ -129,11 +132,15 @@ void Threads::on_lock_or_unlock() {
   if (world_.random.one_in(lock_odds_)) preempt();
 }
 
-// Faults spread evenly over time would nearly all land in the few loops that run most.
+// Faults spread evenly over time would nearly all land in the few loops that run most. So a thread that comes to rare
+// code lets another get as far as it can, which leaves that one in the middle of something, and then invites a fault.
 void Threads::on_new_code() {
-  if (world_.random.below(kBlocksBeforeRareCode) < std::exchange(familiar_blocks_, 0) && !is_run_over_)
-    process_.on_point(Point::rare_code);
-  if (world_.random.one_in(64)) blocks_left_ = 1;
+  if (world_.random.below(2 * kBlocksOfLongRun) < std::min(blocks_, kBlocksOfLongRun)) {
+    suspend(&kAnotherWaits, time() + world_.random.up_to(kLease / 4));
+    if (!is_run_over_) process_.on_point(Point::rare_code);
+  } else if (world_.random.one_in(8)) {
+    preempt();
+  }
 }
 
 // Mostly for an instant, but now and then the thread is off its core for long, while the rank's others go on.

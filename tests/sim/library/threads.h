@@ -78,8 +78,8 @@ class Threads final : public Process::Program, public Kernel {
 
   const std::uint32_t longest_slice_, lock_odds_, nap_odds_;
   std::uint32_t blocks_left_ = 0;
-  std::bitset<1 << 20> seen_;          // Blocks, by their place.
-  std::uint64_t familiar_blocks_ = 0;  // Since the last one that was new.
+  std::bitset<1 << 20> seen_;  // Blocks, by their place.
+  std::uint64_t blocks_ = 0, last_new_block_ = 0;
 
   bool main_has_returned_ = false, is_run_over_ = false;
   Duration overtime_{};  // The world stands still once the run is over.
