@@ -14,6 +14,7 @@ enum class Bug {
   repair_without_filter,
   repair_without_receipts,
   window_without_fence,
+  claim_without_mirror,
   write_before_copy,
   join_without_tail,
   takeover_without_merge,

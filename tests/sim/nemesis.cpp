@@ -112,7 +112,7 @@ void Nemesis::on_rare_code(Process& process) {
   const NodeId home = cluster_.view().layout().home(process.rank);
   const Duration moment = random_.up_to(random_.one_of<Duration>({4 * cluster_.config.latency, kLease}));
   for (NodeId other{0}; raw(other) < cluster_.nodes(); other = NodeId{raw(other) + 1})
-    if (other != home && random_.one_in(2)) cluster_.cut(home, other, moment + 1ns);
+    if (other != home && random_.one_in(2)) cluster_.cut(home, other, moment + kLease);
   world_.after(moment, [=, this] { cluster_.crash(home, true); });
 }
 

@@ -122,6 +122,8 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   path.end_write();
   attachment_.ring(attachment_.channel_of(pending.slot.shard));
   pending.local_warning = Status(result.status);
+  if (planted(Bug::claim_without_mirror) && action.verb == Verb::claim)
+    *std::exchange(pending.old, nullptr) = result.value, request = RequestId::none;
   in_flight_.track(pending, PendingOp::Kind::logged_write, request);
   return true;
 }

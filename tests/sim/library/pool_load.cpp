@@ -5,7 +5,9 @@
 namespace ferry::sim {
 namespace {
 
-bool has_large_pool(std::uint64_t seed) { return Random(seed + 1).one_in(8); }
+// One job in five has a large pool. Most of those have few ranks, so that some tasks are left when a long one ends.
+bool has_large_pool(std::uint64_t seed) { return Random(seed + 1).one_in(5); }
+bool has_few_ranks(std::uint64_t seed) { return Random(seed + 1).one_in(8); }
 
 }  // namespace
 
@@ -17,12 +19,12 @@ void PoolLoad::adapt(Config& config, std::uint64_t seed) {
   config.limits.image_bytes = random.one_of<std::size_t>({16 * KiB, 64 * KiB});
   for (std::uint64_t& bytes : config.memory) bytes *= 32;
   if (!has_large_pool(seed)) return;
-  // With few ranks, some tasks are still left when a long one ends.
+  config.library_ops = 1024;
+  config.limits.stream_window = config.limits.shard_quota = MiB;
+  if (!has_few_ranks(seed)) return;
   if (config.node_of.back() > 0)
     config.node_of.erase(std::ranges::unique(config.node_of).begin(), config.node_of.end());
   config.node_of.resize(std::min<std::size_t>(config.node_of.size(), 4));
-  config.library_ops = 1024;
-  config.limits.stream_window = config.limits.shard_quota = MiB;
 }
 
 PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : cluster_(cluster) {

@@ -3,11 +3,11 @@
 namespace ferry::sim {
 namespace {
 
-PoolScript::Output draw_output(Random& random) {
+PoolScript::Output draw_output(Random& random, bool is_large) {
   const ferry_sums sums = random.one_of({FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED});
   return {{.size = sizeof(ferry_alloc_options), .unmirrored = random.one_in(20), .sums = sums, .quantum = 1},
           random.one_of({FERRY_INT64, FERRY_DOUBLE}),
-          random.one_in(4) ? 64 * KiB - sizeof(PoolScript::Row) / 2 : 0};
+          random.one_in(is_large ? 2 : 4) ? 64 * KiB - sizeof(PoolScript::Row) / 2 : 0};
 }
 
 }  // namespace
@@ -17,7 +17,7 @@ PoolScript::PoolScript(Random& random, std::uint32_t ranks, Duration length, boo
       give_back_odds(random.one_of({0, 0, 30, 8})),
       leaving_odds(random.one_of({0, 0, 0, 20})),
       stop_odds(random.one_of({0, 0, 0, 0, 10, 2})) {
-  for (int count = random.one_of({1, 1, 2}); count > 0; --count) outputs.push_back(draw_output(random));
+  for (int count = random.one_of({1, 1, 2}); count > 0; --count) outputs.push_back(draw_output(random, is_large));
   std::int64_t all_threads = 0;
   for (std::uint32_t most = random.between(is_large ? 3 : 1, 4); threads.size() < ranks;)
     all_threads += threads.emplace_back(random.between((most + 1) / 2, most));
@@ -34,6 +34,9 @@ PoolScript::PoolScript(Random& random, std::uint32_t ranks, Duration length, boo
               .value = random.between(1, 1 << 30),
               .as_whole_row = random.one_in(is_long ? 20 : 2),
               .thinking = thinks && !is_long && random.one_in(terms.size()) ? random.up_to(2 * usual) : Duration{}};
+    for (std::size_t i = 1; i < terms.size(); ++i)  // Runs into one place, which can merge.
+      if (const Term& last = terms[i - 1]; last.as_whole_row && random.one_in(2))
+        terms[i] = {last.output, last.target, terms[i].value, true, terms[i].thinking};
   }
 }
 

@@ -10,6 +10,7 @@ namespace {
 // time.
 constexpr std::uint64_t kBlocksOfLongRun = 4'000'000;
 constexpr std::uint64_t kBlocksBetweenStretches = 16;  // New blocks that are closer are one stretch of new code.
+constexpr std::uint64_t kBlocksSpared = 2000;          // So that the rest of the rare code runs while the moment lasts.
 constexpr char kAnotherWaits{};                        // Only its address matters.
 
 }  // namespace
@@ -21,7 +22,8 @@ Threads::Threads(Agent& agent, Process& process, std::vector<std::string> settin
       settings_(std::move(settings)),
       longest_slice_(world_.random.one_of({4096, 65536})),
       lock_odds_(world_.random.one_of({3, 20, 200})),
-      nap_odds_(world_.random.one_of({0, 300, 3000})) {
+      nap_odds_(world_.random.one_of({0, 300, 3000})),
+      fateful_block_(world_.random.below(2 * kBlocksOfLongRun)) {
   settings_.push_back(fmt::format("FERRY_CONNECT={}@agent", raw(process.rank)));
   settings_.push_back("FERRY_DIRECT_GETS=0");  // The simulated network has no sockets for ranks.
   for (std::string& setting : settings_) environment_.push_back(setting.data());
@@ -120,7 +122,8 @@ void Threads::wake(const void* address) {
 // ---- Where a thread loses its turn ----
 
 void Threads::on_block(std::uint64_t place) {
-  ++blocks_;
+  // Faults should also come in proportion to work, since a long task may take little time.
+  if (++blocks_ == fateful_block_ && !is_run_over_) process_.on_point(Point::rare_code);
   if (auto seen = seen_[place % seen_.size()]; !seen) {
     seen = true;
     if (blocks_ - std::exchange(last_new_block_, blocks_) > kBlocksBetweenStretches) on_new_code();
@@ -135,7 +138,8 @@ void Threads::on_lock_or_unlock() {
 // Faults spread evenly over time would nearly all land in the few loops that run most. So a thread that comes to rare
 // code lets another get as far as it can, which leaves that one in the middle of something, and then invites a fault.
 void Threads::on_new_code() {
-  if (world_.random.below(2 * kBlocksOfLongRun) < std::min(blocks_, kBlocksOfLongRun)) {
+  if (world_.random.below(2 * kBlocksOfLongRun) < std::min(blocks_, kBlocksOfLongRun) && blocks_ >= spared_until_) {
+    spared_until_ = blocks_ + kBlocksSpared;
     suspend(&kAnotherWaits, time() + world_.random.up_to(kLease / 4));
     if (!is_run_over_) process_.on_point(Point::rare_code);
   } else if (world_.random.one_in(8)) {

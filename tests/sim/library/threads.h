@@ -76,10 +76,10 @@ class Threads final : public Process::Program, public Kernel {
   std::list<Thread> threads_;  // The first is the main thread, and the last to end.
   Thread* running_ = nullptr;
 
-  const std::uint32_t longest_slice_, lock_odds_, nap_odds_;
+  const std::uint32_t longest_slice_, lock_odds_, nap_odds_, fateful_block_;
   std::uint32_t blocks_left_ = 0;
   std::bitset<1 << 20> seen_;  // Blocks, by their place.
-  std::uint64_t blocks_ = 0, last_new_block_ = 0;
+  std::uint64_t blocks_ = 0, last_new_block_ = 0, spared_until_ = 0;
 
   bool main_has_returned_ = false, is_run_over_ = false;
   Duration overtime_{};  // The world stands still once the run is over.
