@@ -24,7 +24,7 @@ run of 40, since only then has a collective's tree three levels. Windows and quo
 
 A thread runs only when it asked to or was woken, so a lost wake-up shows as a hang.
 
-**Not covered:** libferry and the agent's shell, whose rules the rig repeats by hand; a thread that stops in the middle
+**Not covered:** the agent's shell, and libferry [outside pools](#the-shipped-library-with-threads), whose rules the rig repeats by hand; a thread that stops in the middle
 of a call into the core; the ordering of memory between processors; floating-point sums; tables of sizes. Faults that
 never heal are covered only by scenarios, which is how bug 10 got past the random runs.
 
@@ -76,6 +76,46 @@ mirrors keep no queue, and leases have a thread of their own.
 Lent replies to sealed gets are reached, but random runs seldom put them to the test. 20,000 seeds passed without the
 check that their reader is still a member; a scenario fails without it on all ten of its seeds. What the kernel does
 with lent pages that are discarded is tested on the real one: see [lending](lending.md).
+
+## The shipped library, with threads
+
+The simulator's pools used to follow the steps of `lib/tasks` by hand, on one thread. So they could not show that a task counted
+twice when one thread's sweep of receipts saw another's unmirrored claim. Now `--pools` runs libferry itself, through `ferry.h`.
+
+| Where to cut | Why, or why not |
+|---|---|
+| Below `Pool`, with an imitated `Rma` | That bug lay in what the real shared-memory route lets a rank see. |
+| A header for clocks, locks and thread-local storage | It touches every file that waits, and a global that is forgotten is silently shared by all ranks. |
+| **Below libc** (the only one built) | `src` gains nothing, and the rig knows no type of the library's. The pools were rebuilt under it without a change to it. |
+
+The library's sources are linked with `system_calls.cpp`, which redefines locks, futexes, clocks and the agent's socket. Each thread
+is a fiber, and the library's static and thread-local variables are swapped in while it runs. `-fsanitize-coverage=trace-pc` puts a
+call into each basic block, where a thread can lose its turn, and its rank be paused or killed. At the end every rank, dead or alive,
+is told that it is expelled, and must return from all its calls and finalise. So LeakSanitizer has its say as well.
+
+A rank has one to four threads, which give tasks back, stop and leave at random. Each accumulate adds a random term, so the sums
+show any that is missing or repeated, and every status must have a cause. A seed takes about 25 ms, where the imitation took 5.
+It ran on GCC 12 and clang 14, and under AddressSanitizer. A seed's story depends on the compiler.
+
+**It found** a hang at seed 16,818. A node that damaged all but the smallest messages never got the sizes of an allocation among
+eleven ranks. Paths were tried only for collective messages of 256 bytes or more, and are now from 96. The hand-written ranks never gathered sizes.
+
+| Planted bug | First seed | What was reported |
+|---|--:|---|
+| `repair_without_receipts` | 18 | A task counted twice. |
+| `claim_without_mirror`, the old bug's heir: a rank acts on a claim that is not yet mirrored | 291 | A task counted twice. |
+| `window_without_fence` | 4,039 | A task did not count in full. |
+
+**It did not find the old double count by itself.** On the pools of `d9f0e9b`, unchanged, the jobs with large pools and few ranks among
+the first 832,000 seeds, which are an eighth of them, all passed; and so did the runs on four earlier versions of the load. Only the
+counter's host can go wrong, and only after 4,096 receipts, if another of its threads has just replaced a much older task. A count
+put into the sweep showed that state in 3 to 7 of 8,000 seeds. The node must then crash while the claim is lost and the sweep is not.
+To aim at such moments, a thread that comes to code which is new to its rank, late in a run, waits until another thread sleeps; its node
+may then be cut off from some others, and crash. That was not enough, nor was a sweep after every 4 receipts, in 13,000 seeds. One
+of those, 193, ran out of time, and we did not find out why. Our first aimed crash was also useless: the cut ended with it, and the lost packets arrived.
+
+**Not covered:** a rank's own sockets; accumulates of more than 1 KiB; sums that leave their range; a thread that stops inside
+`memcpy` or a basic block.
 
 ## The Spin models
 
