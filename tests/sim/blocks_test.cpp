@@ -1,9 +1,7 @@
 // One repair at a time, with the real sizes of blocks and chunks. The test stands in for the primary and the network.
 #include <ctime>
 
-#include "core/lane/stream.h"
-#include "core/replication/mirror.h"
-#include "core/replication/repair.h"
+#include "core/lane/holding.h"
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -260,6 +258,18 @@ TEST_P(Blocks, AClaimInAMergeGivesItsAbsentCellTheTrueTask) {
   EXPECT_EQ(mirror().word(0), 6);
   EXPECT_EQ(mirror().word(MiB), (std::int64_t{1} << 32) + 6);
   EXPECT_EQ(mirror().word(MiB + 8), 9);
+}
+
+// After a swap, a rank of the new primary's node may have read the old primary together with the new epoch.
+TEST_P(Blocks, ARanksOwnGetIsNotTakenForARefetch) {
+  Holding holding(previous().context, previous().old_copies, kShard);
+  holding.on_view(placement(r0), true, {});
+  ASSERT_EQ(holding.replica()->execute({.segment = kSegment, .offset = 8, .verb = Verb::define}, {}), Result{});
+  ASSERT_EQ(holding.replica()->execute({.segment = kSegment, .bytes = 8, .verb = Verb::reserve}, {}), Result{});
+  wire::Get get{.shard = kShard, .epoch = placement(r0).epoch, .action = on_word(Verb::get, 0)};
+  EXPECT_TRUE(holding.answer_refetch(n0, get, {}));
+  get.rank_connection = 1;
+  EXPECT_FALSE(holding.answer_refetch(n0, get, {}));
 }
 
 // Each of 32 ranks has a blocked write, with a thousand more behind it.

@@ -186,6 +186,24 @@ TEST_P(Holders, AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks) {
   await([&] { return has_moved; });
 }
 
+// The access holds the move up until the third copy is whole. Its node answers the call, but gets no more of the log.
+TEST_P(Holders, AMoveWaitsForAThirdCopyThatHasFallenBehindWhileTheShardServes) {
+  start({.node_of = {0, 1, 2, 3, 4}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}});
+  issue(r0, Order::access);
+  run_to(r0, Point::stored);
+  job->drain(n1, true);
+  await([&] { return placement(r0).invited != kNoNode; });
+  pass(kLease);
+  const Rank reader = placement(r0).invited == n2 ? r3 : r2;
+  job->cut(n0, placement(r0).invited, 3 * kLease);
+  job->process(r0).resume();
+  for (int i = 0; i < 8; ++i) {
+    issue(reader, get);
+    pass(kLease / 4);
+    ASSERT_TRUE(is_idle(reader));
+  }
+}
+
 // r0 and r1 keep the log over its quota, since each has its next write ready when one is acknowledged.
 TEST_P(Holders, LocalWritersDoNotKeepARemoteOneOut) {
   start({.node_of = {0, 0, 1, 1, 2}, .limits = {.stream_window = 600, .shard_quota = 600}, .latency = 1ms});

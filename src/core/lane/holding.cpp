@@ -168,7 +168,8 @@ bool Holding::is_from_primary(NodeId from, std::uint32_t epoch) const {
 }
 
 bool Holding::answer_refetch(NodeId from, const wire::Get& get, Bytes runs) {
-  if (!is_from_primary(from, get.epoch) || !replica_ || !replica_->can_read(get.action, runs)) return false;
+  if (get.rank_connection != 0 || !is_from_primary(from, get.epoch)) return false;
+  if (!replica_ || !replica_->can_read(get.action, runs)) return false;
   if (!context_.outbox.congested(from))
     context_.send(from, wire::Data{.shard = shard_, .epoch = get.epoch, .tag = get.tag},
                   replica_->read(get.action, runs));

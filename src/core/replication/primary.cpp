@@ -184,12 +184,17 @@ bool Primary::may_quiesce() {
   if (const Instant now = context_.outbox.now(); now >= move_.call_ends) {
     if (replica_.has_writer()) return false;
     move_.call_ends = now + context_.view->rules().lease;
+    move_.third_due.reset();
     propose(EventKind::ready, placement_.epoch, ++calls_);
   }
   if (placement_.call != calls_ || !placement_.mirror_is_ready) return false;
   // The puts that ended those accesses have reached the stream by now. Some copies have their stores, and some do not.
   if (!move_.puts_due) move_.puts_due = own_.puts_begun();
-  return own_.puts_finished() >= *move_.puts_due && (placement_.invited_is_ready || !has_third_copy());
+  if (own_.puts_finished() < *move_.puts_due) return false;
+  if (!has_third_copy()) return true;
+  // Nobody has waited for that copy so far, so it may be far behind, or out of reach.
+  if (!move_.third_due) move_.third_due = third_copy_->log.end();
+  return placement_.invited_is_ready && third_copy_->log.durable() >= *move_.third_due;
 }
 
 // ---- The ranks of this node ----

@@ -134,8 +134,9 @@ class Primary {
   Backoff lock_backoff_{2us, 2ms};
 
   struct Move {
-    Instant call_ends{};                    // Later answers to the last call prove nothing.
-    std::optional<std::uint64_t> puts_due;  // As Stream::puts_finished.
+    Instant call_ends{};                     // Later answers to the last call prove nothing.
+    std::optional<std::uint64_t> puts_due;   // As Stream::puts_finished.
+    std::optional<std::uint64_t> third_due;  // In the log of the third copy.
     bool is_quiescing = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
   } move_;
   std::int32_t calls_ = 0;
