@@ -138,6 +138,19 @@ TEST_P(Holders, ADeathInAnAccessNeedsNoRoomAndCostsNoCopy) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+TEST_P(Holders, ADeathInAnAccessLeavesANeighboursOpenAccessAlone) {
+  start();
+  for (Rank rank : {r1, r0}) {
+    issue(rank, Order::access);
+    run_to(rank, Point::stored);
+  }
+  job->kill(r0);
+  await([&] { return job->view().failed_at(r0) != 0; });
+  complete(r2, get);
+  job->process(r1).resume();
+  complete(r1, get);
+}
+
 TEST_P(Holders, AMoveWaitsForTheStoreWhileTheShardServes) {
   begin_slow_move();
   for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1}) job->store.cut_off(node, 12 * kLease);

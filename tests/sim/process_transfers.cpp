@@ -213,9 +213,15 @@ Task Process::access(Order order) {
   LocalPath path(memory_, part.shard, part.segment, order.segment.bytes(), local_rank);
   if (!path) co_return;
   co_await reach(Point::found_gate);
-  auto& hold = memory_.local_rank(local_rank).holds[0];
-  hold = raw(memory_.place_of(&path.gate())) | LocalRank::kHoldForWriting;
-  memory_.local_rank(local_rank).describe(hold, {part.segment, order.segment.start, order.segment.bytes()});
+  // No two ranks may store into the same bytes, so of the notes it holds only its own. It also holds all the words that
+  // others write through the log, so that its death has those fetched back while they are in use.
+  LocalRank& self = memory_.local_rank(local_rank);
+  const std::uint64_t notes = order.segment.start + kFirstNote * kWord, own = notes + raw(rank) * kWord;
+  const ByteRange ranges[] = {{part.segment, order.segment.start, notes}, {part.segment, own, own + kWord}};
+  for (int i : {0, 1}) {
+    self.holds[i] = raw(memory_.place_of(&path.gate())) | LocalRank::kHoldForWriting;
+    self.describe(self.holds[i], ranges[i]);
+  }
   if (path.is_open()) {
     co_await reach(Point::holding);
     co_await sleep(order.duration);
@@ -228,7 +234,7 @@ Task Process::access(Order order) {
     std::memcpy(&payload_of(slot)[slot.op->action.data_offset()], note, kWord);
     co_await send(slot, order.relayed);
   }
-  hold = 0;
+  self.holds[0] = self.holds[1] = 0;
 }
 
 }  // namespace ferry::sim
