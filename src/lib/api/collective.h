@@ -19,7 +19,6 @@ template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;
-  client.accesses.release_lingering_holds();
   return rounds.conclude(body(rounds));
 }
 

@@ -31,7 +31,8 @@ std::byte* Accesses::open_in_place(Access& access) {
     // The hold comes first: either the lane sees it, or we see the gate closed.
     local_rank.describe(hold, {access.segment, access.offset, access.offset + access.bytes});
     // Only now, since the bytes of a dead writer are restored, and those of an earlier access may be another's by now.
-    if (access.mode == FERRY_WRITE) hold = mark | LocalRank::kHoldForWriting;
+    // So may the gate, unless it is still open.
+    if (access.mode == FERRY_WRITE && path->is_open()) hold = mark | LocalRank::kHoldForWriting;
     const StripeSet stripes = path->is_logged() ? stripes_of(access.segment, access.offset, access.bytes) : 0;
     if (path->begin_read(stripes, access.target.segment->sealing != 0) && path->may_trust(Clock::now)) {
       access.hold = &hold;
@@ -75,7 +76,7 @@ Status Accesses::end(void* pointer) {
   if (status == FERRY_ERR_UNREACHABLE)
     open_.insert(std::move(entry));
   else if (access.hold && status == FERRY_ERR_TIMEOUT)
-    lingering_.push_back(access.hold);
+    rma_.deferred.release_once_issued(access.target.shard, *access.hold);
   else if (access.hold)
     *access.hold = 0;
   return status;
@@ -100,12 +101,6 @@ bool Accesses::is_writing(SegmentId segment) {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(
       open_, [&](const auto& open) { return open.second.segment == segment && open.second.mode == FERRY_WRITE; });
-}
-
-void Accesses::release_lingering_holds() {
-  const std::lock_guard lock(mutex_);
-  if (!rma_.deferred.is_empty()) return;
-  for (Hold* hold : std::exchange(lingering_, {})) *hold = 0;
 }
 
 }  // namespace ferry

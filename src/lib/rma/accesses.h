@@ -1,7 +1,7 @@
 // Direct loads and stores, between ferry_access_begin and ferry_access_end. Thread-safe.
 //
-// An access in place holds no lock. It only names its gate in the rank's LocalRank record, which keeps that copy's memory
-// from being reused, and tells the agent what is damaged if the rank dies.
+// An access in place holds no lock. It only names its gate in the rank's LocalRank record, which keeps that copy's
+// memory from being reused, and tells the agent what is damaged if the rank dies.
 #pragma once
 
 #include <map>
@@ -19,7 +19,6 @@ class Accesses {
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
   bool is_writing(SegmentId segment);
-  void release_lingering_holds();
 
  private:
   using Hold = std::atomic<std::uint64_t>;
@@ -41,7 +40,6 @@ class Accesses {
   std::mutex mutex_;
   std::multimap<void*, Access> open_;
   std::atomic<std::uint32_t> holds_ = 0;  // Open accesses that have a hold.
-  std::vector<Hold*> lingering_;          // Of ended accesses whose put is still deferred.
 };
 
 }  // namespace ferry

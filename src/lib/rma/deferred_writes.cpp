@@ -106,10 +106,20 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
     if (status != FERRY_OK) return status;
     ++pieces_issued_;
     if (entry->issued == entry->copy.size()) {
+      for (auto* hold : entry->holds) *hold = 0;
       entries_.erase(entry);
       --size_;
     }
   }
+}
+
+void DeferredWrites::release_once_issued(ShardId destination, std::atomic<std::uint64_t>& hold) {
+  const std::lock_guard lock(mutex_);
+  const auto last = std::ranges::find(entries_.rbegin(), entries_.rend(), destination, &Entry::destination);
+  if (last == entries_.rend())
+    hold = 0;
+  else
+    last->holds.push_back(&hold);
 }
 
 }  // namespace ferry

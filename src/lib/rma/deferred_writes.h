@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <list>
 #include <mutex>
+#include <vector>
 
 #include "lib/rma/piece_writer.h"
 #include "lib/rma/spill.h"
@@ -43,6 +44,9 @@ class DeferredWrites {
   }
   // Issues what was deferred for one target, or for all. Gives FERRY_ERR_UNREACHABLE if that is still stuck.
   Status issue(std::optional<Rank> target);
+  // Keeps the hold of an access until its deferred put is issued, and no longer: from then on the bytes may be another
+  // rank's, and this one's death must not have them fetched back.
+  void release_once_issued(ShardId destination, std::atomic<std::uint64_t>& hold);
 
  private:
   struct Entry {
@@ -51,6 +55,7 @@ class DeferredWrites {
     ShardId destination{};
     std::uint64_t issued = 0;  // The position of the next piece.
     bool taken = false;        // A thread is issuing that piece.
+    std::vector<std::atomic<std::uint64_t>*> holds;
   };
   Status issue_next(Entry& entry);
 
