@@ -453,3 +453,25 @@ and letting the kernel copy would mend the first fault only, since a store throu
 - `base/copy.h`, with overlap either way, and strided replies that land in the caller's buffer.
 - The window of sealed gets, and their own share of ops (`d7f15df`). With the least `FERRY_STAGING`, the sixteenth that is theirs
   alone is 64 KiB: a block of the cache, but not the largest piece.
+
+## Reviews of the third round
+
+| Part | What was read | Found | Wrong answer or loss? |
+|---|---|---|---|
+| A copy that is being made | `core/replication`, `core/view`, failover and moves, `lane/holding`, `lib/rma/accesses`, and the tests that had changed. 75,000 new simulator seeds | Three defects, and a wrong load in the simulator | **Yes: one wrong answer,** which lost a survivor's fenced stores |
+
+**A copy that is being made.** Each of the three has a test that failed before its fix.
+
+- **A dead rank undid a survivor's stores.** If `ferry_access_end` timed out, the rank kept its hold until its next collective. It could
+  pass the bytes on with a mutex meanwhile. When it then died, they were fetched back from the mirror, under the next holder's open
+  access. That rank ended its access and flushed, and the old bytes stayed. The hold now goes as soon as the deferred put is issued.
+  A rank also calls itself a writer only if the gate is still open, since a closed one may be another copy's; that has no test.
+- **A move stopped service for a lease.** The primary stopped although its third copy was behind and out of reach, since that node had
+  answered through the store. It now serves until the copy has caught up.
+- **A mirror took a rank's own get for a refetch,** if the rank had read the old primary with the new epoch. No answer reached the rank.
+- **`--mixed` seed 725309 failed through its own load.** Simulated ranks held each other's notes in their write accesses, which
+  `ferry.h` forbids. Each now holds its own note, and as before all the words that go through the log.
+
+Three limits stay, all found by reading. A get still forgets a whole copy if a merge has come between: that takes two silent nodes and a
+full job, and then a crash to lose anything. A holder that loses the store in a move's last round trips still stalls the shard. And while ranks send
+small requests, a lane's repairs may fall to 256 KiB in 4 ms, which is slow over a long round trip, and also holds for a node that is leaving.
