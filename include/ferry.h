@@ -269,7 +269,8 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left
  * unfinished. Failed ranks are no error here, and warnings are kept for ferry_tasks_end. After FERRY_ERR_TIMEOUT or
  * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
- * After FERRY_ERR_NO_MEMORY there is no room for one more thread to hold a task, and the others go on without it.
+ * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
+ * is no room for one more thread to hold a task.
  * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must

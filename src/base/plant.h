@@ -13,6 +13,7 @@ enum class Bug {
   sealed_get_without_membership,
   repair_without_filter,
   repair_without_receipts,
+  merge_without_receipts,
   window_without_fence,
   claim_without_mirror,
   write_before_copy,

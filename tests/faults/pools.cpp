@@ -322,6 +322,48 @@ TEST(Pool, SaysWhenItsOutputIsLost) {
   });
 }
 
+// No rank fails while the pool is open, and none of its fences meets the lost write.
+TEST(Pool, SaysWhenItsOutputWasLostBeforeItBegan) {
+  Job job(ring(4, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.pause_node(1);
+  job.crash_node(2);
+  job.crash_node(1);
+  job.expect_failures_reported();
+  job.on_all([=] {
+    const int64_t one = 1;
+    begin(output, 1);
+    while (next()) {
+      ferry_accumulate({output, 1, 0}, &one, sizeof one, FERRY_INT64, nullptr, nullptr);
+      patiently(ferry_fence);
+    }
+    EXPECT_STATUS(end(), FERRY_ERR_LOST);
+  });
+}
+
+// One thread has seen the counter run out, and waits. The other is told of the loss, and so leaves its loop.
+TEST(Pool, NoThreadWaitsForOneThatWasToldOfALostCounter) {
+  Job job(ring(4, 1));
+  const ferry_segment output = job.allocate(kPart);
+  static std::thread other;
+  job.on_all([=] { begin(output, 1); });
+  job.on(3, [] {
+    EXPECT_TRUE(next());
+    other = std::thread([] {
+      int64_t none;
+      EXPECT_STATUS(patiently([&] { return ferry_tasks_next(pool, &none); }), FERRY_ERR_LOST);
+    });
+  });
+  job.pause_node(0);
+  job.crash_node(1);
+  job.crash_node(0);
+  job.on_all([] {
+    EXPECT_STATUS(try_next(), FERRY_ERR_LOST);
+    if (other.joinable()) other.join();
+    EXPECT_STATUS(end(), FERRY_ERR_LOST);
+  });
+}
+
 // Wherever the ranks happen to be: in claims, in accumulates that are being merged, or in meetings.
 TEST_P(PoolOnNodes, RanksAndANodeDieUnderLoad) {
   Job job(ring(GetParam(), 4));

@@ -15,7 +15,8 @@ Receipt Input::receipt() {
           .cell = std::uint32_t(below(64)),
           .parts = std::uint32_t(mostly(1)),
           .first = std::uint32_t(number()),
-          .window = std::uint32_t(mostly(0))};
+          .window = std::uint32_t(mostly(0)),
+          .check = std::uint32_t(number())};
 }
 
 Action Input::action() {
@@ -92,9 +93,9 @@ Message Input::message(Kind kind, std::vector<std::byte>& payload) {
       payload = payload_for(body.action);
     } else {
       payload = bytes(number() % 4096);
-      // Most kinds want no payload, and the others a list or at least a TaskTally.
+      // Most kinds want no payload, and the others a list or at least a Tally.
       if (!body.is_valid(payload) && below(4) < 3)
-        payload = bytes(body.is_valid({}) ? 0 : sizeof(TaskTally) + 8 * below(4));
+        payload = bytes(body.is_valid({}) ? 0 : sizeof(Tally) + 8 * below(4));
     }
     message = body;
   });

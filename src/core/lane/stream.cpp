@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/plant.h"
 #include "memory/ops/arithmetic.h"
 
 namespace ferry {
@@ -73,8 +74,7 @@ bool Stream::merge(const Work& write) {
   term.offset = 0;
   if (apply(term, write.payload, sum->work.payload.data()).status != FERRY_OK) sum->warning = FERRY_ERR_INEXACT;
   sum->work.checksum = 0;
-  sum->work.action.receipt.parts += term.receipt.parts;
-  sum->work.action.receipt.check = term.receipt.check;
+  if (!planted(Bug::merge_without_receipts)) sum->work.action.receipt.extend(term.receipt);
   sum->merged.push_back(write);
   context_.inbox.merges += 1;
   return true;

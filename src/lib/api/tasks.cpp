@@ -68,10 +68,8 @@ Status end_pool(Client& client, Rounds& rounds) {
   client.pool.reset();
   for (Segment* output : plan.outputs)
     if (const Status status = end_phase(client, rounds, *output)) return status;
-  if (client.history.failures != plan.failures) {
-    rounds.warn(FERRY_ERR_RANKS_FAILED);
-    for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
-  }
+  if (client.history.failures != plan.failures) rounds.warn(FERRY_ERR_RANKS_FAILED);
+  for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
   plan.hidden->ends_pool = true;
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
   if (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST)

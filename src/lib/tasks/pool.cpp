@@ -60,7 +60,11 @@ Status Pool::next(std::int64_t& task) {
       if (const Status status = await_work(lock)) return status;
       if (done_) return explain(verdict().status, verdict().reason);
     }
-    if (const Status status = advance(*find_worker())) return status;
+    if (const Status status = advance(*find_worker())) {
+      // Any other error ends the thread's loop, and nobody must wait for it.
+      if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) give_back();
+      return status;
+    }
     me = find_worker();
   } while (me == nullptr || me->step != Worker::running);
   task = me->held.value.task();
@@ -87,17 +91,11 @@ Status Pool::advance(Worker& me) {
   return FERRY_OK;
 }
 
-// A thread that is refused a cell leaves the loop, and nobody must wait for it.
 Status Pool::enrol(Worker& me) {
-  const Status status = ledger_.take_extra_cell(me.pending);
-  if (status == FERRY_OK) {
-    me.held.cell = me.pending.old;
-    me.step = Worker::claiming;
-  } else if (status == FERRY_ERR_NO_MEMORY) {
-    const std::lock_guard lock(mutex_);
-    retire(me);
-  }
-  return status;
+  if (const Status status = ledger_.take_extra_cell(me.pending)) return status;
+  me.held.cell = me.pending.old;
+  me.step = Worker::claiming;
+  return FERRY_OK;
 }
 
 // The claim is durable when it returns, so no receipt of the new task can replace one that may yet be needed.
