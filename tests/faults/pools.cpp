@@ -125,9 +125,10 @@ TEST(Pool, ReceiptsSurviveTheCrashOfBothTheirHoldersInTurn) {
     EXPECT_OK(patiently(ferry_fence));
   });
   for (const int node : {0, 1}) {
-    const uint64_t before = job.counter(2, &ferry_counters::failovers);
+    const int witness = node + 1;  // The one that await_mirrors asks. Another's node may hear of the crash before it.
+    const uint64_t before = job.counter(witness, &ferry_counters::failovers);
     job.crash_node(node);
-    await("the failover", [&] { return job.counter(2, &ferry_counters::failovers) >= before + 2; });
+    await("the failover", [&] { return job.counter(witness, &ferry_counters::failovers) >= before + 2; });
     job.await_mirrors();
   }
   job.start_all([=] { work(output); });

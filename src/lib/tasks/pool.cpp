@@ -71,7 +71,7 @@ Status Pool::next(std::int64_t& task) {
   return FERRY_OK;
 }
 
-Status Pool::advance(Worker& me) {
+Status Pool::advance(Worker& me) try {
   switch (me.step) {
     case Worker::enrolling:
       return enrol(me);
@@ -89,6 +89,8 @@ Status Pool::advance(Worker& me) {
       return release(me);
   }
   return FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_NO_MEMORY;
 }
 
 Status Pool::enrol(Worker& me) {
