@@ -459,6 +459,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Part | What was read | Found | Wrong answer or loss? |
 |---|---|---|---|
 | A copy that is being made | `core/replication`, `core/view`, failover and moves, `lane/holding`, `lib/rma/accesses`, and the tests that had changed. 75,000 new simulator seeds | Three defects, and a wrong load in the simulator | **Yes: one wrong answer,** which lost a survivor's fenced stores |
+| Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -475,3 +476,25 @@ and letting the kernel copy would mend the first fault only, since a store throu
 Three limits stay, all found by reading. A get still forgets a whole copy if a merge has come between: that takes two silent nodes and a
 full job, and then a crash to lose anything. A holder that loses the store in a move's last round trips still stalls the shard. And while ranks send
 small requests, a lane's repairs may fall to 256 KiB in 4 ms, which is slow over a long round trip, and also holds for a node that is leaving.
+
+### Pools
+
+- **Threads hung when the counter was lost.** One got `FERRY_ERR_LOST` from `ferry_tasks_next` and left its loop, and another of its
+  rank waited for it for ever. The simulator's program gives back after every error, which hid it. Now any error but a timeout
+  takes the thread out of the pool (`Pool.NoThreadWaitsForOneThatWasToldOfALostCounter`).
+- **`ferry_tasks_end` gave `FERRY_OK` though a part of an output was gone,** if it had gone before the pool began. An accumulate into
+  that part did give `FERRY_ERR_LOST`. The end now always looks (`Pool.SaysWhenItsOutputWasLostBeforeItBegan`).
+- **A test crashed its second node too early,** in 8 of some 400 runs on a crowded machine. `ReceiptsSurviveTheCrashOfBothTheirHoldersInTurn`
+  asked one node whether the first crash was known, and another whether anything was at risk. With one witness, none of 890 failed.
+- **Two checks had become less strict.** Merging had come back without the plant `merge_without_receipts`, which now falls at
+  `--pools` seed 21. And a renaming had given the fuzzer's collectives the size of a task's tally, while its receipts had lost
+  their check. Its cells stay below 64, so it does not try the 56 MiB table that a peer could ask for. `has_room` only counts
+  what the heap now counts, the model keeps its assertions, and the other two plants went with their mechanisms.
+
+Three shortfalls stay, and [the model](../docs/model.md#pools-of-tasks) states each.
+
+| Shortfall | Why it stays |
+|---|---|
+| Tallies grow as threads times copies | A cell's next task need not write to the same shard, and time proves nothing about a paused rank. Only a message to every shard could, which is the sweep again |
+| A node that fills up later keeps tallies beyond its limit | A rank has applied a local write before any lane could refuse it. The excess has the same bound |
+| An unfinished run's inexact sum that comes back into range is not reported | A bit in the tally would not do: the lane does not compute a local write, nor a new mirror one to blocks that it lacks |
