@@ -111,8 +111,9 @@ the first 832,000 seeds, which are an eighth of them, all passed; and so did the
 counter's host can go wrong, and only after 4,096 receipts, if another of its threads has just replaced a much older task. A count
 put into the sweep showed that state in 3 to 7 of 8,000 seeds. The node must then crash while the claim is lost and the sweep is not.
 To aim at such moments, a thread that comes to code which is new to its rank, late in a run, waits until another thread sleeps; its node
-may then be cut off from some others, and crash. That was not enough, nor was a sweep after every 4 receipts, in 13,000 seeds. One
-of those, 193, ran out of time, and we did not find out why. Our first aimed crash was also useless: the cut ended with it, and the lost packets arrived.
+may then be cut off from some others, and crash. That was not enough, nor was a sweep after every 4 receipts, in 13,000 seeds. Nor
+was inviting the crash from inside that sweep, in 28,000. So something that the bug needs may never happen here; what, is open. With sweeps
+that frequent, two seeds of the old code also ran out of time, and we did not find out why. Our first aimed crash was also useless: the cut ended with it, and the lost packets arrived.
 
 **Not covered:** a rank's own sockets; accumulates of more than 1 KiB; sums that leave their range; a thread that stops inside
 `memcpy` or a basic block.
