@@ -46,6 +46,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [full-nodes](full-nodes.md) | Sharing cores when there is a rank on every one |
 | [lending](lending.md) | Sending payloads without copying them |
 | [loans](loans.md) | Who owns a buffer that was lent to the network |
+| [lending-replies](lending-replies.md) | Lending sealed replies again, from the one copy that a single thread writes |
 | [transfer-shapes](transfer-shapes.md) | Every size against the peers: an alignment that slows copies, and lent replies, which were withdrawn |
 | [packing](packing.md) | Sending exact sums at the width that they need, and fills |
 | [checksums](checksums.md) | Detecting damage in transit |

@@ -39,7 +39,7 @@ of its buffers, and discards the page once none is in use. The kernel keeps the 
 
 **Replies are copied.** Nothing acknowledges a reply, and its bytes belong to a segment that may be unsealed while an expelled
 node has yet to read them. Only a lease made that safe. To own those pages, an agent would have to know of seals and replace
-them before the first write. It does not today.
+them before the first write. It did not then. [Mirrors now lend replies](lending-replies.md).
 
 **Cost.** Against `220ad1f`, in turn on a busier host of the same kind: 4×4 went from 270, 264, 272 to 214, 242, 248, and 16×16
 from 174, 193, 197 to 158, 167, 156. Medians fell by 11% and 18%. Checksums account for 1 to 5 points of that. We take copied

@@ -25,7 +25,8 @@ enum class Bug {
   stale_bytes_kept,
   move_without_draining,
   alone_without_lease,
-  reuse_lent_buffer
+  reuse_lent_buffer,
+  write_into_lent_page
 };
 
 #ifndef FERRY_PLANT

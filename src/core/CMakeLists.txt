@@ -7,7 +7,7 @@ add_library(ferry_core STATIC
   replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
   replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
   replication/receipts.cpp replication/shadow.cpp
-  lane/get_window.cpp lane/sealed_gets.cpp replication/sealed_copy.cpp
+  lane/get_window.cpp lane/sealed_gets.cpp replication/lender.cpp replication/sealed_copy.cpp
   replication/partial_copy.cpp replication/waiting_streams.cpp
   view/placement.cpp view/view.cpp)
 target_link_libraries(ferry_core PUBLIC ferry_wire PRIVATE PkgConfig::sodium)

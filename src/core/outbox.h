@@ -20,8 +20,8 @@ class Outbox {
   // order, and a lane's replies in any. If either is lost, the node that asked gets on_reset, at the latest when it
   // probes. But see Handling::is_datagram.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
-  // The same, but the payload lies in the node's memory and is kept by a Loan, so it may be read at any later time.
-  // The loan is repaid by the receiver's acknowledgement, since nothing earlier proves that the network has let go.
+  // The same, but the payload lies in the node's memory and is kept by a Loan or a Lender, so it may be read at any
+  // later time. Only the receiver can repay the loan, since nothing earlier proves that the network has let go.
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;

@@ -16,10 +16,11 @@ struct RankConnections::Connection final : Decoder::Sink {
   MutableBytes landing(const Message&) override { return {}; }
   void deliver(const Message& message, Payload payload) override {
     std::optional<wire::Get> get = message.as<wire::Get>();
-    if (!get) host.drop(*this);
+    std::optional<wire::Repay> repay = message.as<wire::Repay>();
+    if (!get && !repay) host.drop(*this);
     if (!socket) return;
-    get->rank_connection = number;
-    host.listener_.on_message(hello.from.node, *get, std::move(payload));
+    (get ? get->rank_connection : repay->rank_connection) = number;
+    host.listener_.on_message(hello.from.node, get ? Message(*get) : Message(*repay), std::move(payload));
   }
 
   RankConnections& host;
@@ -73,22 +74,21 @@ void RankConnections::receive(Connection& connection) {
   drop(connection);
 }
 
-void RankConnections::send(const Message& reply, Bytes bytes) {
+void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* lender) {
   const auto found = connections_.find(reply.handling().rank_connection);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
-  // Never lent: the kernel could read the bytes after a later write, and a checksum does not catch every change.
   const auto [header, payload] = framer_.frame(reply, bytes, file_.offset_of(bytes.data()).has_value());
   connection.queue.append(bytes_of(header));
   if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
     connection.queue.append(payload);
   else
-    transmit(connection, payload);
+    transmit(connection, payload, lender);
 }
 
-void RankConnections::transmit(Connection& connection, Bytes tail) {
-  if (!connection.queue.flush(connection.socket.get(), tail)) return drop(connection);
+void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
+  if (!connection.queue.flush(connection.socket.get(), tail, lender)) return drop(connection);
   const bool full = connection.queue.size() > 0;
   if (connection.full == full) return;
   connection.full = full;

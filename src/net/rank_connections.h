@@ -24,13 +24,15 @@ class RankConnections {
   void adopt(Fd socket, const Hello& hello);
 
   // Never blocks. What the socket does not take is queued, up to kDirectGetWindow.
-  void send(const Message& reply, Bytes payload);
+  void send(const Message& reply, Bytes payload) { put(reply, payload, nullptr); }
+  void lend(const Message& reply, Bytes payload) { put(reply, payload, &file_); }
   void tidy();  // Not from a handler.
 
  private:
   struct Connection;
   void receive(Connection& connection);
-  void transmit(Connection& connection, Bytes tail = {});
+  void put(const Message& reply, Bytes payload, const NodeFile* lender);
+  void transmit(Connection& connection, Bytes tail = {}, const NodeFile* lender = nullptr);
   void drop(Connection& connection);
 
   Poller& poller_;

@@ -30,7 +30,13 @@ class TcpTransport final : public AgentTransport {
       links_.send(to, message, payload);
   }
 
-  void lend(NodeId to, const Message& message, Bytes payload) override { links_.lend(to, message, payload); }
+  void lend(NodeId to, const Message& message, Bytes payload) override {
+    if (message.handling().rank_connection != 0)
+      rank_connections_.lend(message, payload);
+    else
+      links_.lend(to, message, payload);
+  }
+
   bool congested(NodeId node) override { return links_.congested(node); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
   PacketCounts packets(NodeId node) override { return links_.packets(node); }

@@ -41,7 +41,7 @@ struct BodyList {
 
 // clang-format off
 using Bodies = BodyList<
-    Write, Get, Data, Durable, Retry,
+    Write, Get, Data, Repay, Durable, Retry,
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
     Logged, LogRetry,
     Ping, Pong, Probe, Echo, AskSpeed, Speed,

@@ -6,7 +6,7 @@
 
 namespace ferry {
 
-inline constexpr std::size_t kLendFrom = 32 * KiB;  // From here on, a second system call is cheaper than a copy.
+inline constexpr std::size_t kLendFrom = 16 * KiB;  // From here on, a second system call is cheaper than a copy.
 
 // The bytes that came with a message. Unless it owns them or they are `lasting`, they are valid only during the call
 // that delivers them; `keep` makes them last.

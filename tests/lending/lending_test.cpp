@@ -9,6 +9,8 @@
 #include <fstream>
 
 #include "base/check.h"
+#include "base/checksum.h"
+#include "core/replication/lender.h"
 #include "memory/node/receive_pool.h"
 #include "net/send_queue.h"
 #include "net/socket.h"
@@ -141,6 +143,103 @@ TEST_F(Lending, DiscardingPartOfAHugePageWouldSpoilALoan) {
   const LateReader reader(file, buffer.start);
   discard_pages(buffer.start, kBytes);
   EXPECT_FALSE(reader.reads_old_bytes());
+}
+
+// ---- Replies from a mirror ----
+
+class LendingReplies : public Lending, Outbox {
+ protected:
+  static constexpr SegmentId kSegment{1};
+  static constexpr std::size_t kSize = 2 * kHugePageBytes + 2 * kBytes;
+  static constexpr NodeId kReader{1};
+
+  LendingReplies() {
+    copy.execute({.segment = kSegment, .offset = kSize, .verb = Verb::define}, {});
+    base = copy.find(kSegment, kSize);
+    FERRY_CHECK(reserve_pages(base, kSize));
+    std::memset(base, kOld, kSize);
+  }
+
+  // Returns whether the reply was lent. It then waits in `readers`.
+  bool ask(std::uint64_t offset, std::uint64_t tag) {
+    const std::size_t before = readers.size();
+    const Action get{.segment = kSegment, .offset = offset, .bytes = kBytes, .verb = Verb::get};
+    EXPECT_TRUE(lender->answer(kReader, get, {.tag = tag, .sealed = true}));
+    return readers.size() > before;
+  }
+  void overwrite() {
+    lender->recall(kSegment);
+    std::memset(base, kNew, kSize);
+  }
+
+  LaneContext context{file.memory(), file.heap(), *this, 0, {}};
+  Replica copy{file.memory(), file.heap(), ShardId{}};
+  std::optional<Lender> lender{std::in_place, context, copy};
+  std::byte* base;
+  std::vector<LateReader> readers;
+
+ private:
+  void send(NodeId, const Message& message, Bytes payload) override {
+    EXPECT_EQ(message.payload_checksum, checksum_of(payload));
+  }
+  void lend(NodeId to, const Message& message, Bytes payload) override {
+    send(to, message, payload);
+    readers.emplace_back(file, payload.data());
+  }
+  Instant now() override { return {}; }
+  bool congested(NodeId) override { return false; }
+  void wake(Op&) override {}
+  void propose(Event) override {}
+  void confirm(Instant) override {}
+};
+
+TEST_F(LendingReplies, ARecallLeavesBothTheReadersAndTheCopyTheirBytes) {
+  std::uint64_t tag = 0;
+  for (const std::size_t offset : {0ul, kHugePageBytes - kBytes, kHugePageBytes, 2 * kHugePageBytes - kBytes})
+    EXPECT_TRUE(ask(offset, ++tag));
+  copy.gate().mirror_opening = 1;
+  lender->recall(kSegment);
+  EXPECT_EQ(copy.gate().mirror_opening, 0u);
+  EXPECT_EQ(std::count(base, base + kSize, std::byte{kOld}), kSize);
+  overwrite();
+  for (const LateReader& reader : readers) EXPECT_TRUE(reader.reads_old_bytes());
+}
+
+TEST_F(LendingReplies, NoLoanOutlivesTheMirror) {
+  ASSERT_TRUE(ask(0, 1));
+  lender.reset();
+  std::memset(base, kNew, kSize);
+  EXPECT_TRUE(readers[0].reads_old_bytes());
+}
+
+TEST_F(LendingReplies, OnlyItsBorrowerRepaysALoan) {
+  ASSERT_TRUE(ask(0, 1) && ask(kHugePageBytes, 2));
+  EXPECT_FALSE(ask(0, 1));  // As a node would that has restarted.
+  lender->repay(NodeId{2}, {.tag = 1});
+  lender->repay(kReader, {.rank_connection = 1, .tag = 1});
+  lender->repay(kReader, {.tag = 2});
+  overwrite();
+  EXPECT_TRUE(readers[0].reads_old_bytes());
+  EXPECT_FALSE(readers[1].reads_old_bytes());  // Its page stayed, since the reader claimed to be done.
+}
+
+TEST_F(LendingReplies, OnlyAHugePageOfTheSegmentsOwnIsLent) {
+  EXPECT_FALSE(ask(kHugePageBytes - 8, 1));
+  EXPECT_FALSE(ask(2 * kHugePageBytes, 2));
+}
+
+TEST_F(LendingReplies, NothingIsLentWhileARankIsInTheCopy) {
+  ASSERT_TRUE(copy.gate().try_lock(1, holder_in(0)));
+  EXPECT_FALSE(lender->answer(kReader, {.segment = kSegment, .bytes = kBytes, .verb = Verb::get}, {}));
+  copy.gate().unlock(1);
+  EXPECT_TRUE(ask(0, 1));
+}
+
+TEST_F(LendingReplies, AChecksumIsKeptOnlyForTheSameBytes) {
+  base[0] = std::byte{kNew};
+  for (const std::size_t offset : {0, 0, 8, 0}) ask(offset, readers.size());
+  overwrite();
+  EXPECT_FALSE(ask(0, 9));  // A page had to be replaced, so the next replies are copied.
 }
 
 }  // namespace

@@ -38,7 +38,6 @@ void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
 }
 
 void AgentThread::lend(NodeId to, const Message& message, Bytes payload) {
-  around_.world.require(!message.handling().is_reply, "a reply is lent, though nothing acknowledges it");
   transmit(to, message, payload, Network::Handling::borrow);
 }
 
@@ -50,7 +49,8 @@ void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Net
   agent_.memory.header().inboxes[index_].bytes_sent += sizeof message + payload.size();
   const Handling needs = message.handling();
   const bool may_ride = !message.is<wire::Pong>() && !message.is<wire::Echo>();  // A real echo is too large for that.
-  if (needs.is_reply && !needs.is_datagram) return around_.network.reply(port, to, message, payload, may_ride);
+  if (needs.is_reply && !needs.is_datagram)
+    return around_.network.reply(port, to, message, payload, handling, may_ride);
 
   Port* listener = nullptr;  // The agent that this thread believes to be there.
   for (const auto& agent : around_.machines[raw(to)].agents)
@@ -96,6 +96,7 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), pool(agent.memory, agent.heap) {
   LaneLimits limits = around_.config.limits;
   limits.lend_from = 1;
+  limits.lending = {.page_bytes = kPageBytes, .most_loans = 3, .copies_per_recall = 0};
   limits.trial_bytes = around_.config.trial_bytes;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }

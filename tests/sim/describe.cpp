@@ -28,7 +28,7 @@ static std::string describe_body(const Body& body) {
   std::string text = Body::kName;
   const auto add = [&](const char* name, auto value) { text += fmt::format(" {} {}", name, value); };
   const auto add_position = [&](const auto& at) {
-    if constexpr (requires { at.shard; }) add((describe(at.shard) + " epoch").c_str(), at.epoch);
+    if constexpr (requires { at.epoch; }) add((describe(at.shard) + " epoch").c_str(), at.epoch);
     if constexpr (requires { at.index; }) add("index", at.index);
     if constexpr (requires { at.attempt; }) add("attempt", at.attempt);
   };

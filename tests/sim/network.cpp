@@ -13,13 +13,21 @@ Network::Network(World& world, const Config& config) : world_(world), config_(co
 Network::~Network() { before_discard = nullptr; }
 
 // Whole huge pages leave the file, and keep their bytes for whoever has borrowed them. A part of one is zeroed in
-// place.
+// place. Segments are too small here to fill one, so for replies an ordinary page stands in.
 void Network::unlink(Bytes pages) {
-  if (pages.size() % kHugePageBytes != 0) return;
-  std::erase_if(lending_, [](const auto& connection) { return connection->requests.empty(); });
+  std::erase_if(lending_, [](const auto& lender) { return lender->requests.empty() && lender->replies.empty(); });
   for (const auto& connection : lending_)
-    for (Packet& packet : connection->requests)
-      if (std::uintptr_t(packet.lent.data()) - std::uintptr_t(pages.data()) < pages.size()) end_loan(packet);
+    for (auto* pipe : {&connection->requests, &connection->replies})
+      for (Packet& packet : *pipe) {
+        const std::uintptr_t offset = std::uintptr_t(packet.lent.data()) - std::uintptr_t(pages.data());
+        if (offset >= pages.size() || offset + packet.lent.size() > pages.size()) continue;
+        if (pages.size() % (packet.message.is<wire::Data>() ? kPageBytes : kHugePageBytes) == 0) end_loan(packet);
+      }
+}
+
+void Network::begin_loan(const std::shared_ptr<Connection>& connection, Packet& packet, Bytes payload) {
+  packet.lent = payload;
+  if (std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
 }
 
 void Network::end_loan(Packet& packet) {
@@ -38,16 +46,15 @@ void Network::request(Port& from, NodeId to, Port* listener, const Message& mess
   if (connection->broken) return notify(*connection);
   if (!carries(connection, false, payload)) return;
   push(connection->requests, from, *connection->acceptor, message, payload);
-  if (handling == Handling::copy) return;
-  connection->requests.back().lent = payload;
-  if (std::ranges::count(lending_, connection) == 0) lending_.push_back(connection);
+  if (handling == Handling::borrow) begin_loan(connection, connection->requests.back(), payload);
 }
 
-void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride) {
+void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload, Handling handling, bool may_ride) {
   const auto& connection = from.answering[raw(to)];
   if (!connection || connection->broken) return;
-  if (const auto& carrier = from.dialled[raw(to)];
-      may_ride && carrier && carrier->acceptor == connection->dialler && world_.random.one_in(4)) {
+  if (const auto& carrier = from.dialled[raw(to)]; may_ride && handling == Handling::copy && carrier &&
+                                                   carrier->acceptor == connection->dialler &&
+                                                   world_.random.one_in(4)) {
     carrier->carried_for = connection;
     if (carrier->broken) return notify(*carrier);
     if (carries(carrier, false, payload)) push(carrier->requests, from, *carrier->acceptor, message, payload);
@@ -55,6 +62,7 @@ void Network::reply(Port& from, NodeId to, const Message& message, Bytes payload
   }
   if (!carries(connection, true, payload)) return;
   push(connection->replies, from, *connection->dialler, message, payload);
+  if (handling == Handling::borrow) begin_loan(connection, connection->replies.back(), payload);
 }
 
 bool Network::carries(const std::shared_ptr<Connection>& connection, bool is_reply, Bytes payload) {
@@ -88,11 +96,18 @@ std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
   return connection && !connection->broken ? connection->replies.size() : 0;
 }
 
+std::size_t Network::lent_replies() const {
+  std::size_t count = 0;
+  for (const auto& connection : lending_)
+    for (const Packet& packet : connection->replies) count += !packet.lent.empty();
+  return count;
+}
+
 void Network::push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload) {
   const Time arrival = world_.now() + world_.random.up_to(config_.latency) + extra_[raw(from.node)][raw(to.node)];
   pipe.push_back({arrival, header_for(message, payload), {payload.begin(), payload.end()}});
   world_.require(message.payload_checksum == 0 || message.payload_checksum == payload_checksum_of(payload),
-                 "a write is sent with the checksum of other bytes");
+                 "a payload is sent with the checksum of other bytes");
   const std::uint32_t one_in = damage_[raw(from.node)][raw(to.node)];
   pipe.back().damaged = one_in != 0 && world_.random.one_in(one_in);
   if (pipe.size() == 1 && !is_stalled(from.node, to.node)) to.owner.wake_at(arrival);

@@ -67,9 +67,10 @@ class Network {
   void close(Port& port, bool silently);
 
   void request(Port& from, NodeId to, Port* listener, const Message& message, Bytes payload, Handling handling);
-  void reply(Port& from, NodeId to, const Message& message, Bytes payload, bool may_ride);
+  void reply(Port& from, NodeId to, const Message& message, Bytes payload, Handling handling, bool may_ride);
   void send_datagram(const Port& from, Port& to, const Message& message);
   std::size_t replies_in_flight(const Port& from, NodeId to) const;
+  std::size_t lent_replies() const;  // That have yet to be read.
   // Hands over what has arrived, and returns when more will have.
   Time receive(Port& port, Receiver& receiver);
 
@@ -107,13 +108,14 @@ class Network {
     return is_cut(from, to) || world_.now() < resend_at_[raw(from)][raw(to)];
   }
   void wake_all();
+  void begin_loan(const std::shared_ptr<Connection>& connection, Packet& packet, Bytes payload);
   void end_loan(Packet& packet);
   void unlink(Bytes pages);
 
   World& world_;
   const Config& config_;
   std::vector<Port*> ports_;
-  std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent request.
+  std::vector<std::shared_ptr<Connection>> lending_;  // Those that may hold a lent payload.
   int cuts_[kMostNodes][kMostNodes] = {};
   Time resend_at_[kMostNodes][kMostNodes] = {};
   Large large_[kMostNodes][kMostNodes][2] = {};

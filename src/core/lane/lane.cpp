@@ -62,6 +62,11 @@ const Replica* Lane::copy_of(ShardId shard) const {
   return found == holdings_.end() ? nullptr : found->second.replica();
 }
 
+Lender* Lane::lender_of(ShardId shard) {
+  const Holding* mine = holding(shard);
+  return mine ? mine->lender() : nullptr;
+}
+
 // ---- Messages ----
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
@@ -83,7 +88,8 @@ void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
 }
 
 void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
-  if (get.epoch == kAnyEpoch) return answer_sealed_get(context_, copy_of(get.shard), from, get, payload.bytes());
+  if (get.epoch == kAnyEpoch)
+    return answer_sealed_get(context_, copy_of(get.shard), lender_of(get.shard), from, get, payload.bytes());
   if (Holding* mine = holding(get.shard); mine && mine->answer_refetch(from, get, payload.bytes())) return;
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
 }
@@ -93,6 +99,10 @@ void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
   if (Refetch* refetch = refetch_from(from, data.shard)) return refetch->on_data(data, payload.bytes());
   if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
+}
+
+void Lane::handle(NodeId from, const wire::Repay& repay, Payload&) {
+  if (Lender* lender = lender_of(repay.shard)) lender->repay(from, repay);
 }
 
 void Lane::handle(NodeId from, const wire::Durable& durable, Payload& payload) {

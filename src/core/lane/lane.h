@@ -37,6 +37,7 @@ class Lane {
   void handle(NodeId from, const wire::Write& write, Payload& payload);
   void handle(NodeId from, const wire::Get& get, Payload& payload);
   void handle(NodeId from, const wire::Data& data, Payload& payload);
+  void handle(NodeId from, const wire::Repay& repay, Payload& payload);
   void handle(NodeId from, const wire::Durable& durable, Payload& payload);
   void handle(NodeId from, const wire::Retry& retry, Payload& payload);
   template <wire::IsLogEntry Entry>
@@ -56,6 +57,7 @@ class Lane {
 
   Stream& stream(ShardId shard);
   Holding* holding(ShardId shard);
+  Lender* lender_of(ShardId shard);
   void submit(Op& op);
   void publish_size(Rank rank, std::uint64_t bytes);
   bool read_inbox();

@@ -38,7 +38,6 @@ std::optional<Work> LaneContext::accept(Op& op) {
 
 Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload) {
   FERRY_CHECK(to != self);
-  FERRY_CHECK(!message.handling().is_reply);  // Nothing acknowledges a reply, so its loan could never be repaid.
   if (payload.page() == nullptr || payload.bytes().size() < limits.lend_from) {
     outbox.send(to, message, payload.bytes());
     return {};

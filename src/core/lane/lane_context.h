@@ -26,6 +26,12 @@ struct LaneLimits {
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 
+  struct {
+    std::size_t page_bytes = kHugePageBytes;
+    std::size_t most_loans = 64;          // Of one mirror.
+    std::size_t copies_per_recall = 256;  // So replacing pages never costs much beside copying every reply.
+  } lending;
+
   // A copy that is being made has all of a block, or none. So it must be whole numbers, and no more than a page.
   std::size_t block_bytes() const { return std::min(kPageBytes, image_bytes); }
 };

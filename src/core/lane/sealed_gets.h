@@ -39,7 +39,7 @@ class SealedGets {
  private:
   struct Fetch {
     Work work;
-    std::vector<Work> sharers;                  // Gets of the same range.
+    std::vector<Work> sharers;                 // Gets of the same range.
     std::uint64_t tag = 0;                     // Once the fetch is over, a late reply matches nothing.
     Instant began;                             // When the first holder was asked.
     NodeId first = kNoNode, second = kNoNode;  // Who has been asked.
@@ -60,7 +60,8 @@ class SealedGets {
   struct Peer {
     ResponseTime response_time;
     LeastTime least_time;
-    std::deque<Request> requests;  // Oldest first.
+    std::deque<Request> requests;   // Oldest first.
+    std::vector<wire::Repay> owed;  // They go with the next request, and so cost no packet.
     Instant heard_at;
     Instant answered;  // When the newest request that it has answered was sent.
   };

@@ -20,6 +20,10 @@ Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeI
 Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
   const wire::LogPosition at = position_of(entry);
   if (!admit(at)) return Step::none;
+  if (const auto* write = std::get_if<wire::LogWrite>(&entry))
+    lender_.recall(write->action.segment);
+  else if (!std::holds_alternative<wire::LogCutOff>(entry))
+    lender_.recall_all();
   if (!std::visit([&](const auto& body) { return apply(body, payload); }, entry)) return fail(at);
   ++applied_;
   if (std::holds_alternative<wire::LogJoin>(entry)) return Step::joined;

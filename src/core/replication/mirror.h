@@ -2,6 +2,7 @@
 // so two nodes that mirror each other can never wait for each other.
 #pragma once
 
+#include "core/replication/lender.h"
 #include "core/replication/old_copies.h"
 
 namespace ferry {
@@ -25,6 +26,7 @@ class Mirror {
   [[nodiscard]] Step on_invalid_entry(const wire::LogPosition& at);
   // Once for a batch of entries.
   void acknowledge();
+  Lender& lender() { return lender_; }
 
  private:
   enum class State {
@@ -64,6 +66,7 @@ class Mirror {
   const std::uint32_t epoch_;
   const Role role_;
   Replica& replica_;
+  Lender lender_{context_, replica_};
   State state_;
   std::uint64_t applied_ = 0;
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.

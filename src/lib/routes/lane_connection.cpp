@@ -35,6 +35,7 @@ void LaneConnection::hang_up() {
   response_time_.add(std::exchange(waited_, {}), Clock::now());
   awaited_bytes_ = 0;
   decoder_ = {};
+  owed_.clear();
   connect({});
 }
 
@@ -46,6 +47,7 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
+  owed_.reserve(gets_.size() + 1);  // Delivering must not throw.
   const wire::Get get{.shard = op.shard,
                       .epoch = epoch,
                       .failures = memory.header().failures,
@@ -54,12 +56,15 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
                       .action = op.action};
   const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
   Message header = header_for(get, runs);
-  iovec parts[] = {{&header, sizeof header}, {runs.data(), runs.size()}};
-  const msghdr message{.msg_iov = parts, .msg_iovlen = 2};
-  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) != ssize_t(sizeof header + runs.size())) {
+  const std::size_t owed_bytes = owed_.size() * sizeof(Message);
+  iovec parts[] = {{owed_.data(), owed_bytes}, {&header, sizeof header}, {runs.data(), runs.size()}};
+  const msghdr message{.msg_iov = parts, .msg_iovlen = 3};
+  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) !=
+      ssize_t(owed_bytes + sizeof header + runs.size())) {
     hang_up();
     return false;
   }
+  owed_.clear();
   if (gets_.empty()) heard_at_ = Clock::now();
   gets_.push_back(
       {get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into, epoch == kAnyEpoch});
@@ -114,8 +119,10 @@ MutableBytes LaneConnection::landing(const Message& reply) {
 }
 
 void LaneConnection::deliver(const Message& reply, Payload payload) {
-  if (const auto data = reply.as<wire::Data>())
+  if (const auto data = reply.as<wire::Data>()) {
+    if (data->lent && owed_.size() < owed_.capacity()) owed_.push_back(header_for(repay_of(*data), {}));
     end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
+  }
   if (const auto retry = reply.as<wire::Retry>()) end_get(retry->tag, {});
 }
 

@@ -15,11 +15,11 @@ bool fits_budget(const Attachment& attachment) {
   return connections > 0 && connections <= attachment.settings().direct_gets;
 }
 
-// Either may be null. Of equals, the first.
-LaneConnection* quicker(LaneConnection* first, LaneConnection* second) {
-  if (first == nullptr || second == nullptr) return first != nullptr ? first : second;
+// Either may be null.
+LaneConnection* better(LaneConnection* primary, LaneConnection* mirror, const NodeEntry& of_mirror, Duration lease) {
+  if (primary == nullptr || mirror == nullptr) return primary != nullptr ? primary : mirror;
   const Instant now = Clock::now();
-  return second->expected_wait(now) < first->expected_wait(now) ? second : first;
+  return mirror->expected_wait(now) < of_mirror.worth_waiting(primary->expected_wait(now), lease) ? mirror : primary;
 }
 
 // Empty if the reply must land in the op's buffer instead.
@@ -55,7 +55,9 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   LaneConnection* connection = ready_connection(primary, op.shard);
   if (op.seal && !is_unmirrored(op.shard) && memory.header().may_trust_seals(Clock::now())) {
     epoch = kAnyEpoch;
-    connection = quicker(connection, ready_connection(entry.standby.load(std::memory_order_relaxed), op.shard));
+    if (const NodeId standby = entry.standby.load(std::memory_order_relaxed); standby != kNoNode)
+      connection =
+          better(connection, ready_connection(standby, op.shard), memory.entry(standby), attachment_.settings().lease);
   }
   if (connection == nullptr) return false;
 

@@ -94,6 +94,14 @@ struct NodeEntry {
   std::atomic<std::uint32_t> on_trial, moved;
   // Bytes of probes: the least that the conductor wants in the trial that it asks for, and the most in an open trial.
   std::atomic<std::uint32_t> wanted_probe, largest_probe;
+
+  // As a mirror, it gets a sealed get unless it would take longer than this. Within a machine the limit is not a link
+  // but the processors, and a mirror spares them a copy (core/replication/lender.h). The favour is far too small
+  // to make a get late, which would then ask both.
+  Duration worth_waiting(Duration for_primary, Duration lease) const {
+    if (!same_machine.load(std::memory_order_relaxed)) return for_primary;
+    return for_primary + std::min<Duration>({7 * for_primary, 5ms, lease / 200});
+  }
 };
 
 // Between the conductor and the lanes. See core/lane/link_meter.h.
