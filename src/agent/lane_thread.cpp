@@ -13,7 +13,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
     : Worker(file, secret, name),
       log_(log),
       spin_(spin),
-      patience_(file.memory().header().polling.lane_patience),
+      patience_(trial_time("TRIAL_LONGEST") != 0us ? kTimeSlice : file.memory().header().polling.lane_patience),
       round_trip_(file.memory().header().round_trip),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   transport_->on_view(*view);

@@ -166,11 +166,11 @@ void LaneConnection::sleep(Lock& lock, Duration limit) {
   watched_ = true;
   lock.unlock();
   const NodeHeader& node = attachment_.memory().header();
-  if (!spinner.spin(std::min(limit, polling_time(attachment_.settings().spin, node.round_trip)),
-                    node.polling.rank_patience, is_ready)) {
-    const timespec timeout{limit / 1s, (limit % 1s).count()};
-    ppoll(&socket, 1, &timeout, nullptr);
-  }
+  spinner.wait_as_rank(std::min(limit, polling_time(attachment_.settings().spin, node.round_trip)),
+                       node.polling.rank_patience, is_ready, [&] {
+                         const timespec timeout{limit / 1s, (limit % 1s).count()};
+                         ppoll(&socket, 1, &timeout, nullptr);
+                       });
   lock.lock();
   watched_ = false;
 }
