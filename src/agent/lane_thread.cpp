@@ -13,7 +13,6 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
     : Worker(file, secret, name),
       log_(log),
       spin_(spin),
-      patience_(trial_time("TRIAL_LONGEST") != 0us ? kTimeSlice : file.memory().header().polling.lane_patience),
       round_trip_(file.memory().header().round_trip),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   transport_->on_view(*view);
@@ -64,8 +63,6 @@ void LaneThread::run() {
     return has_work() || look();
   };
   Spinner spinner;
-  // Polling pays only while work comes faster than a wake-up costs. A trickle of requests is served from sleep.
-  Duration usual_gap = spin_;
   while (!stopping_) {
     const Instant now = count_busy_time();
     bool again = lane_.poll(now);
@@ -76,9 +73,7 @@ void LaneThread::run() {
     }
     count_busy_time();
     const Instant due = lane_.next_poll();
-    const Duration limit = std::min(polling_time(spin_, std::max(usual_gap, round_trip_.load())), due - now);
-    if (!spinner.spin(limit, patience_, finds_work)) sleep_until(due, has_work);
-    usual_gap += (std::min(Clock::now() - now, 2 * spin_) - usual_gap) / 16;
+    spinner.wait(spin_, round_trip_, due - now, finds_work, [&] { sleep_until(due, has_work); });
   }
 }
 

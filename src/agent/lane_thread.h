@@ -35,7 +35,6 @@ class LaneThread final : public Worker {
 
   EventLog& log_;
   const Duration spin_;
-  const Duration patience_;
   const std::atomic<Duration>& round_trip_;
   Lane lane_;
   bool stopping_ = false;

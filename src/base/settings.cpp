@@ -33,8 +33,9 @@ const SettingDefinition kDefinitions[] = {
      "Ranks send gets straight to other nodes' lanes if those nodes have at most this many ranks in all. 0 relays "
      "all."},
     {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",
-     "How long a rank or a lane polls before it sleeps. It yields meanwhile, and gives up if others compute on its "
-     "core."},
+     "How long a rank or a lane polls before it sleeps. It sleeps at once if its usual wait, or two round trips to "
+     "other "
+     "nodes, take over a third of this."},
     {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",

@@ -1,11 +1,12 @@
+// When a thread that waits polls, and when it sleeps. The rule is the same for ranks and lanes, and goes only by
+// measured times. journal/spinning.md has the measurements.
 #pragma once
 
 #include <sched.h>
 
 #include <algorithm>
-#include <cstdlib>
 
-#include "base/polling.h"
+#include "base/clock.h"
 
 namespace ferry {
 
@@ -15,21 +16,33 @@ inline void relax_cpu() {
 #endif
 }
 
-// For trials: a time in microseconds from the environment, or zero.
-inline Duration trial_time(const char* name) { return std::getenv(name) ? 1us * std::atoi(std::getenv(name)) : 0us; }
-
-// Polls for a while before its thread goes to sleep, and yields between polls. If a yield takes long, the core has gone
-// to a thread that computes. Only a thread that wakes can take it back at once, so polling is given up for a time that
-// grows.
+// Belongs to one thread.
 class Spinner {
  public:
-  // Returns whether `ready` came true. `patience` is this thread's from Polling.
+  // Polls `ready` for up to `spin`, within the caller's `limit`, and calls `sleep` unless it came true.
+  //
+  // Polling saves a few wake-ups, which is nothing beside a long wait. So a thread whose waits have lately been long
+  // sleeps at once. So does one whose peers are far, however quickly their messages follow each other: each write
+  // waits for two round trips anyway.
+  template <class Ready, class Sleep>
+  void wait(Duration spin, Duration round_trip, Duration limit, Ready ready, Sleep sleep) {
+    const Instant began = Clock::now();
+    const bool pays = std::max(usual_wait_, 2 * round_trip) < spin / 3 && began >= resume_at_;
+    if (!pays || !poll(began, began + std::min(spin, limit), ready)) sleep();
+    usual_wait_ += (std::min(Clock::now() - began, 2 * spin) - usual_wait_) / 16;
+  }
+
+ private:
+  static constexpr Duration kTimeSlice =
+      1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
+  static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;
+
+  // A yield costs far less than a wake-up, so threads that hand work to each other can share a core this way. If one
+  // takes long, the core has gone to a thread that computes. Only a thread that wakes can take it back at once, so
+  // polling is given up for a time that grows.
   template <class Ready>
-  bool spin(Duration limit, Duration patience, Ready ready) {
-    if (patience == kNeverPoll) return false;
-    Instant now = Clock::now();
-    if (now < resume_at_) return false;
-    for (const Instant end = now + limit; now < end;) {
+  bool poll(Instant now, Instant end, Ready ready) {
+    while (now < end) {
       if (ready()) {
         pause_ = std::max(pause_ - pause_ / 16, kShortestPause);
         return true;
@@ -37,7 +50,7 @@ class Spinner {
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();
-      if (now - before < patience) continue;
+      if (now - before < kTimeSlice) continue;
       resume_at_ = now + pause_;
       pause_ = std::min(2 * pause_, kLongestPause);
       break;
@@ -45,20 +58,7 @@ class Spinner {
     return false;
   }
 
-  // For trials: ranks go by their usual wait, as lanes do, and not by the table.
-  template <class Ready, class Sleep>
-  void wait_as_rank(Duration limit, Duration patience, Ready ready, Sleep sleep) {
-    static const Duration longest = trial_time("TRIAL_LONGEST"), trial_patience = trial_time("TRIAL_PATIENCE");
-    const Instant began = Clock::now();
-    if (longest != 0us) patience = usual_wait_ < longest ? trial_patience : kNeverPoll;
-    if (!spin(limit, patience, ready)) sleep();
-    usual_wait_ += (std::min<Duration>(Clock::now() - began, 2ms) - usual_wait_) / 16;
-  }
-
- private:
   Duration usual_wait_{};
-  static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;
-
   Instant resume_at_;
   Duration pause_ = kShortestPause;
 };

@@ -58,7 +58,7 @@ class LongLinks : public testing::Test {
 // FERRY_SPIN is longer than a round trip, so whoever polled would use a core all the time.
 TEST_F(LongLinks, NeitherARankNorALanePolls) {
   constexpr int kWrites = 200;
-  Job job({2, 1, {"FERRY_LANES=1", "FERRY_SPIN=7ms"}});
+  Job job({2, 1, {"FERRY_LANES=1", "FERRY_SPIN=10ms"}});
   const ferry_segment segment = job.allocate(8);
   const auto write = [=] {
     for (int i = 0; i < kWrites; ++i) put({segment, 1, 0}, i), flush(1);

@@ -1,6 +1,7 @@
 // How ranks and lanes share cores.
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "base/spinner.h"
 #include "base/time_slice.h"
@@ -56,12 +57,25 @@ TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {
   EXPECT_EQ(default_lanes({.cores = 128, .ranks = 128}), 4u);
 }
 
-TEST(Scheduling, RanksThatOutnumberTheCoresNeverPoll) {
-  const auto polls = [](const MachineUse& machine) {
-    return Spinner().spin(1s, polling_for(machine).rank_patience, [] { return true; });
-  };
-  EXPECT_TRUE(polls({.cores = 32, .ranks = 32, .lanes = 32}));
-  EXPECT_FALSE(polls({.cores = 32, .ranks = 33, .lanes = 4}));
+// One wait, which takes that long if the thread sleeps.
+bool polls(Spinner& spinner, Duration round_trip, Duration asleep = {}) {
+  bool has_polled = false;
+  spinner.wait(
+      3ms, round_trip, 1s, [&] { return has_polled = true; }, [&] { std::this_thread::sleep_for(asleep); });
+  return has_polled;
+}
+
+TEST(Scheduling, AThreadPollsOnlyIfItsPeersAreNear) {
+  Spinner near, far;
+  EXPECT_TRUE(polls(near, 499us));
+  EXPECT_FALSE(polls(far, 500us));
+}
+
+TEST(Scheduling, AThreadPollsOnlyWhileItsWaitsAreShort) {
+  Spinner spinner;
+  for (int i = 0; i < 4; ++i) polls(spinner, 1s, 6ms);
+  EXPECT_FALSE(polls(spinner, {}));
+  await("polling", [&] { return polls(spinner, {}); });
 }
 
 }  // namespace

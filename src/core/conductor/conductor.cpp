@@ -149,14 +149,10 @@ void Conductor::publish_view() {
   NodeHeader& header = memory_.header();
   if (published_version_ == 0) {
     header.lanes = view_.rules().lanes;
-    MachineUse machine{.cores = join_.cores};
-    for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node) {
-      if (view_.node(NodeId{node}).kernel != join_.kernel) continue;
-      machine.ranks += view_.layout().ranks_on(NodeId{node}).size();
-      machine.lanes += header.lanes;
-    }
-    header.cores = join_.cores / (machine.lanes / header.lanes);
-    header.polling = polling_for(machine);
+    std::uint32_t nodes_here = 1;
+    for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+      nodes_here += node != self_ && view_.node(node).kernel == join_.kernel;
+    header.cores = join_.cores / nodes_here;
     confirm_at_ = {};
   }
   published_version_ = view_.version();

@@ -134,16 +134,13 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   thread_local Spinner spinner;
   const ShardId shard = op.shard;
   lock.unlock();
-  const NodeHeader& node = attachment_.memory().header();
-  spinner.wait_as_rank(
-      std::min(limit, polling_time(attachment_.settings().spin, node.round_trip)), node.polling.rank_patience,
-      [&] { return op.is_done(); },
-      [&] {
-        Meters::sleeping_on(op, shard);
-        std::uint32_t state = Op::pending;
-        if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
-          sleep_while(op.state, Op::watched, limit);
-      });
+  const auto is_done = [&] { return op.is_done(); };
+  spinner.wait(attachment_.settings().spin, attachment_.memory().header().round_trip, limit, is_done, [&] {
+    Meters::sleeping_on(op, shard);
+    std::uint32_t state = Op::pending;
+    if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
+      sleep_while(op.state, Op::watched, limit);
+  });
   lock.lock();
 }
 

@@ -165,12 +165,10 @@ void LaneConnection::sleep(Lock& lock, Duration limit) {
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
   watched_ = true;
   lock.unlock();
-  const NodeHeader& node = attachment_.memory().header();
-  spinner.wait_as_rank(std::min(limit, polling_time(attachment_.settings().spin, node.round_trip)),
-                       node.polling.rank_patience, is_ready, [&] {
-                         const timespec timeout{limit / 1s, (limit % 1s).count()};
-                         ppoll(&socket, 1, &timeout, nullptr);
-                       });
+  spinner.wait(attachment_.settings().spin, attachment_.memory().header().round_trip, limit, is_ready, [&] {
+    const timespec timeout{limit / 1s, (limit % 1s).count()};
+    ppoll(&socket, 1, &timeout, nullptr);
+  });
   lock.lock();
   watched_ = false;
 }

@@ -10,7 +10,6 @@
 
 #include "base/clock.h"
 #include "base/layout.h"
-#include "base/polling.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
 #include "memory/pages/window.h"
@@ -128,8 +127,7 @@ struct NodeHeader {
   AgentInfo agent;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
-  std::uint32_t cores;  // This node's share of its machine's, which may be less than one.
-  Polling polling;
+  std::uint32_t cores;               // This node's share of its machine's, which may be less than one.
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner. It decides who polls.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
