@@ -44,6 +44,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [cache](cache.md) | The cache of sealed segments |
 | [spinning](spinning.md) | When to poll and when to sleep |
+| [polling-by-measure](polling-by-measure.md) | Polling only where measured waits and round trips are short |
 | [full-nodes](full-nodes.md) | Sharing cores when there is a rank on every one |
 | [lending](lending.md) | Sending payloads without copying them |
 | [loans](loans.md) | Who owns a buffer that was lent to the network |

@@ -1,5 +1,7 @@
 # A rank on every core
 
+> The table of shapes that was chosen here has since given way to [a rule of measured times](polling-by-measure.md).
+
 **Problem.** With 4 nodes of 8 ranks on 32 cores, `armci_bench halcyon` ran at 0.8 of the best peer's rate. Requests queued
 behind two lanes a node. And ranks and lanes took each other for strangers, so that [both went to sleep](spinning.md), and
 every hand-over cost a wake-up.
@@ -60,7 +62,7 @@ that would keep an agent polling at 1,000 requests/s too.
 
 ## The choice
 
-- **Ranks and lanes share cores by yielding** (`base/polling.h`). A waiting rank's core thus does a lane's work, and no lane
+- **Ranks and lanes share cores by yielding**. A waiting rank's core thus does a lane's work, and no lane
   depends on a rank. Where lanes are few and busy, patient ranks gained nothing, so there the old rule stays.
 - **The agent asks for short slices** (`base/time_slice.h`), so that it displaces a computing rank when it wakes. That counts
   only when tasks are long.

@@ -1,6 +1,7 @@
 # When to spin
 
-> The last policy here has since been [replaced](full-nodes.md) by one that also suits a rank on every core.
+> The last policy here was [replaced](full-nodes.md) by one that also suits a rank on every core, and that by
+> [today's](polling-by-measure.md).
 
 **Problem.** A wake-up costs more than moving a block: a loopback round trip between sleeping threads takes 65 to 104 µs,
 depending on the machine. But runtimes that spin collapse when ranks outnumber cores (at 16×16 ARMCI-MPI gives an eighth

@@ -1,5 +1,5 @@
 // When a thread that waits polls, and when it sleeps. The rule is the same for ranks and lanes, and goes only by
-// measured times. journal/spinning.md has the measurements.
+// measured times. journal/polling-by-measure.md has the measurements.
 #pragma once
 
 #include <sched.h>
