@@ -65,6 +65,8 @@ nwchem_make() {
 # Leaves $work/nwchem-armci-mpi.
 build_nwchem() {
   sed -i 's/MAKEFLAGS = -j 1 /MAKEFLAGS = /' "$work/nwchem/src/config/makefile.h"
+  # The script behind 64_to_32 compiles a pattern for each BLAS name on each line. Let it skip lines that have none.
+  sed -i 's#^\tif ( /^c/ ||#& !/@{[join "|", @from]}/io ||#' "$work/nwchem/src/config/64_to_32.pl"
   nwchem_make nwchem_config
   nwchem_make 64_to_32
   nwchem_make -j"$jobs"
