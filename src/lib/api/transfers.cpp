@@ -17,7 +17,7 @@ thread_local RequestId interrupted_atomic;
 
 // Calls write(const Patch&) with a source that the write itself cannot change.
 template <class Issue>
-Status with_stable_source(Client& client, const Target& target, const Patch& patch, Issue write) {
+[[gnu::noinline]] Status with_stable_source(Client& client, const Target& target, const Patch& patch, Issue write) {
   if (!client.accesses.may_overlap(target, patch)) return write(patch);
   PackedCopy copy(patch);
   copy.read_original();
@@ -52,6 +52,7 @@ Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* 
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
+  if (client.rma.writer.try_write(describe_put(target), patch)) return FERRY_OK;
   const auto write = [&](const Patch& source) { return client.rma.writer.put(target, source); };
   return accepted(with_stable_source(client, target, patch, write), request);
 }
@@ -80,6 +81,7 @@ Status accumulate(Client& client, ferry_address to, const Patch& patch, const fe
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
   const Write sum = describe_accumulate(target, type, scale, client.attachment.settings());
   PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
+  if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(sum, patch)) return FERRY_OK;
   const auto write = [&](const Patch& source) {
     if (target.segment->in_pool) return client.pool->accumulate(partial_sums, sum, source);
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
@@ -142,7 +144,7 @@ using namespace ferry;
 
 // ---- Transfers ----
 
-ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
+[[gnu::flatten]] ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
   return in_job(__func__, [&](Client& client) { return put(client, to, {from, to.offset, bytes}, request); });
 }
 
@@ -154,8 +156,8 @@ ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const v
   return in_job(__func__, [&](Client& client) { return get(client, from, {to, from.offset, bytes}, request); });
 }
 
-ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type, const void* scale,
-                              ferry_request* request) {
+[[gnu::flatten]] ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
+                                               const void* scale, ferry_request* request) {
   return in_job(__func__, [&](Client& client) {
     return accumulate(client, to, {from, to.offset, bytes}, type, scale, request);
   });

@@ -42,7 +42,7 @@ class InFlight {
   std::span<PendingOp* const> ops() const { return tracked_; }  // Oldest first.
   std::uint64_t last_serial() const { return last_serial_; }
   std::size_t gets() const { return gets_; }
-  // These two count an op until it is reaped, which may be long after it is done. The second needs no lock.
+  // These two count an op until it is reaped, which may be long after it is done. They need no lock.
   bool may_have_writes() const { return writes_.any(); }
   bool may_have_relayed_writes() const { return writes_.any_relayed(); }
   // These two reap before they say yes.

@@ -20,6 +20,7 @@ class WriteCounts {
   void add(ShardId shard, bool relayed) {
     Count& count = counts_[shard];
     ++count.all;
+    any_.store(true, std::memory_order_release);
     if (!relayed) return;
     ++count.relayed;
     relayed_.store(relayed_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
@@ -31,16 +32,17 @@ class WriteCounts {
       relayed_.store(relayed_.load(std::memory_order_relaxed) - 1, std::memory_order_release);
     }
     if (--count->second.all == 0) counts_.erase(count);
+    any_.store(!counts_.empty(), std::memory_order_release);
   }
 
-  bool any() const { return !counts_.empty(); }
   bool any(ShardId shard) const { return any() && counts_.contains(shard); }
   bool any_relayed(ShardId shard) const {
     if (!any_relayed()) return false;
     const auto count = counts_.find(shard);
     return count != counts_.end() && count->second.relayed > 0;
   }
-  // The only call that needs no lock.
+  // Only these two need no lock.
+  bool any() const { return any_.load(std::memory_order_acquire); }
   bool any_relayed() const { return relayed_.load(std::memory_order_acquire) > 0; }
 
  private:
@@ -50,6 +52,7 @@ class WriteCounts {
 
   std::pmr::unsynchronized_pool_resource entries_;
   std::pmr::unordered_map<ShardId, Count> counts_{&entries_};
+  std::atomic<bool> any_ = false;
   std::atomic<std::uint32_t> relayed_ = 0;  // Over all shards.
 };
 

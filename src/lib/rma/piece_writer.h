@@ -13,6 +13,17 @@ class PieceWriter {
   PieceWriter(const Attachment& attachment, InFlight& in_flight, Routes& routes)
       : attachment_(attachment), in_flight_(in_flight), routes_(routes) {}
 
+  // The commonest case, without InFlight's lock: this node serves the shard without a log, and no write to anywhere is
+  // in flight. If this returns false, nothing has happened.
+  bool try_write(const Write& write, const Rows& rows) {
+    const Piece piece(rows);
+    LocalPath path = routes_.shared_memory.path_to(write.shard, write.model.segment, piece.reach());
+    const WriteFacts facts{
+        .served_here = bool(path), .logged = path.is_logged(), .behind_unapplied_write = in_flight_.may_have_writes()};
+    if (route_of_write(facts) != WriteRoute::shared_memory || rows.may_overlap(path.base())) return false;
+    return routes_.shared_memory.try_write(path, write, piece);
+  }
+
   Status write(const Write& write, const Piece& piece);
   // Sets `request` if the old value is still to come.
   Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request);

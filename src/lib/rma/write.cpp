@@ -1,41 +1,11 @@
 #include "lib/rma/write.h"
 
-#include "memory/ops/packing.h"
-
 namespace ferry {
-namespace {
-
-bool is_one(ferry_type type, const void* scale) {
-  const auto equals = [&](auto one) { return std::memcmp(scale, &one, size_of(type)) == 0; };
-  if (type == FERRY_INT32) return equals(std::int32_t{1});
-  if (type == FERRY_INT64) return equals(std::int64_t{1});
-  return alignment_of(type) == sizeof(float) ? equals(std::array{1.f, 0.f}) : equals(std::array{1., 0.});
-}
-
-}  // namespace
-
-Write describe_put(const Target& target) {
-  const Segment& segment = *target.segment;
-  const Action put{.segment = segment.id, .verb = Verb::put};
-  return {target.shard, segment.sums == FERRY_SUMS_EXACT ? as_packable(put, segment.quantum_exponent) : put};
-}
-
-Write describe_accumulate(const Target& target, ferry_type type, const void* scale, const Settings& settings) {
-  const Segment& segment = *target.segment;
-  Write sum{target.shard, {.segment = segment.id, .verb = Verb::accumulate, .type = std::uint8_t(type)}};
-  if (segment.sums == FERRY_SUMS_EXACT) {
-    sum.model.flags |= Action::exact;
-    sum.model.quantum_exponent = segment.quantum_exponent;
-  }
-  if (settings.merge && segment.sums_in_any_order(type)) sum.model.flags |= Action::mergeable;
-  if (scale != nullptr && !is_one(type, scale)) std::memcpy(sum.scale.emplace().data(), scale, size_of(type));
-  return sum;
-}
 
 // ---- Writer ----
 
 Status Writer::admit(ShardId shard) {
-  if (!is_unmirrored(shard) && !has_written_mirrored_memory()) has_written_mirrored_memory_ = true;
+  note_write_to(shard);
   return deferred_.admit(shard);
 }
 

@@ -6,13 +6,18 @@
 
 namespace ferry {
 
-Write describe_put(const Target& target);
-Write describe_accumulate(const Target& target, ferry_type type, const void* scale, const Settings& settings);
-
 class Writer {
  public:
   Writer(const Attachment& attachment, PieceWriter& pieces, DeferredWrites& deferred)
       : attachment_(attachment), pieces_(pieces), deferred_(deferred) {}
+
+  // As PieceWriter::try_write, if the patch is one run. Its source may overlap its target.
+  bool try_write(const Write& write, const Patch& patch) {
+    const auto rows = patch.as_one_run();
+    if (!rows || !deferred_.is_empty() || attachment_.is_lost(write.shard)) return false;
+    note_write_to(write.shard);
+    return pieces_.try_write(write, *rows);
+  }
 
   // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is deferred.
   Status write(const Write& write, const Patch& patch);
@@ -28,6 +33,9 @@ class Writer {
  private:
   friend class PiecewiseWrite;
   Status admit(ShardId shard);
+  void note_write_to(ShardId shard) {
+    if (!is_unmirrored(shard) && !has_written_mirrored_memory()) has_written_mirrored_memory_ = true;
+  }
 
   const Attachment& attachment_;
   PieceWriter& pieces_;

@@ -1,25 +1,6 @@
 #include "lib/routes/shared_memory.h"
 
-#include "lib/routes/stripe_locks.h"
-#include "memory/ops/arithmetic.h"
-
 namespace ferry {
-namespace {
-
-// Returns false if an exact sum left its range.
-bool add_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before) {
-  if (!write.scale) return add_elements(write.model, to, from, bytes, before);
-  alignas(64) std::byte scaled[4 * KiB];
-  bool in_range = true;
-  for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
-    const std::size_t part = std::min(bytes - at, sizeof scaled);
-    scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, from + at, part);
-    in_range &= add_elements(write.model, to + at, scaled, part, before);
-  }
-  return in_range;
-}
-
-}  // namespace
 
 std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& target, const Piece& piece) const {
   const Segment& segment = *target.segment;
@@ -37,54 +18,26 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
   return FERRY_OK;
 }
 
-// Applies an unlogged write so that a lane can take it back. Fails, having done nothing, if there is no room for its
-// receipt. `piece` is null for a claim. Calls apply(BeforeImage*).
-template <class Apply>
-bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
-  const std::lock_guard lock(unlogged_tasks_mutex_);
-  UnloggedTasks& tasks = attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
-  if (!action.receipt.is_empty() && !tasks.find_place(action.receipt)) return false;
-  if (piece != nullptr) piece->store_runs(tasks.runs);
-  tasks.begin_write(shard, action);
-  apply(&tasks.before);
-  tasks.end_write();
-  return true;
-}
-
 std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& write, const Piece& piece) const {
   const SegmentId segment = write.model.segment;
   const ByteRange range = piece.range(segment);
   bool locked;
   if (const Status status = lock_or_wait(attachment_, path, write.shard, piece.stripes(segment), range, locked))
     return status;
-  if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
-
-  // This must do for each verb what `apply` does (memory/ops/arithmetic.h), but from the caller's rows.
-  bool in_range = true;
-  const auto apply_rows = [&](BeforeImage* before) {
-    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
-      std::byte* to = path.base() + offset;
-      if (write.model.verb == Verb::accumulate)
-        in_range &= add_row(write, to, from, bytes, before);
-      else if (write.is_fill())
-        fill_bytes(write.pattern, to, bytes);
-      else if (to != from)  // They are equal at the end of an access in place.
-        copy_bytes(to, from, bytes);
-    });
-  };
-  bool applied = true;
-  if (write.model.receipt.is_empty())
-    apply_rows(nullptr);
-  else
-    applied = apply_for_task(write.shard, piece.describe(write.model), &piece, apply_rows);
-  path.end_write();
-  if (!applied) return std::nullopt;
-
-  if (!in_range) {
-    const Lock lock = in_flight_.lock();
-    in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
-  }
+  if (!locked || !write_locked(path, write, piece)) return std::nullopt;
   return FERRY_OK;
+}
+
+bool SharedMemoryRoute::apply_scaled_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes,
+                                         BeforeImage* before) {
+  alignas(64) std::byte scaled[4 * KiB];
+  bool in_range = true;
+  for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
+    const std::size_t part = std::min(bytes - at, sizeof scaled);
+    scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, from + at, part);
+    in_range &= apply_row(write.model, to + at, scaled, part, before);
+  }
+  return in_range;
 }
 
 std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, const Action& action,

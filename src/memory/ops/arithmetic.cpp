@@ -4,7 +4,6 @@
 #include <atomic>
 #include <cmath>
 
-#include "base/copy.h"
 #include "memory/ops/packing.h"
 #include "memory/ops/rounding.h"
 
@@ -182,21 +181,12 @@ std::int64_t old_value(const Action& action, const std::byte* base) {
 
 Result apply(const Action& action, Bytes payload, std::byte* base) {
   if (is_atomic(action.verb)) return {apply_atomic(action, load<AtomicOperands>(payload.data()), base)};
-  if (action.has(Action::fill)) {
-    fill_bytes(load<Pattern>(payload.data()), base + action.offset, action.bytes);
-    return {};
-  }
   if (action.packed_bytes != 0) return apply_packed(action, payload, base);
   const std::byte* data = payload.data() + action.data_offset();
   bool in_range = true;
   for_each_run(action, payload, [&](const Run& run) {
-    for (std::uint32_t row = 0; row < run.count; ++row, data += run.bytes) {
-      std::byte* to = base + run.offset + row * run.stride;
-      if (action.verb == Verb::put)
-        copy_bytes(to, data, run.bytes);
-      else
-        in_range &= add_elements(action, to, data, run.bytes);
-    }
+    for (std::uint32_t row = 0; row < run.count; ++row, data += run.bytes)
+      in_range &= apply_row(action, base + run.offset + row * run.stride, data, run.bytes);
   });
   return {0, in_range ? FERRY_OK : FERRY_ERR_INEXACT};
 }

@@ -2,6 +2,7 @@
 // Pointers need not be aligned, and the caller's floating-point modes do not matter.
 #pragma once
 
+#include "base/copy.h"
 #include "memory/ops/action.h"
 #include "memory/ops/before_image.h"
 
@@ -22,8 +23,19 @@ void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes);
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes);
 
+// What a put, fill or accumulate does to one row, whether `from` is in a payload or in the caller's buffer. Of a fill,
+// it is the pattern. The rest is as in add_elements.
+inline bool apply_row(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
+                      BeforeImage* before = nullptr) {
+  if (action.verb == Verb::accumulate) return add_elements(action, to, from, bytes, before);
+  if (action.has(Action::fill))
+    fill_bytes(load<Pattern>(from), to, bytes);
+  else if (to != from)  // They are equal at the end of an access in place.
+    copy_bytes(to, from, bytes);
+  return true;
+}
+
 // Carries out a well-formed put, accumulate or atomic on the segment that starts at `base`.
-// A write that needs no op does not come here, so a new verb needs its effect in SharedMemoryRoute::write too.
 Result apply(const Action& action, Bytes payload, std::byte* base);
 
 // Copies the rows that a well-formed action names to `to`, end to end.
