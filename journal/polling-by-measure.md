@@ -49,9 +49,16 @@ operations/s, as the worst and the best of three runs (series A) or four (B, on 
 In series A the gets are one rank's count times the ranks, which is why they scatter. One agent that was offered 120,000 requests/s
 took 1.0 core with every design. Its p99 in series B was 1.0 to 1.3 ms at 350 µs, and 0.9 to 157 ms by the table.
 
-**The trade.** Without the table, Halcyon at 4×8 is about 4% slower, with or without work in its tasks. At 2×16 it takes a fifth less CPU
-(47 to 51 µs an operation, against 59 to 65), and the rest is level. We took that for a rule that needs to know nothing of the
-job's shape. Lanes had used a quarter of `FERRY_SPIN`, and now share the third.
+The finished rule, with a third of `FERRY_SPIN` for lanes too, then ran three times in turn with the table:
+
+| | Halcyon 4×4 | 4×8 | 16×16 | 4×8, 200 µs of work | 2×16 | Gets of 1 KiB, 4×4 | 4×8 | 16×16 | An agent at 1,000 requests/s, cores |
+|---|---|---|---|---|---|---|---|---|---|
+| The table | 377–397 | 366–429 | 233–244 | 164–177 | 428–495 | 543–602 | 501–554 | 396–433 | 0.07–0.08 |
+| **The rule** | 381–449 | 410–433 | 246–253 | 156–158 | 468–483 | 564–594 | 490–610 | 395–424 | 0.08–0.09 |
+
+**The trade.** With a rank on every core and 200 µs of work in each task, the rule is about 7% slower. At 2×16 it takes a fifth less CPU
+(48 µs an operation, against 60 to 67), and the rest is level or a little ahead. We took that for a rule that needs to know nothing
+of the job's shape.
 
 ## Wrong guesses, and what is left
 
