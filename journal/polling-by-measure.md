@@ -30,6 +30,8 @@ With every packet held for 1 ms in a tunnel, Halcyon at 2×8 without the cache g
 | With the round trip in the rule | 9,360 | 125 |
 | That with `FERRY_SPIN=0` | 9,160 | 131 |
 
+On 16 real machines the agent's CPU for a request then fell from 324 to 122 µs, the same as with `FERRY_SPIN=0`.
+
 ## Can a rank's own waits replace the table?
 
 Ranks that outnumber the cores wait long, so they should stop by themselves. The commit "Add switches that let ranks poll by their
@@ -63,6 +65,7 @@ of the job's shape.
 ## Wrong guesses, and what is left
 
 - We expected the lanes' 250 µs to suit ranks. It cost 4×8 a seventh, probably since waits there lie on both sides of it.
+- The 7% may come from a few long waits that raise the mean. Counting each for less was not tried.
 - We took polling to pay at 16×16. In series A, never polling was level.
 - Round trips between loopback's and 2 ms were not tried, so the limit of 167 µs is reasoned and not measured. On a network quicker than
   that, a lane still polls while it moves bulk data that nobody waits for.
