@@ -64,11 +64,17 @@ nwchem_make() {
 
 # Leaves $work/nwchem-armci-mpi.
 build_nwchem() {
-  sed -i 's/MAKEFLAGS = -j 1 /MAKEFLAGS = /' "$work/nwchem/src/config/makefile.h"
+  cd "$work/nwchem/src"
+  sed -i 's/MAKEFLAGS = -j 1 /MAKEFLAGS = /' config/makefile.h
   # The script behind 64_to_32 compiles a pattern for each BLAS name on each line. Let it skip lines that have none.
-  sed -i 's#^\tif ( /^c/ ||#& !/@{[join "|", @from]}/io ||#' "$work/nwchem/src/config/64_to_32.pl"
+  sed -i 's#^\tif ( /^c/ ||#& !/@{[join "|", @from]}/io ||#' config/64_to_32.pl
   nwchem_make nwchem_config
-  nwchem_make 64_to_32
+  nwchem_make directories
+  # Make takes a second to start in each folder, so the two steps before compiling visit all folders at once.
+  echo 'include config/makefile.h
+SUBDIRS = $(NWSUBDIRS)
+64_to_32 include_stamp: ; $(MAKESUBDIRS) && touch $@' >at_once.mk
+  nwchem_make -f at_once.mk 64_to_32 include_stamp 'MAKESUBDIRS=+echo $(SUBDIRS) | xargs -n 1 -P 0 $(MAKE) $@ -C'
   nwchem_make -j"$jobs"
   cp "$work/nwchem/bin/LINUX64/nwchem" "$work/nwchem-armci-mpi"
 }
