@@ -354,5 +354,18 @@ TEST(StoppedAgent, ItsOwnRanksGetErrorsAndShareMemoryWithoutIt) {
   job.on(3, [=] { EXPECT_TRUE(holds_pattern({segment, 2, 0}, KiB, 1)); });
 }
 
+TEST(StoppedAgent, ASmallWriteWithinTheNodeOvertakesNoEarlierOneToItsTarget) {
+  Job job(without_failover(2, 2));
+  const ferry_address data = {job.allocate(KiB), 1, 0}, flag = {job.allocate(8, {.unmirrored = true}), 1, 0};
+  job.pause_agent(0);
+  job.on(0, [=] {
+    put_pattern(data, KiB, 1);
+    const int64_t one = 1;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_put(flag, &one, sizeof one, nullptr); });
+    EXPECT_EQ(get(flag), 0);
+  });
+  job.resume(0);
+}
+
 }  // namespace
 }  // namespace ferry::test
