@@ -429,7 +429,7 @@ is still written twice, each time with a last branch that takes any verb. A `swi
 | The cap on a simulated task's thinking | **It changed a workload to pass, and is reverted.** The audit was wrong to count a scripted sleep as a hang, so its clock now stops meanwhile. At `fd35445` the five seeds fail without that, and pass with it |
 | The fuzzers' messages (`d94b7ec`) | As strict: every field is drawn. But pools then added three verbs, which put `drop` and `forget` out of reach, and nothing drew receipts or their flags. **All are drawn now,** and a minute of each target found nothing |
 | Halcyon's sabotage points | As strict. Each old point has a successor, and a point that is never reached fails its test |
-| The suppression for UBSan | Sound. It is one check, in the agent, in the two tests that leave it no descriptors |
+| The suppression for UBSan | Sound. It is one check, in the agent, in the two tests that leave it no descriptors. Later it proved never to have applied: GCC's UBSan reads it only at the first finding, when it can open no file. `tests/support/no_descriptors.cpp` now has it read at the start |
 | `docs.slurm` | Sound. It demands an expulsion, a lost rank, a failover and a verified result |
 | `docs.clusters` without its stand-in for `srun` | Sound. That script moved to the page on Slurm, which runs under Slurm itself but needs root. `Machines.TakeTheirPlacesFromSlurm` covers the variables without root |
 

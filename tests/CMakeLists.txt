@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 set(without_descriptors "UBSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/support/no_descriptors.ubsan")
+if(FERRY_SANITIZE MATCHES undefined)
+  target_sources(ferry_agent PRIVATE support/no_descriptors.cpp)
+endif()
 
 add_subdirectory(store)
 add_subdirectory(lending)
