@@ -72,7 +72,7 @@ void LaneThread::run() {
       continue;
     }
     count_busy_time();
-    const Instant due = lane_.next_poll();
+    const Instant due = std::min(lane_.next_poll(), transport_->next_flush());
     spinner.wait(spin_, round_trip_, due - now, finds_work, [&] { sleep_until(due, has_work); });
   }
 }

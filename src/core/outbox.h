@@ -16,15 +16,17 @@ class Outbox {
   // Leases are checked against the time after a message arrived, which no argument passed in earlier can give.
   virtual Instant now() = 0;
 
-  // To the same thread of another node. The payload is not needed after the call. Requests to one node arrive in
-  // order, and a lane's replies in any. If either is lost, the node that asked gets on_reset, at the latest when it
-  // probes. But see Handling::is_datagram.
+  // To the same thread of another node. The payload is not needed after the call. A conductor's messages arrive
+  // in order, and a lane's as Handling::in_order_for says. If a request or its reply is lost, the node that asked gets
+  // on_reset, at the latest when it probes. But see Handling::is_datagram.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   // The same, but the payload lies in the node's memory and is kept by a Loan or a Lender, so it may be read at any
   // later time. Only the receiver can repay the loan, since nothing earlier proves that the network has let go.
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;
+  // How long bulk data has lately waited for this node's own link.
+  virtual Duration send_delay() { return {}; }
   // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.
   virtual std::uint64_t bytes_moved(NodeId) { return 0; }
   virtual PacketCounts packets(NodeId) { return {}; }  // That it has sent, likewise.

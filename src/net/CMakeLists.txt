@@ -2,6 +2,6 @@
 add_library(ferry_socket STATIC local.cpp socket.cpp tcp_progress.cpp)
 target_link_libraries(ferry_socket PUBLIC ferry_base)
 
-add_library(ferry_net STATIC acceptor.cpp datagrams.cpp dialler.cpp rank_connections.cpp handshake.cpp links.cpp probe.cpp secret.cpp
+add_library(ferry_net STATIC acceptor.cpp datagrams.cpp dialler.cpp rank_connections.cpp flow_control.cpp handshake.cpp links.cpp probe.cpp secret.cpp
             send_queue.cpp tcp_transport.cpp)
 target_link_libraries(ferry_net PUBLIC ferry_core ferry_socket PRIVATE PkgConfig::sodium)

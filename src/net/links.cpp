@@ -35,34 +35,42 @@ void limit_back_off(const Fd& socket) {
   setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
 }
 
-// BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
-// whole job has stopped to wait for it. Control by loss fills the link at once.
-void let_speed_up(int socket) {
+std::size_t knob(const char* name, std::size_t usual) { return getenv(name) ? atol(getenv(name)) : usual; }
+
+// BBR paces a connection by the small share of the link that it has had so far, and after a burst of losses by far
+// less. It takes seconds to find out that the job is waiting for it. Flow control keeps the queues short, so all that
+// is left for TCP is to send at once. Every user may choose the last of these.
+void send_unpaced(const Fd& socket) {
+  if (knob("X_BBR", 0)) return;
   for (const std::string_view name : {"cubic", "reno"})
-    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+    if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
 }
 
 }  // namespace
 
-struct Links::Connection final : Decoder::Sink {
+struct Links::Connection final : Decoder::Sink, Flow {
   enum class State { shaking_hands, open, dropped };
 
-  Connection(Listener& listener, ReceivePool& pool, NodeId node) : listener(listener), pool(pool), node(node) {}
-  MutableBytes landing(const Message& message) override { return listener.landing(node, message); }
+  Connection(Links& links, NodeId node) : Flow(links.view_->node(node).machine), links(links), node(node) {}
+  MutableBytes landing(const Message& message) override { return links.listener_.landing(node, message); }
   Payload allocate(const Message& message) override {
     const bool goes_on = message.payload_bytes >= kLendFrom && message.handling().is_forwarded;
-    return goes_on ? Payload::allocate(pool, message.payload_bytes) : Sink::allocate(message);
+    return goes_on ? Payload::allocate(links.pool_, message.payload_bytes) : Sink::allocate(message);
   }
   void deliver(const Message& message, Payload payload) override {
-    if (state == State::open) listener.on_message(node, message, std::move(payload));
+    if (state == State::open) links.deliver(*this, message, std::move(payload));
   }
+  void write(const Message& header, Bytes payload) override {
+    if (state != State::dropped) links.write(*this, header, payload, nullptr);
+  }
+  std::size_t unacknowledged() override { return queue.size() + tcp_unacknowledged(socket.get()); }
 
-  Listener& listener;
-  ReceivePool& pool;
+  Links& links;
   const NodeId node;
   Incarnation incarnation{};
   std::uint64_t dial = 0;
   bool dialled = false;
+  bool is_controlled = false;  // By flow control: it is a lane's, and leads to another machine.
   Fd socket;
   Poller::Handler handler;
   State state = State::open;
@@ -90,13 +98,15 @@ Links::~Links() = default;
 
 void Links::on_view(const View& view) {
   view_ = &view;
+  flow_control_.set_limits(FlowLimits::of(view, self_.node));
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
       if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
 }
 
 std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
-  auto connection = std::make_unique<Connection>(listener_, pool_, node);
+  auto connection = std::make_unique<Connection>(*this, node);
+  connection->is_controlled = self_.channel != NodeHeader::kConductor && view_->are_apart(node, self_.node) && knob("X_FLOW", 1);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
@@ -105,6 +115,7 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
     const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
     setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
     limit_back_off(socket);
+    send_unpaced(socket);
     poller_.add(socket.get(), connection->handler);
   }
   connection->socket = std::move(socket);
@@ -151,19 +162,22 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 
-  if (handling.begins_bulk) let_speed_up(connection->socket.get());
-
   const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value());
-  const bool writable = connection->is_writable();
-  connection->small_run = payload.size() >= kSendAtOnce ? 0 : connection->small_run + 1;
+  if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))
+    write(*connection, header, payload, lender);
+}
+
+void Links::write(Connection& connection, const Message& header, Bytes payload, const NodeFile* lender) {
+  const bool writable = connection.is_writable();
+  connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
   const bool at_once = writable && payload.size() >= kSendAtOnce;
-  connection->queue.append(bytes_of(header));
-  if (!at_once) connection->queue.append(payload);
+  connection.queue.append(bytes_of(header));
+  if (!at_once) connection.queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
-  if (at_once) return transmit(*connection, payload, lender);
-  if (writable && !connection->listed) {
-    connection->listed = true;
-    unflushed_.push_back(connection);
+  if (at_once) return transmit(connection, payload, lender);
+  if (writable && !connection.listed) {
+    connection.listed = true;
+    unflushed_.push_back(&connection);
   }
 }
 
@@ -189,9 +203,9 @@ PacketCounts Links::packets(NodeId node) {
 }
 
 bool Links::congested(NodeId node) {
-  if (backlog_ < kTotalBacklog) return false;
+  if (backlog_ + flow_control_.held_bytes() < kTotalBacklog) return false;
   const auto& accepted = peers_[node].accepted;
-  return accepted && accepted->queue.size() >= kPeerBacklog;
+  return accepted && accepted->queue.size() + accepted->held_bytes() >= kPeerBacklog;
 }
 
 // A lane that is busy with small requests spends most of its time on system calls, and this halves them.
@@ -204,6 +218,8 @@ void Links::carry_replies(Connection& dialled) {
 }
 
 bool Links::flush() {
+  const Instant now = Clock::now();
+  flow_control_.poll(now);
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   for (Connection* connection : unflushed_) {
@@ -213,6 +229,7 @@ bool Links::flush() {
   unflushed_.clear();
   if (dropped_.empty()) return false;
   for (const auto& connection : std::exchange(dropped_, {})) {
+    flow_control_.close(*connection, now);
     // The peer may never see this one end, but it probes its own while it lacks a reply.
     Connection* accepted = peers_[connection->node].accepted.get();
     if (accepted && accepted->dial == connection->carried_for) drop(*accepted);
@@ -222,6 +239,17 @@ bool Links::flush() {
 }
 
 // ---- Receiving ----
+
+void Links::deliver(Connection& connection, const Message& message, Payload payload) {
+  if (connection.is_controlled) {
+    if (const auto want = message.as<wire::Want>()) return flow_control_.on_want(connection, *want);
+    // Like any reply, it may have come on either connection.
+    if (Connection* dialled = message.is<wire::Grant>() ? peers_[connection.node].dialled.get() : nullptr)
+      return flow_control_.on_grant(*dialled);
+    flow_control_.on_message(connection, message, Clock::now());
+  }
+  listener_.on_message(connection.node, message, std::move(payload));
+}
 
 void Links::on_ready(Connection& connection, std::uint32_t events) {
   using State = Connection::State;

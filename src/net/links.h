@@ -12,6 +12,7 @@
 
 #include "core/view/view.h"
 #include "memory/node/node_file.h"
+#include "net/flow_control.h"
 #include "net/handshake.h"
 #include "net/poller.h"
 #include "net/send_queue.h"
@@ -41,6 +42,8 @@ class Links {
   PacketCounts packets(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
+  Instant next_flush() const { return flow_control_.next_poll(); }
+  Duration delay() const { return flow_control_.delay(); }
 
  private:
   struct Connection;
@@ -54,6 +57,8 @@ class Links {
   void receive(Connection& connection);
   // With a `lender`, as in SendQueue::flush.
   void put(NodeId to, const Message& message, Bytes payload, const NodeFile* lender);
+  void write(Connection& connection, const Message& header, Bytes payload, const NodeFile* lender);
+  void deliver(Connection& connection, const Message& message, Payload payload);
   void transmit(Connection& connection, Bytes tail = {}, const NodeFile* lender = nullptr);
   void carry_replies(Connection& dialled);
   void drop(Connection& connection);
@@ -64,6 +69,7 @@ class Links {
   const NodeFile& file_;
   ReceivePool pool_;
   Framer framer_;
+  FlowControl flow_control_;
   Listener& listener_;
   const View* view_ = nullptr;
   std::unordered_map<NodeId, Peer> peers_;

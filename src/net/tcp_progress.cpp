@@ -1,8 +1,10 @@
 #include "net/tcp_progress.h"
 
 // The C library's tcp_info lacks these fields, and the two headers cannot be included together.
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -15,6 +17,12 @@ std::uint64_t tcp_bytes_moved(int socket) {
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info.tcpi_bytes_acked + info.tcpi_bytes_received;
+}
+
+std::size_t tcp_unacknowledged(int socket) {
+  int bytes = 0;
+  ioctl(socket, SIOCOUTQ, &bytes);
+  return bytes;
 }
 
 // A packet that was sent again and arrived twice was only late. Linux tells of those from 4.19 on.

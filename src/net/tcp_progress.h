@@ -8,6 +8,8 @@ namespace ferry {
 
 // The bytes that a connection has received, plus those that the other end has acknowledged. 0 if that is not known.
 std::uint64_t tcp_bytes_moved(int socket);
+// Written to it, and either not yet sent or not yet acknowledged.
+std::size_t tcp_unacknowledged(int socket);
 
 PacketCounts tcp_packets(int socket);
 

@@ -46,6 +46,8 @@ class TcpTransport final : public AgentTransport {
     rank_connections_.tidy();
     return any_reset;
   }
+  Instant next_flush() const override { return links_.next_flush(); }
+  Duration delay() const override { return links_.delay(); }
 
  private:
   Links links_;

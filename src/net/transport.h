@@ -44,6 +44,8 @@ class AgentTransport {
   virtual PacketCounts packets(NodeId node) = 0;
   // Sends what waits and reports resets, and returns whether there were any. Not to be called from the listener.
   virtual bool flush() = 0;
+  virtual Instant next_flush() const = 0;  // When it is due, even if nothing else happens.
+  virtual Duration delay() const = 0;
 };
 
 // The listener is called from the poller's handlers, and from flush.

@@ -1,6 +1,9 @@
 // What a transport needs to know about a message. It knows nothing else, so it never looks at kinds or fields.
 #pragma once
 
+#include <optional>
+
+#include "base/ids.h"
 #include "memory/ops/action.h"
 
 namespace ferry {
@@ -9,12 +12,14 @@ namespace ferry {
 inline constexpr std::size_t kMaxListPayload = 32 * MiB;
 
 struct Handling {
-  // Requests to one node arrive in order. A reply goes back the way its request came, or with requests that go its way.
+  // It arrives after all earlier requests that name the same shard here. Any other message may overtake it.
+  std::optional<ShardId> in_order_for;
+  // A reply goes back the way its request came, or with requests that go its way.
   bool is_reply = false;
   // Urgent: it waits behind nothing. In return it may be lost, duplicated or overtaken without notice.
   bool is_datagram = false;
-  // A bulk transfer follows it, for which the job may be waiting.
-  bool begins_bulk = false;
+  // It tries or measures the path itself, so flow control lets it pass.
+  bool is_probe = false;
   // The payload is sent straight from a segment, into which a rank with an open access may be storing.
   bool payload_may_change = false;
   // The receiver has a place ready for the payload, or else does not want it.

@@ -26,7 +26,7 @@ struct LogWrite {
   Result result;
   Action action;
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
 };
 
@@ -36,7 +36,7 @@ struct LogCutOff {
   LogPosition at;
   std::uint32_t failures = 0, unused = 0;
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
@@ -53,7 +53,7 @@ struct LogBegin {
   LogPosition at;
   std::uint64_t copy_bytes = 0;  // The room that the whole copy takes.
 
-  Handling handling() const { return {.begins_bulk = true, .max_payload = kMaxListPayload}; }
+  Handling handling() const { return {.in_order_for = at.shard, .max_payload = kMaxListPayload}; }
   bool is_valid(Bytes payload) const {
     if (!is_list_of<TableRow>(payload)) return false;
     for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(TableRow)) {
@@ -70,7 +70,7 @@ struct LogImage {
   LogPosition at;
   Action action;
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
 };
 
@@ -82,7 +82,7 @@ struct LogFilter {
   std::uint32_t unused = 0;
   std::uint64_t applied = 0;
 
-  Handling handling() const { return {.max_payload = kMaxListPayload}; }
+  Handling handling() const { return {.in_order_for = at.shard, .max_payload = kMaxListPayload}; }
   bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
 };
 
@@ -96,7 +96,7 @@ struct LogTail {
   Result result;
   Action action;
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
 };
 
@@ -105,7 +105,7 @@ struct LogJoin {
   static constexpr const char* kName = "log_join";
   LogPosition at;
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
@@ -122,7 +122,7 @@ struct LogChunk {
   Flag is_early;              // It goes ahead of a write, and its neighbours may not follow for long.
   std::uint32_t skipped = 0;  // Otherwise, the bytes between the last such chunk and this one, up to a huge page.
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const {
     if (!is_chunk(range) || !format.is_valid(payload)) return false;
     return payload.empty() || format.image_bytes(payload) == range.end - range.begin;
@@ -140,7 +140,7 @@ struct LogDigest {
   ByteRange range;
   Digest digest{};
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return is_chunk(range) && payload.empty(); }
 };
 
@@ -149,7 +149,7 @@ struct LogEnd {
   static constexpr const char* kName = "log_end";
   LogPosition at;
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 

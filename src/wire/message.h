@@ -13,6 +13,7 @@
 #include <tuple>
 
 #include "wire/collective_messages.h"
+#include "wire/flow_messages.h"
 #include "wire/liveness_messages.h"
 #include "wire/log_messages.h"
 #include "wire/payload.h"
@@ -45,7 +46,8 @@ using Bodies = BodyList<
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
     Logged, LogRetry,
     Ping, Pong, Probe, Echo, AskSpeed, Speed,
-    Arrive, Query, Outcome>;
+    Arrive, Query, Outcome,
+    Want, Grant>;
 // clang-format on
 
 template <class Body>

@@ -39,7 +39,7 @@ struct Write {
   std::uint64_t acked = 0;     // The stream was confirmed this far when the write got its number.
   Action action;
 
-  Handling handling() const { return {.is_forwarded = true}; }
+  Handling handling() const { return {.in_order_for = shard, .is_forwarded = true}; }
   bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
 };
 
@@ -56,9 +56,9 @@ struct Get {
   Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, attempt, after and acked.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
-  std::uint32_t unused = 0;
+  std::uint32_t patience_us = 0;      // Unless 0, a holder whose link is busy for longer leaves it to the other.
 
-  Handling handling() const { return {}; }
+  Handling handling() const { return epoch == kAnyEpoch ? Handling{} : Handling{.in_order_for = shard}; }
   bool is_valid(Bytes payload) const { return action.verb == Verb::get && is_well_formed(action, payload); }
 };
 

@@ -152,7 +152,27 @@ Time Network::receive(Port& port, Receiver& receiver) {
   return port.datagrams.empty() ? next : std::min(next, port.datagrams.begin()->first);
 }
 
+// Flow control holds a lane's messages back, and lets later ones pass. The times of arrival are the coin, and stay in
+// their places.
+void Network::overtake(std::deque<Packet>& pipe) {
+  const auto shard_of = [](const Packet& packet) { return packet.message.handling().in_order_for; };
+  const auto may_be_held = [&](const Packet& packet) { return shard_of(packet) || packet.message.is<wire::Data>(); };
+  if (pipe.front().arrival.count() % 4 != 0) return;
+  for (auto later = pipe.begin(); later != pipe.end() && later - pipe.begin() < 8; ++later) {
+    const auto must_precede = [&](const Packet& held) { return shard_of(held) && shard_of(held) == shard_of(*later); };
+    if (later != pipe.begin() && std::none_of(pipe.begin(), later, must_precede)) {
+      for (; later != pipe.begin(); --later) {
+        std::swap(*later, later[-1]);
+        std::swap(later->arrival, later[-1].arrival);
+      }
+      return;
+    }
+    if (!may_be_held(*later)) return;
+  }
+}
+
 void Network::hand_over(Connection& connection, std::deque<Packet>& pipe, const Port& from, Receiver& receiver) {
+  overtake(pipe);
   Packet& packet = pipe.front();
   end_loan(packet);
   if (!packet.damaged) {

@@ -1,5 +1,6 @@
 // TCP as the core sees it. Each thread dials the same thread of its peers, sends requests there and hears the replies.
 // A lane's reply may instead ride with its requests, as in net/links.h.
+// A lane's messages may overtake each other, as far as Handling::in_order_for allows.
 // A cut stalls a connection, a reset loses any suffix of each direction, and either end may be slow to notice.
 // A damaged packet goes through the shipped Decoder, and ends its connection if that rejects it.
 // Datagrams are lost in a cut and by chance, and may come twice, late and out of order.
@@ -99,6 +100,7 @@ class Network {
   void push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload);
   bool carries(const std::shared_ptr<Connection>& connection, bool is_reply, Bytes payload);
   bool has_descriptor(NodeId node);
+  static void overtake(std::deque<Packet>& pipe);
   void hand_over(Connection& connection, std::deque<Packet>& pipe, const Port& from, Receiver& receiver);
   bool decode_damaged(const Packet& packet, const Port& from, Receiver& receiver);
   void sever(Connection& connection, bool noticed);

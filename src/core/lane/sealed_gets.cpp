@@ -113,8 +113,10 @@ void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
   peer(node).requests.push_back({work.shard, fetch.tag, now});
   for (const wire::Repay& repay : peer(node).owed) context_.send(node, repay);
   peer(node).owed.clear();
-  const wire::Get get{
+  wire::Get get{
       .shard = work.shard, .epoch = kAnyEpoch, .tag = fetch.tag, .seal = work.seal, .action = work.action};
+  static const long patience = getenv("X_PATIENCE") ? atol(getenv("X_PATIENCE")) : 0;
+  if (fetch.second == kNoNode && choose_holder(work.shard, node, now) != kNoNode) get.patience_us = patience;
   context_.send(node, get, Payload(work.payload));
 }
 
@@ -122,7 +124,7 @@ void SealedGets::hedge(Fetch& fetch, Instant now) {
   const Duration waited = now - fetch.began;
   if (fetch.second != kNoNode || waited < least_patience()) return;
   const NodeId other = choose_holder(fetch.work.shard, fetch.first, now);
-  if (other == kNoNode || waited < kLateAfter * expected_wait(other, now)) return;
+  if (other == kNoNode || waited < kLateAfter * std::max(expected_wait(other, now), usual_wait_)) return;
   context_.inbox.retries += 1;
   ask(fetch, other, now);
 }
@@ -211,6 +213,7 @@ bool SealedGets::take_reply(NodeId from, std::uint64_t tag) {
   known.heard_at = context_.outbox.now();
   known.answered = std::max(known.answered, request->sent_at);
   known.response_time.add(known.heard_at - request->sent_at, known.heard_at);
+  usual_wait_ += (known.heard_at - request->sent_at - usual_wait_) / 32;
   known.least_time.add(known.heard_at - request->sent_at, known.heard_at);
   known.requests.erase(request);
   return true;

@@ -17,7 +17,8 @@ void answer_sealed_get(LaneContext& context, const Replica* copy, Lender* lender
                        Bytes runs) {
   const bool has_bytes = copy != nullptr && latest_seal(context, get.shard, *copy).covers(get.seal) &&
                          copy->find(get.action.segment, reach_of(get.action, runs)) != nullptr;
-  if (!has_bytes || context.outbox.congested(from)) return context.send(from, retry_of(get));
+  const bool is_busy = get.patience_us != 0 && context.outbox.send_delay() > get.patience_us * 1us;
+  if (!has_bytes || is_busy || context.outbox.congested(from)) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
   const wire::Data reply{
       .shard = get.shard, .epoch = kAnyEpoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};

@@ -301,11 +301,15 @@ bool View::serves_alone(NodeId id) const {
 
 NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const {
   const std::uint32_t count = nodes_.size();
-  const std::uint32_t width = std::clamp(count + 1 - 2 * packing_, 1u, std::max(rules_.mirror_width, 1u));
-  const std::uint32_t spread = layout_->local_rank(rank) % width, first = raw(layout_->home(rank)) + packing_ + spread;
+  const std::uint32_t apart = count + 1 - 2 * packing_;  // Nodes that are sure to be on other machines.
+  const std::uint32_t width = std::clamp(apart, 1u, std::max(rules_.mirror_width, 1u));
+  // Buddies lie a machine apart where there are enough, since it is machines that have links.
+  const std::uint32_t stride = getenv("X_NARROW") ? 1 : std::clamp(apart / width, 1u, packing_);
+  const std::uint32_t spread = layout_->local_rank(rank) % width * stride;
+  const std::uint32_t first = raw(layout_->home(rank)) + packing_ + spread;
   // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
   // would have to take in all their copies; and they lie beyond the nodes that repair the lost node's own shards.
-  const std::uint32_t leap = primary == layout_->home(rank) ? width + 1 + spread : 0;
+  const std::uint32_t leap = primary == layout_->home(rank) ? width * stride + 1 + spread : 0;
   NodeId same_machine = kNoNode;
   for (std::uint32_t step = 0; step <= count; ++step) {
     const NodeId candidate{(step == 0 ? first : first + leap + step) % count};

@@ -1,0 +1,74 @@
+// A number of bytes that the connections to other machines share.
+//
+// No machine may take more than is left. So one alone gets half, and k slow ones still leave 1/(k+1) to the others.
+// A charge that stands still for too long is written off, so that a paused or silent peer keeps nothing.
+#pragma once
+
+#include <unordered_map>
+
+#include "base/check.h"
+#include "base/clock.h"
+
+namespace ferry {
+
+template <class Holder>  // It has a `machine`.
+class Budget {
+ public:
+  void set_limit(std::size_t bytes) { limit_ = bytes; }
+  std::size_t limit() const { return limit_; }
+  std::size_t total() const { return total_; }
+  bool is_spent() const { return total_ >= limit_; }
+
+  // A charge is taken whole, however large. So the limit can be passed by one charge, and no message is too large.
+  bool admits(const Holder& holder) const {
+    const auto machine = by_machine_.find(holder.machine);
+    return total_ + (machine == by_machine_.end() ? 0 : machine->second) < limit_;
+  }
+
+  void charge(Holder& holder, std::size_t bytes, Instant now) {
+    charges_.try_emplace(&holder, Charge{0, now}).first->second.bytes += bytes;
+    by_machine_[holder.machine] += bytes;
+    total_ += bytes;
+  }
+
+  // Of that holder's charge, as far as it goes.
+  void refund(Holder& holder, std::size_t bytes, Instant now) {
+    if (const auto found = charges_.find(&holder); found != charges_.end()) refund(found, bytes, now);
+  }
+
+  // Lowers each charge to `still_owed(holder)`, and to nothing if it has not moved since `stale`.
+  template <class StillOwed>
+  void review(Instant now, Instant stale, StillOwed still_owed) {
+    for (auto next = charges_.begin(); next != charges_.end();) {
+      const auto one = next++;
+      const std::size_t charged = one->second.bytes, owed = still_owed(*one->first);
+      if (owed < charged)
+        refund(one, charged - owed, now);
+      else if (one->second.moved_at < stale)
+        refund(one, charged, now);
+    }
+  }
+
+ private:
+  struct Charge {
+    std::size_t bytes;
+    Instant moved_at;
+  };
+  using Charges = std::unordered_map<Holder*, Charge>;
+
+  void refund(typename Charges::iterator one, std::size_t bytes, Instant now) {
+    bytes = std::min(bytes, one->second.bytes);
+    std::size_t& of_machine = by_machine_[one->first->machine];
+    FERRY_CHECK(bytes <= of_machine && of_machine <= total_);
+    of_machine -= bytes;
+    total_ -= bytes;
+    one->second = {one->second.bytes - bytes, now};
+    if (one->second.bytes == 0) charges_.erase(one);
+  }
+
+  std::size_t limit_ = 0, total_ = 0;
+  Charges charges_;
+  std::unordered_map<std::uint64_t, std::size_t> by_machine_;
+};
+
+}  // namespace ferry

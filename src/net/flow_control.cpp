@@ -1,0 +1,183 @@
+#include "net/flow_control.h"
+
+#include <cmath>
+#include <utility>
+
+#include "wire/frame.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::size_t kBulkFrom = 512;  // Below that, asking would cost as much as sending.
+constexpr Duration kLeastReviewGap = 50us, kMostReviewGap = 1ms;
+
+std::size_t knob(const char* name, std::size_t usual) { return getenv(name) ? atol(getenv(name)) : usual; }
+bool is_bulk(const Message& header) { return header.payload_bytes >= kBulkFrom && !header.handling().is_probe; }
+bool is_bulk_request(const Message& header) { return is_bulk(header) && !header.handling().is_reply; }
+
+}  // namespace
+
+// Each is some tens of milliseconds of a slow link, and many round trips of a fast one. journal/flow-control.md has
+// what smaller ones cost. Nodes that share a link share its queue, but one with a hot block needs more than its part.
+FlowLimits FlowLimits::of(const View& view, NodeId self) {
+  std::size_t here = 0;
+  for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) here += !view.are_apart(NodeId{node}, self);
+  const std::size_t lanes = std::max(view.rules().lanes, 1u);
+  const std::size_t senders = std::max<std::size_t>(view.layout().nodes() - here, 1);
+  return {.least_sending = std::max(8 * MiB / (here * lanes), knob("X_LEAST", 1024) * KiB),
+          .most_sending = std::max(8 * MiB / lanes, 1 * MiB),
+          .receiving = 8 * MiB / lanes,
+          .allowance = knob("X_BLIND", 32768) * KiB / lanes / senders,
+          .patience = view.rules().lease / 4};
+}
+
+void FlowControl::set_limits(const FlowLimits& limits) {
+  limits_ = limits;
+  sending_.set_limit(std::clamp(sending_.limit(), limits.least_sending, limits.most_sending));
+  receiving_.set_limit(limits.receiving);
+}
+
+// ---- Sending ----
+
+bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instant now) {
+  const std::optional<ShardId> shard = header.handling().in_order_for;
+  if (!is_bulk(header)) {
+    if (!shard || !flow.held_by_shard_.contains(*shard)) return true;
+  } else if (flow.held_.empty() && sending_.admits(flow) && !needs_grant(flow, header)) {
+    charge(flow, header, now);
+    return true;
+  }
+  flow.held_.push_back({header, Payload(payload).keep(), now});
+  if (shard) ++flow.held_by_shard_[*shard];
+  flow.held_bytes_ += sizeof header + payload.size();
+  held_bytes_ += sizeof header + payload.size();
+  if (flow.held_.size() == 1) take_next_step(flow);
+  return false;
+}
+
+bool FlowControl::needs_grant(Flow& flow, const Message& header) {
+  if (!is_bulk_request(header) || flow.credit_ > 0) return false;
+  const auto exceeds_allowance = [&] { return flow.under_way_ + header.payload_bytes > limits_.allowance; };
+  if (exceeds_allowance() && flow.under_way_ > 0) flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged());
+  return exceeds_allowance();
+}
+
+void FlowControl::charge(Flow& flow, const Message& header, Instant now) {
+  sending_.charge(flow, header.payload_bytes, now);
+  flow.under_way_ += header.payload_bytes;
+  flow.credit_ -= std::min<std::size_t>(flow.credit_, header.payload_bytes);
+}
+
+// For a flow that is in neither of the invariant's states.
+void FlowControl::take_next_step(Flow& flow) {
+  FERRY_CHECK(flow.asked_ == 0 && (flow.credit_ == 0 || !flow.held_.empty()));
+  if (flow.held_.empty()) return;
+  if (needs_grant(flow, flow.held_.front().header)) return ask(flow);
+  senders_.push_back(&flow);
+}
+
+// Only for whole messages. A grant that covered part of one would be charged and yet bring nothing.
+void FlowControl::ask(Flow& flow) {
+  for (const Flow::Held& held : flow.held_) {
+    if (is_bulk_request(held.header)) flow.asked_ += held.header.payload_bytes;
+    if (flow.asked_ >= receiving_.limit() / 2) break;
+  }
+  flow.write(header_for(wire::Want{flow.asked_}, {}), {});
+}
+
+void FlowControl::on_grant(Flow& flow) {
+  if (flow.asked_ == 0) return;
+  flow.credit_ = std::exchange(flow.asked_, 0);
+  take_next_step(flow);
+}
+
+void FlowControl::write_first(Flow& flow, Instant now) {
+  const Flow::Held held = std::move(flow.held_.front());
+  flow.held_.pop_front();
+  if (const auto shard = held.header.handling().in_order_for; shard && --flow.held_by_shard_[*shard] == 0)
+    flow.held_by_shard_.erase(*shard);
+  flow.held_bytes_ -= sizeof held.header + held.header.payload_bytes;
+  held_bytes_ -= sizeof held.header + held.header.payload_bytes;
+  if (is_bulk(held.header)) charge(flow, held.header, now);
+  delay_ += (now - held.since - delay_) / 8;
+  flow.write(held.header, held.payload.bytes());
+}
+
+// A turn is one bulk message, and the small ones that waited only for it.
+void FlowControl::serve_senders(Instant now) {
+  for (auto turn = senders_.begin(); turn != senders_.end() && !sending_.is_spent();) {
+    Flow& flow = **turn;
+    if (!sending_.admits(flow)) {
+      ++turn;
+      continue;
+    }
+    do write_first(flow, now);
+    while (!flow.held_.empty() && !is_bulk(flow.held_.front().header));
+    take_next_step(flow);
+    turn = senders_.erase(turn);
+  }
+}
+
+// ---- Receiving ----
+
+// All that was granted before has come by now, since it was sent earlier.
+void FlowControl::on_want(Flow& flow, const wire::Want& want) {
+  if (flow.peer_wants_ == 0) askers_.push_back(&flow);
+  flow.peer_wants_ = std::clamp<std::uint64_t>(want.bytes, 1, receiving_.limit());
+}
+
+void FlowControl::on_message(Flow& flow, const Message& header, Instant now) {
+  if (is_bulk_request(header)) receiving_.refund(flow, header.payload_bytes, now);
+}
+
+void FlowControl::serve_askers(Instant now) {
+  for (auto turn = askers_.begin(); turn != askers_.end() && !receiving_.is_spent();) {
+    Flow& flow = **turn;
+    if (!receiving_.admits(flow)) {
+      ++turn;
+      continue;
+    }
+    receiving_.charge(flow, std::exchange(flow.peer_wants_, 0), now);
+    flow.write(header_for(wire::Grant{}, {}), {});
+    turn = askers_.erase(turn);
+  }
+}
+
+// ---- Both ----
+
+void FlowControl::close(Flow& flow, Instant now) {
+  sending_.refund(flow, SIZE_MAX, now);
+  receiving_.refund(flow, SIZE_MAX, now);
+  senders_.remove(&flow);
+  askers_.remove(&flow);
+  held_bytes_ -= flow.held_bytes_;
+}
+
+// TCP tells nobody when bytes are acknowledged, so we look, and the more often the faster the link empties.
+void FlowControl::review(Instant now) {
+  const std::size_t before = sending_.total();
+  sending_.review(now, now - limits_.patience,
+                  [](Flow& flow) { return flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged()); });
+  receiving_.review(now, now - limits_.patience, [](Flow&) { return SIZE_MAX; });
+  const bool was_late = sending_.total() < before / 2;
+  review_gap_ = std::clamp(was_late ? review_gap_ / 2 : review_gap_ * 2, kLeastReviewGap, kMostReviewGap);
+  static const Duration kLongestQueue = knob("X_TAU", 80) * 1ms;
+  const double fading = std::exp(-1.0 * (now - reviewed_at_) / kLongestQueue);
+  lately_sent_ = lately_sent_ * fading + (before - sending_.total());
+  sending_.set_limit(std::clamp(lately_sent_, limits_.least_sending, limits_.most_sending));
+  reviewed_at_ = now;
+}
+
+void FlowControl::poll(Instant now) {
+  const bool is_tight = !senders_.empty() || !askers_.empty() || sending_.total() > sending_.limit() / 3;
+  if (is_tight && now >= reviewed_at_ + review_gap_) review(now);
+  serve_senders(now);
+  serve_askers(now);
+}
+
+Instant FlowControl::next_poll() const {
+  if (!senders_.empty()) return reviewed_at_ + review_gap_;
+  return askers_.empty() ? kNever : reviewed_at_ + limits_.patience / 4;
+}
+
+}  // namespace ferry

@@ -1,0 +1,108 @@
+// Keeps one lane's bulk data waiting here, where connections take turns and small messages pass, and not in the network.
+//
+// TCP cannot do that: every connection may have ten packets under way, and a machine has thousands. So two budgets
+// bound the bytes, each shared by all of the lane's connections to other machines:
+//
+//  - The sender's, for what it has written and TCP has not had acknowledged. That keeps its own link's queue short.
+//  - The receiver's, for what it has granted and not yet read. That keeps the queue before its link short, however many
+//    send. A connection has a small allowance that needs no grant. Beyond that it says what it wants, and waits.
+//
+// Replies need no grant, since their receiver has asked for them.
+//
+// Nothing can deadlock, because both budgets are refunded by the network and the transport alone, and never wait for
+// the protocol. Nothing can leak, because every charge belongs to a connection, and ends with it or by standing still.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "core/view/view.h"
+#include "net/budget.h"
+#include "wire/message.h"
+
+namespace ferry {
+
+// One connection to another machine, in which flow control keeps its books.
+class Flow {
+ public:
+  const std::uint64_t machine;
+
+  std::size_t held_bytes() const { return held_bytes_; }
+
+ protected:
+  explicit Flow(std::uint64_t machine) : machine(machine) {}
+  ~Flow() = default;
+
+ private:
+  friend class FlowControl;
+
+  // Neither may call back. The header is complete.
+  virtual void write(const Message& header, Bytes payload) = 0;
+  virtual std::size_t unacknowledged() = 0;  // Of all that has been written.
+
+  struct Held {
+    Message header;
+    Payload payload;
+    Instant since;
+  };
+  // Invariant: if any is held, the flow is either waiting for a grant or has a turn to send.
+  std::deque<Held> held_;
+  std::unordered_map<ShardId, std::size_t> held_by_shard_;
+  std::size_t held_bytes_ = 0;
+  std::size_t under_way_ = 0;          // No less than the bulk data that is unacknowledged.
+  std::size_t asked_ = 0, credit_ = 0;  // For the first held messages. One of the two is 0.
+  std::size_t peer_wants_ = 0;         // Unless 0, it has a turn to be granted that.
+};
+
+struct FlowLimits {
+  // Between these two, a lane may have as much under way as its link has lately taken from it.
+  std::size_t least_sending, most_sending;
+  std::size_t receiving;
+  std::size_t allowance;           // What a connection may have under way without a grant.
+  Duration patience;               // For a charge that stands still.
+
+  static FlowLimits of(const View& view, NodeId self);  // For each lane of that node.
+};
+
+class FlowControl {
+ public:
+  void set_limits(const FlowLimits& limits);
+
+  // Returns whether the caller may write the message now. If not, it has been copied, and will be written in its turn.
+  [[nodiscard]] bool admit(Flow& flow, const Message& header, Bytes payload, Instant now);
+  // For every message that arrives, but Want and Grant.
+  void on_message(Flow& flow, const Message& header, Instant now);
+  void on_want(Flow& flow, const wire::Want& want);
+  void on_grant(Flow& flow);
+  // Forgets all about a connection that has ended, with what it held.
+  void close(Flow& flow, Instant now);
+
+  // After any batch of the calls above, and at next_poll.
+  void poll(Instant now);
+  Instant next_poll() const;
+
+  std::size_t held_bytes() const { return held_bytes_; }
+  // How long bulk data has lately waited for this lane's share of the link.
+  Duration delay() const { return senders_.empty() ? Duration{} : delay_; }
+
+ private:
+  bool needs_grant(Flow& flow, const Message& header);
+  void charge(Flow& flow, const Message& header, Instant now);
+  void take_next_step(Flow& flow);
+  void write_first(Flow& flow, Instant now);
+  void ask(Flow& flow);
+  void review(Instant now);
+  void serve_senders(Instant now);
+  void serve_askers(Instant now);
+
+  Budget<Flow> sending_, receiving_;
+  FlowLimits limits_{};
+  std::size_t lately_sent_ = 0;
+  std::list<Flow*> senders_, askers_;  // Whose turn it is. None is twice in a list.
+  std::size_t held_bytes_ = 0;
+  Instant reviewed_at_;
+  Duration review_gap_{};
+  Duration delay_{};
+};
+
+}  // namespace ferry
