@@ -36,7 +36,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
     transport_->lend(to, message, payload);
   }
   bool congested(NodeId node) final { return transport_->congested(node); }
-  Duration send_delay() final { return transport_->delay(); }
+  bool is_link_full() final { return transport_->is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }
   PacketCounts packets(NodeId node) final { return transport_->packets(node); }
   void wake(Op& op) final { wake_all(op.state); }

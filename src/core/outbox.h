@@ -25,8 +25,8 @@ class Outbox {
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;
-  // How long bulk data has lately waited for this node's own link.
-  virtual Duration send_delay() { return {}; }
+  // Whether bulk data has to wait for this node's own link, wherever it goes.
+  virtual bool is_link_full() { return false; }
   // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.
   virtual std::uint64_t bytes_moved(NodeId) { return 0; }
   virtual PacketCounts packets(NodeId) { return {}; }  // That it has sent, likewise.

@@ -10,24 +10,24 @@ namespace {
 
 constexpr std::size_t kBulkFrom = 512;  // Below that, asking would cost as much as sending.
 constexpr Duration kLeastReviewGap = 50us, kMostReviewGap = 1ms;
+constexpr Duration kLately = 80ms;  // Well below the 200 ms after which TCP takes a queued packet for lost.
 
-std::size_t knob(const char* name, std::size_t usual) { return getenv(name) ? atol(getenv(name)) : usual; }
 bool is_bulk(const Message& header) { return header.payload_bytes >= kBulkFrom && !header.handling().is_probe; }
 bool is_bulk_request(const Message& header) { return is_bulk(header) && !header.handling().is_reply; }
 
 }  // namespace
 
-// Each is some tens of milliseconds of a slow link, and many round trips of a fast one. journal/flow-control.md has
-// what smaller ones cost. Nodes that share a link share its queue, but one with a hot block needs more than its part.
+// A budget is some tens of milliseconds of a slow link, and many round trips of a fast one. Nodes that share a link
+// begin with equal parts of it. journal/flow-control.md has what smaller limits cost.
 FlowLimits FlowLimits::of(const View& view, NodeId self) {
   std::size_t here = 0;
   for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) here += !view.are_apart(NodeId{node}, self);
   const std::size_t lanes = std::max(view.rules().lanes, 1u);
   const std::size_t senders = std::max<std::size_t>(view.layout().nodes() - here, 1);
-  return {.least_sending = std::max(8 * MiB / (here * lanes), knob("X_LEAST", 1024) * KiB),
+  return {.least_sending = std::max(8 * MiB / (here * lanes), 1 * MiB),
           .most_sending = std::max(8 * MiB / lanes, 1 * MiB),
           .receiving = 8 * MiB / lanes,
-          .allowance = knob("X_BLIND", 32768) * KiB / lanes / senders,
+          .allowance = 32 * MiB / lanes / senders,
           .patience = view.rules().lease / 4};
 }
 
@@ -161,8 +161,7 @@ void FlowControl::review(Instant now) {
   receiving_.review(now, now - limits_.patience, [](Flow&) { return SIZE_MAX; });
   const bool was_late = sending_.total() < before / 2;
   review_gap_ = std::clamp(was_late ? review_gap_ / 2 : review_gap_ * 2, kLeastReviewGap, kMostReviewGap);
-  static const Duration kLongestQueue = knob("X_TAU", 80) * 1ms;
-  const double fading = std::exp(-1.0 * (now - reviewed_at_) / kLongestQueue);
+  const double fading = std::exp(-1.0 * (now - reviewed_at_) / kLately);
   lately_sent_ = lately_sent_ * fading + (before - sending_.total());
   sending_.set_limit(std::clamp(lately_sent_, limits_.least_sending, limits_.most_sending));
   reviewed_at_ = now;

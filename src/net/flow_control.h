@@ -1,4 +1,5 @@
-// Keeps one lane's bulk data waiting here, where connections take turns and small messages pass, and not in the network.
+// Keeps one lane's bulk data waiting here, where connections take turns and small messages pass, and not in the
+// network.
 //
 // TCP cannot do that: every connection may have ten packets under way, and a machine has thousands. So two budgets
 // bound the bytes, each shared by all of the lane's connections to other machines:
@@ -49,17 +50,17 @@ class Flow {
   std::deque<Held> held_;
   std::unordered_map<ShardId, std::size_t> held_by_shard_;
   std::size_t held_bytes_ = 0;
-  std::size_t under_way_ = 0;          // No less than the bulk data that is unacknowledged.
+  std::size_t under_way_ = 0;           // No less than the bulk data that is unacknowledged.
   std::size_t asked_ = 0, credit_ = 0;  // For the first held messages. One of the two is 0.
-  std::size_t peer_wants_ = 0;         // Unless 0, it has a turn to be granted that.
+  std::size_t peer_wants_ = 0;          // Unless 0, it has a turn to be granted that.
 };
 
 struct FlowLimits {
   // Between these two, a lane may have as much under way as its link has lately taken from it.
   std::size_t least_sending, most_sending;
   std::size_t receiving;
-  std::size_t allowance;           // What a connection may have under way without a grant.
-  Duration patience;               // For a charge that stands still.
+  std::size_t allowance;  // What a connection may have under way without a grant.
+  Duration patience;      // For a charge that stands still.
 
   static FlowLimits of(const View& view, NodeId self);  // For each lane of that node.
 };
@@ -82,10 +83,11 @@ class FlowControl {
   Instant next_poll() const;
 
   std::size_t held_bytes() const { return held_bytes_; }
-  // How long bulk data has lately waited for this lane's share of the link.
-  Duration delay() const { return senders_.empty() ? Duration{} : delay_; }
+  bool is_link_full() const { return !senders_.empty() && delay_ > kFullFrom; }
 
  private:
+  static constexpr Duration kFullFrom = 5ms;
+
   bool needs_grant(Flow& flow, const Message& header);
   void charge(Flow& flow, const Message& header, Instant now);
   void take_next_step(Flow& flow);
@@ -102,7 +104,7 @@ class FlowControl {
   std::size_t held_bytes_ = 0;
   Instant reviewed_at_;
   Duration review_gap_{};
-  Duration delay_{};
+  Duration delay_{};  // For which messages have lately been held.
 };
 
 }  // namespace ferry

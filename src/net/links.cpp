@@ -35,13 +35,10 @@ void limit_back_off(const Fd& socket) {
   setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
 }
 
-std::size_t knob(const char* name, std::size_t usual) { return getenv(name) ? atol(getenv(name)) : usual; }
-
 // BBR paces a connection by the small share of the link that it has had so far, and after a burst of losses by far
 // less. It takes seconds to find out that the job is waiting for it. Flow control keeps the queues short, so all that
 // is left for TCP is to send at once. Every user may choose the last of these.
 void send_unpaced(const Fd& socket) {
-  if (knob("X_BBR", 0)) return;
   for (const std::string_view name : {"cubic", "reno"})
     if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
 }
@@ -106,7 +103,7 @@ void Links::on_view(const View& view) {
 
 std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
   auto connection = std::make_unique<Connection>(*this, node);
-  connection->is_controlled = self_.channel != NodeHeader::kConductor && view_->are_apart(node, self_.node) && knob("X_FLOW", 1);
+  connection->is_controlled = self_.channel != NodeHeader::kConductor && view_->are_apart(node, self_.node);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };

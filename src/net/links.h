@@ -1,5 +1,6 @@
 // One thread's connections to the same thread of other agents. Each side dials for its own requests, on demand, and
-// gets the replies on that connection. Nothing here blocks, and every socket is always read.
+// gets the replies on that connection. Nothing here blocks, and every socket is always read. Between machines,
+// a lane's bulk data goes through flow control (flow_control.h).
 //
 // A lane's small replies may instead ride along with its own requests. So the end of either connection can lose
 // replies, and is reported as a reset; and when one that has carried replies ends, the one that they belong to is ended
@@ -38,12 +39,12 @@ class Links {
   void send(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, nullptr); }
   void lend(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, &file_); }
   bool congested(NodeId node);
+  bool is_link_full() const { return flow_control_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   PacketCounts packets(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
   Instant next_flush() const { return flow_control_.next_poll(); }
-  Duration delay() const { return flow_control_.delay(); }
 
  private:
   struct Connection;

@@ -38,6 +38,7 @@ class TcpTransport final : public AgentTransport {
   }
 
   bool congested(NodeId node) override { return links_.congested(node); }
+  bool is_link_full() const override { return links_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
   PacketCounts packets(NodeId node) override { return links_.packets(node); }
 
@@ -47,7 +48,6 @@ class TcpTransport final : public AgentTransport {
     return any_reset;
   }
   Instant next_flush() const override { return links_.next_flush(); }
-  Duration delay() const override { return links_.delay(); }
 
  private:
   Links links_;

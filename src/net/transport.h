@@ -40,12 +40,12 @@ class AgentTransport {
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   virtual void lend(NodeId to, const Message& message, Bytes payload) = 0;
   virtual bool congested(NodeId node) = 0;
+  virtual bool is_link_full() const = 0;
   virtual std::uint64_t bytes_moved(NodeId node) = 0;
   virtual PacketCounts packets(NodeId node) = 0;
   // Sends what waits and reports resets, and returns whether there were any. Not to be called from the listener.
   virtual bool flush() = 0;
   virtual Instant next_flush() const = 0;  // When it is due, even if nothing else happens.
-  virtual Duration delay() const = 0;
 };
 
 // The listener is called from the poller's handlers, and from flush.

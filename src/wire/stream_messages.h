@@ -56,7 +56,7 @@ struct Get {
   Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, attempt, after and acked.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
-  std::uint32_t patience_us = 0;      // Unless 0, a holder whose link is busy for longer leaves it to the other.
+  Flag may_be_refused;                // Only with kAnyEpoch: a holder whose link is full leaves it to the other.
 
   Handling handling() const { return epoch == kAnyEpoch ? Handling{} : Handling{.in_order_for = shard}; }
   bool is_valid(Bytes payload) const { return action.verb == Verb::get && is_well_formed(action, payload); }

@@ -53,7 +53,8 @@ TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 8, .links_are_cores = true}), 8u);
   EXPECT_EQ(default_lanes({.cores = 2, .ranks = 16, .links_are_cores = true}), 1u);
   EXPECT_EQ(default_lanes({.cores = 0, .ranks = 16, .links_are_cores = true}), 1u);
-  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16}), 2u);
+  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16}), 1u);
+  EXPECT_EQ(default_lanes({.cores = 16, .ranks = 16}), 2u);
   EXPECT_EQ(default_lanes({.cores = 128, .ranks = 128}), 4u);
 }
 

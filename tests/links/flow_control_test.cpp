@@ -12,7 +12,11 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kBlock = 64 * KiB;
-constexpr FlowLimits kLimits{.least_sending = 512 * KiB, .most_sending = 1 * MiB, .receiving = 1 * MiB, .allowance = 16 * KiB, .patience = 250ms};
+constexpr FlowLimits kLimits{.least_sending = 512 * KiB,
+                             .most_sending = 1 * MiB,
+                             .receiving = 1 * MiB,
+                             .allowance = 16 * KiB,
+                             .patience = 250ms};
 
 // One end of a connection. What it writes is under way until the other end receives it.
 struct End final : Flow {
@@ -76,8 +80,8 @@ class FlowControlTest : public testing::Test {
   void step() {
     now_ += 1ms;
     for (Connection& connection : connections_)
-      for (const auto& [from, to] :
-           {std::pair(&connection.dialler, &connection.acceptor), std::pair(&connection.acceptor, &connection.dialler)}) {
+      for (const auto& [from, to] : {std::pair(&connection.dialler, &connection.acceptor),
+                                     std::pair(&connection.acceptor, &connection.dialler)}) {
         if (connection.is_stalled || from->under_way.empty()) continue;
         receive_one(*from, *to);
         to->lane.poll(now_);

@@ -42,6 +42,7 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   void send(NodeId to, const Message& message, Bytes payload) override;
   void lend(NodeId to, const Message& message, Bytes payload) override;
   bool congested(NodeId node) override;
+  bool is_link_full() override { return around_.world.now().count() / (1ms / 1ns) % 8 == 0; }
   void wake(Op& op) override;
   void propose(Event event) override;
   void confirm(Instant asked) override;

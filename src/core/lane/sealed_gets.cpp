@@ -113,10 +113,8 @@ void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
   peer(node).requests.push_back({work.shard, fetch.tag, now});
   for (const wire::Repay& repay : peer(node).owed) context_.send(node, repay);
   peer(node).owed.clear();
-  wire::Get get{
-      .shard = work.shard, .epoch = kAnyEpoch, .tag = fetch.tag, .seal = work.seal, .action = work.action};
-  static const long patience = getenv("X_PATIENCE") ? atol(getenv("X_PATIENCE")) : 0;
-  if (fetch.second == kNoNode && choose_holder(work.shard, node, now) != kNoNode) get.patience_us = patience;
+  wire::Get get{.shard = work.shard, .epoch = kAnyEpoch, .tag = fetch.tag, .seal = work.seal, .action = work.action};
+  get.may_be_refused = fetch.second == kNoNode && choose_holder(work.shard, node, now) != kNoNode;
   context_.send(node, get, Payload(work.payload));
 }
 

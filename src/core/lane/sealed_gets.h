@@ -4,6 +4,9 @@
 // take, it asks that one too, and the first answer counts. Full links slow both down, so they cause few second
 // requests. No holder is asked twice. A get that both have failed goes to the shard's stream, which knows how to wait.
 //
+// In a large job a lane asks each node too seldom to know which is busy. So the first holder may refuse, if its own
+// link is full, and the second may not.
+//
 // Gets may first wait in the lane's window. The holder is chosen when they leave it.
 #pragma once
 
@@ -88,7 +91,7 @@ class SealedGets {
   Duration lease() const { return context_.view->rules().lease; }
   Duration least_patience() const { return std::min<Duration>(50ms, lease() / 8); }
   // How long an answer may spend in queues before the window shrinks.
-  Duration allowed_delay() const { static const long late = getenv("X_LATE") ? atol(getenv("X_LATE")) : 15; return late * 1ms; }
+  Duration allowed_delay() const { return std::min<Duration>(15ms, least_patience()); }
 
   LaneContext& context_;
   const PassToStream pass_to_stream_;

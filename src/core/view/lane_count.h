@@ -13,13 +13,13 @@ struct LaneFacts {
 };
 
 // On a network, more lanes mean more connections that compete for one link. So lanes get the cores that ranks leave,
-// and at least a quarter. Within one machine a link is as fast as the cores that copy into it, and a rank that waits
+// and at least a sixth. Within one machine a link is as fast as the cores that copy into it, and a rank that waits
 // leaves its core to a lane. So if each rank has a core, each gets a lane.
 constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   constexpr std::uint32_t kMostOnANetwork = 4, kMostInAMachine = 8;
   if (node.links_are_cores && node.ranks <= node.cores) return std::min(node.ranks, kMostInAMachine);
   const std::uint32_t spare = node.cores - std::min(node.cores, node.ranks);
-  return std::clamp(std::max(spare, node.cores / 4), 1u, std::min(kMostOnANetwork, node.ranks));
+  return std::clamp(std::max(spare, node.cores / 6), 1u, std::min(kMostOnANetwork, node.ranks));
 }
 
 }  // namespace ferry

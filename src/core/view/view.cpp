@@ -304,7 +304,7 @@ NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(N
   const std::uint32_t apart = count + 1 - 2 * packing_;  // Nodes that are sure to be on other machines.
   const std::uint32_t width = std::clamp(apart, 1u, std::max(rules_.mirror_width, 1u));
   // Buddies lie a machine apart where there are enough, since it is machines that have links.
-  const std::uint32_t stride = getenv("X_NARROW") ? 1 : std::clamp(apart / width, 1u, packing_);
+  const std::uint32_t stride = std::clamp(apart / width, 1u, packing_);
   const std::uint32_t spread = layout_->local_rank(rank) % width * stride;
   const std::uint32_t first = raw(layout_->home(rank)) + packing_ + spread;
   // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
