@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint32_t kNodes = 256, kLocalRanks = 16;
 constexpr Duration kLease = 2s;
 
-View started_job() {
+View started_job(std::uint32_t nodes_per_machine = 1) {
   std::vector<std::uint32_t> node_of;
   for (std::uint32_t rank = 0; rank < kNodes * kLocalRanks; ++rank) node_of.push_back(rank / kLocalRanks);
   View view(node_of);
@@ -19,7 +19,7 @@ View started_job() {
     view.apply({.kind = EventKind::join,
                 .author = NodeId{node},
                 .incarnation = Incarnation{1},
-                .machine = node,
+                .machine = node / nodes_per_machine,
                 .cores = 8,
                 .rules = {1, kLocalRanks, kLease, 15 * kLease}});
   return view;
@@ -36,6 +36,22 @@ TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {
     new_mirrors.insert(view.choose_mirror(Rank{rank}, survivor, [&](NodeId node) { return node != kLost; }));
   }
   EXPECT_EQ(new_mirrors.size(), 2 * kLocalRanks);
+}
+
+TEST(LargeJob, MirrorsSpreadEvenlyOverMachinesHoweverManyNodesShareOne) {
+  for (const std::uint32_t packing : {1, 4, 16}) {
+    const View view = started_job(packing);
+    std::set<std::uint64_t> machines_of_first_node;
+    std::vector<std::uint32_t> mirrors(kNodes);
+    for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
+      const NodeId buddy = view.buddy(Rank{rank});
+      EXPECT_TRUE(view.are_apart(buddy, view.layout().home(Rank{rank})));
+      if (rank < kLocalRanks) machines_of_first_node.insert(view.node(buddy).machine);
+      ++mirrors[raw(buddy)];
+    }
+    EXPECT_GE(machines_of_first_node.size(), std::min(kLocalRanks, kNodes / packing - 2));
+    EXPECT_EQ(std::ranges::count(mirrors, kLocalRanks), kNodes);
+  }
 }
 
 // Nothing that is sent arrives.
