@@ -50,6 +50,7 @@ void SealedGets::begin(Fetch& fetch, NodeId holder, std::uint32_t local_rank, In
     window_.enter(local_rank, fetch.weight());
   }
   fetch.began = now;
+  fetch.may_be_refused = holder != context_.self && choose_holder(fetch.work.shard, holder, now) != kNoNode;
   ask(fetch, holder, now);
   if (look_at_ == kNever) look_at_ = context_.set_alarm(now + least_patience());
 }
@@ -114,7 +115,7 @@ void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
   for (const wire::Repay& repay : peer(node).owed) context_.send(node, repay);
   peer(node).owed.clear();
   wire::Get get{.shard = work.shard, .epoch = kAnyEpoch, .tag = fetch.tag, .seal = work.seal, .action = work.action};
-  get.may_be_refused = fetch.second == kNoNode && choose_holder(work.shard, node, now) != kNoNode;
+  get.may_be_refused = fetch.may_be_refused && node == fetch.first;
   context_.send(node, get, Payload(work.payload));
 }
 
@@ -189,7 +190,11 @@ void SealedGets::finish(Fetches::iterator at, NodeId from, Bytes payload) {
 }
 
 void SealedGets::on_retry(NodeId from, const wire::Retry& retry) {
-  if (take_reply(from, retry.tag)) on_failed_request(retry.shard, retry.tag);
+  const auto found = take_reply(from, retry.tag) ? find(retry.shard, retry.tag) : std::nullopt;
+  if (!found) return;
+  if (Fetch& fetch = **found; from == fetch.first && std::exchange(fetch.may_be_refused, false))
+    fetch.first = std::exchange(fetch.second, kNoNode);
+  on_failed_request(from, retry.shard, retry.tag);
   begin_waiting();
 }
 
@@ -199,7 +204,7 @@ void SealedGets::on_reset(NodeId node) {
   const Instant now = context_.outbox.now();
   const std::deque<Request> lost = std::exchange(found->second.requests, {});
   found->second.response_time.add(std::max(now - lost.front().sent_at, least_patience()), now);
-  for (const Request& request : lost) on_failed_request(request.shard, request.tag);
+  for (const Request& request : lost) on_failed_request(node, request.shard, request.tag);
   begin_waiting();
 }
 
@@ -217,13 +222,13 @@ bool SealedGets::take_reply(NodeId from, std::uint64_t tag) {
   return true;
 }
 
-void SealedGets::on_failed_request(ShardId shard, std::uint64_t tag) {
+void SealedGets::on_failed_request(NodeId node, ShardId shard, std::uint64_t tag) {
   const auto found = find(shard, tag);
   if (!found) return;
   Fetch& fetch = **found;
   if (--fetch.awaited > 0) return;
   const Instant now = context_.outbox.now();
-  const NodeId other = fetch.second == kNoNode ? choose_holder(shard, fetch.first, now) : kNoNode;
+  const NodeId other = fetch.second == kNoNode ? choose_holder(shard, node, now) : kNoNode;
   if (other == kNoNode) return give_up(*found);
   ask(fetch, other, now);
 }

@@ -5,7 +5,7 @@
 // requests. No holder is asked twice. A get that both have failed goes to the shard's stream, which knows how to wait.
 //
 // In a large job a lane asks each node too seldom to know which is busy. So the first holder may refuse, if its own
-// link is full, and the second may not.
+// link is full, and the second may not. One that has refused counts as not yet asked, since the other may be silent.
 //
 // Gets may first wait in the lane's window. The holder is chosen when they leave it.
 #pragma once
@@ -47,6 +47,7 @@ class SealedGets {
     Instant began;                             // When the first holder was asked.
     NodeId first = kNoNode, second = kNoNode;  // Who has been asked.
     int awaited = 0;                           // How many of them may still answer.
+    bool may_be_refused = false;               // By the first, and only once.
     std::optional<std::uint32_t> counted_for;  // The local rank for which it is in the window.
 
     bool is_waiting() const { return first == kNoNode; }
@@ -83,7 +84,7 @@ class SealedGets {
   void ask(Fetch& fetch, NodeId node, Instant now);
   void hedge(Fetch& fetch, Instant now);
   bool take_reply(NodeId from, std::uint64_t tag);
-  void on_failed_request(ShardId shard, std::uint64_t tag);
+  void on_failed_request(NodeId node, ShardId shard, std::uint64_t tag);
   void give_up(Fetches::iterator fetch);
   std::optional<Fetches::iterator> find(ShardId shard, std::uint64_t tag);
   Fetch remove(Fetches::iterator fetch);
