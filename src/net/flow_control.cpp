@@ -118,6 +118,12 @@ void FlowControl::serve_senders(Instant now) {
   }
 }
 
+// What waits for one machine alone tells of that machine, and not of this link.
+bool FlowControl::is_link_full() const {
+  const auto leads_elsewhere = [this](const Flow* flow) { return flow->machine != senders_.front()->machine; };
+  return delay_ > kFullFrom && std::ranges::any_of(senders_, leads_elsewhere);
+}
+
 // ---- Receiving ----
 
 // All that was granted before has come by now, since it was sent earlier.

@@ -83,7 +83,7 @@ class FlowControl {
   Instant next_poll() const;
 
   std::size_t held_bytes() const { return held_bytes_; }
-  bool is_link_full() const { return !senders_.empty() && delay_ > kFullFrom; }
+  bool is_link_full() const;
 
  private:
   static constexpr Duration kFullFrom = 5ms;

@@ -216,9 +216,9 @@ void Links::carry_replies(Connection& dialled) {
 
 bool Links::flush() {
   const Instant now = Clock::now();
-  flow_control_.poll(now);
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
+  flow_control_.poll(now);  // Only now, since a Grant must not ride: nothing would make up for its loss.
   for (Connection* connection : unflushed_) {
     connection->listed = false;
     if (connection->is_writable()) transmit(*connection);
@@ -240,9 +240,7 @@ bool Links::flush() {
 void Links::deliver(Connection& connection, const Message& message, Payload payload) {
   if (connection.is_controlled) {
     if (const auto want = message.as<wire::Want>()) return flow_control_.on_want(connection, *want);
-    // Like any reply, it may have come on either connection.
-    if (Connection* dialled = message.is<wire::Grant>() ? peers_[connection.node].dialled.get() : nullptr)
-      return flow_control_.on_grant(*dialled);
+    if (message.is<wire::Grant>()) return flow_control_.on_grant(connection);
     flow_control_.on_message(connection, message, Clock::now());
   }
   listener_.on_message(connection.node, message, std::move(payload));

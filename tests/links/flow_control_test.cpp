@@ -165,6 +165,19 @@ TEST_F(FlowControlTest, ASilentMachineWithManyNodesHoldsNobodyUp) {
   EXPECT_EQ(healthy.dialler.received.size(), 1u);
 }
 
+TEST_F(FlowControlTest, OneSilentMachineDoesNotMakeALinkFull) {
+  const auto answer_silent = [&](std::uint64_t machine) {
+    Connection& connection = connect(machine, 0);
+    connection.is_stalled = true;
+    for (int i = 0; i < 64; ++i) send(connection.acceptor, wire::Data{}, kBlock);
+    run_for(2 * kLimits.patience);
+  };
+  answer_silent(1);
+  EXPECT_FALSE(lanes_[0].is_link_full());
+  answer_silent(2);
+  EXPECT_TRUE(lanes_[0].is_link_full());
+}
+
 TEST_F(FlowControlTest, GrantsToSendersThatHavePausedAreWrittenOff) {
   for (std::uint64_t sender = 1; sender <= 2; ++sender) send_write(connect(sender, 0), 512 * KiB);
   receive_one(connections_.front().dialler, connections_.front().acceptor);
