@@ -57,11 +57,27 @@ Cluster::Cluster(Shape shape, const std::vector<std::string>& program)
   if (!mkdtemp(directory_.data())) throw std::runtime_error("cannot make " + directory_);
   board = Board::map(directory_);
 
+  launcher_ = launch(0, program);
+  for (int node = 1; shape_.apart && node < shape_.nodes; ++node) other_launchers_.push_back(launch(node, program));
+  for (int node = 0; node < shape_.nodes; ++node) {
+    await("the agents to join", [&] {
+      if (has_ended()) throw std::runtime_error("the job ended early:\n" + output());
+      return std::filesystem::exists(pid_file(node)) && port(node) != 0;
+    });
+    first_agents_.push_back(agent(node));
+  }
+}
+
+pid_t Cluster::launch(int machine, const std::vector<std::string>& program) const {
+  const std::string nodes = std::to_string(shape_.nodes);
   std::vector<std::string> words = {"env", kDirectoryVariable + ("=" + directory_)};
   words.insert(words.end(), shape_.settings.begin(), shape_.settings.end());
-  words.insert(words.end(),
-               {BINARY_DIRECTORY "/ferry", "run", "--survive", "--pid-file", directory_ + "/pids", "--nodes",
-                std::to_string(shape_.nodes), "--ranks-per-node", std::to_string(shape_.ranks_per_node)});
+  words.insert(words.end(), {BINARY_DIRECTORY "/ferry", "run", "--survive", "--pid-file", pid_file(machine), "--nodes",
+                             shape_.apart ? "1" : nodes, "--ranks-per-node", std::to_string(shape_.ranks_per_node)});
+  if (shape_.apart)
+    words.insert(words.end(),
+                 {"--meet-in", directory_, "--interface", "lo", "--job", std::filesystem::path(directory_).filename(),
+                  "--machines", nodes, "--machine", std::to_string(machine)});
   if (shape_.restart_agents) words.push_back("--restart-agents");
   words.push_back("--");
   words.insert(words.end(), program.begin(), program.end());
@@ -69,8 +85,8 @@ Cluster::Cluster(Shape shape, const std::vector<std::string>& program)
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
 
-  launcher_ = fork();
-  if (launcher_ == 0) {
+  const pid_t launcher = fork();
+  if (launcher == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
     dup2(open((directory_ + "/output").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), STDOUT_FILENO);
@@ -78,16 +94,14 @@ Cluster::Cluster(Shape shape, const std::vector<std::string>& program)
     execvp(arguments[0], arguments.data());
     _exit(127);
   }
-  for (int node = 0; node < shape_.nodes; ++node) {
-    await("the agents to join", [&] {
-      if (has_ended()) throw std::runtime_error("the job ended early:\n" + output());
-      return std::filesystem::exists(directory_ + "/pids") && port(node) != 0;
-    });
-    first_agents_.push_back(agent(node));
-  }
+  return launcher;
 }
 
 Cluster::~Cluster() {
+  for (pid_t launcher : other_launchers_) {
+    kill(launcher, SIGKILL);
+    waitpid(launcher, nullptr, 0);
+  }
   if (!has_ended()) {
     kill(launcher_, SIGKILL);
     waitpid(launcher_, nullptr, 0);
@@ -98,8 +112,11 @@ Cluster::~Cluster() {
   std::filesystem::remove_all(directory_);
 }
 
+std::string Cluster::pid_file(int node) const {
+  return directory_ + "/pids" + (shape_.apart ? std::to_string(node) : "");
+}
 nlohmann::json Cluster::entry(int node) const {
-  return nlohmann::json::parse(contents(directory_ + "/pids")).at("nodes").at(node);
+  return nlohmann::json::parse(contents(pid_file(node))).at("nodes").at(shape_.apart ? 0 : node);
 }
 pid_t Cluster::agent(int node) const { return entry(node).at("agent"); }
 int Cluster::port(int node) const { return entry(node).at("port"); }

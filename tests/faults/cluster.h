@@ -23,6 +23,7 @@ struct Shape {
   int nodes, ranks_per_node;
   std::vector<std::string> settings;  // Such as "FERRY_LEASE=1s".
   bool restart_agents = false;
+  bool apart = false;  // Each node is a machine, with a launcher of its own. That of node 0 speaks for the job.
 };
 
 class Cluster {
@@ -61,11 +62,14 @@ class Cluster {
   void expect_no_other_deaths() const;
 
  private:
+  pid_t launch(int machine, const std::vector<std::string>& program) const;
+  std::string pid_file(int node) const;
   nlohmann::json entry(int node) const;
 
   const Shape shape_;
   std::string directory_;
   pid_t launcher_ = -1;
+  std::vector<pid_t> other_launchers_;
   std::optional<int> exit_code_;
   std::set<int> killed_ranks_;
   std::set<pid_t> killed_agents_;

@@ -73,6 +73,39 @@ TEST(Resets, ACrashIsSurvivedAndRepairedMeanwhile) {
   load.audit();
 }
 
+// With so many lanes and machines, a connection's allowance is less than one large write. So each needs a grant.
+TEST(Resets, FlowControlBetweenMachinesOutlastsThemAndAPauseAndACrash) {
+  constexpr int kMachines = 10, kCrashed = 7;
+  constexpr size_t kBytes = 512 * KiB;
+  Shape shape = with_resets(kMachines, 1);
+  shape.apart = true;
+  shape.settings.insert(shape.settings.end(), {"FERRY_LANES=16", "PATH=/nowhere"});  // Without etcd.
+  Job job(shape);
+  const ferry_segment segment = job.allocate(kBytes);
+  const auto add_everywhere = [=] {
+    for (int rank = 0; rank < kMachines; ++rank) add_pattern({segment, rank, 0}, kBytes, 1ul << 4 * ferry_rank());
+    EXPECT_PRED1(is_done, patiently(ferry_fence));
+  };
+  board->reset_one_send_in = 100;
+  job.on_all(add_everywhere);
+  job.pause_agent(3);
+  job.start_all(add_everywhere);
+  std::this_thread::sleep_for(700ms);  // Until its charges have been written off.
+  job.resume(3);
+  job.finish_all();
+  job.pause_node(kCrashed);
+  for (int rank : job.survivors())
+    if (rank != kCrashed) job.start(rank, add_everywhere);
+  await_resets(5);
+  job.crash_node(kCrashed);
+  job.finish_all();
+  job.expect_failures_reported();
+  job.on_all([=] {
+    constexpr uint64_t kSum = 0x33'3333'3333 - (1ul << 4 * kCrashed);
+    EXPECT_TRUE(holds_pattern({segment, (ferry_rank() + 1) % kMachines, 0}, kBytes, kSum));
+  });
+}
+
 TEST(Strangers, GarbageAndStalledConnectionsHarmNobody) {
   Job job({.nodes = 3, .ranks_per_node = 1});
   std::mt19937_64 random;

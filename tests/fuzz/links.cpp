@@ -1,6 +1,7 @@
 // The links' own loop, on connections of both directions: handshakes, then messages that are cut anywhere, with resets,
 // full sockets, newer connections, failures of the peer, and handlers that answer.
 // A connection delivers exactly the whole messages that were sent on it, in order, and ends only for a reason.
+// One of the two peers is on another machine. It also sends wants and grants at random, and no request to it may stick.
 #include "net/links.h"
 
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 #include <csignal>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "base/check.h"
@@ -17,9 +19,22 @@ namespace ferry::fuzz {
 namespace {
 
 constexpr std::uint32_t kNodeOf[] = {0, 1, 2};
+constexpr NodeId kApart{2};
 constexpr std::size_t kShifts = 251, kLargest = kMaxPayload + 64 * KiB;
 
-// Links do not read bodies, so the end of each holds what the checks need to know.
+// With so many nodes, a connection's allowance is 32 KiB. Only the first three ever join.
+const View& large_job() {
+  static const View view = [] {
+    std::vector<std::uint32_t> node_of(1026);
+    std::iota(node_of.begin(), node_of.end(), 0);
+    return View(node_of);
+  }();
+  return view;
+}
+
+bool is_flow_message(const Message& message) { return message.is<wire::Want>() || message.is<wire::Grant>(); }
+
+// Links do not read other bodies, so the end of each holds what the checks need to know.
 struct Label {
   std::uint64_t serial = 0;
   std::uint64_t end = 0;  // The number of the End that sent it.
@@ -67,6 +82,7 @@ struct End : Caller {
   std::vector<std::byte> heard, landing;
   std::uint64_t last_heard[2] = {};  // Of requests, and of replies.
   std::uint64_t dial = 0;
+  std::size_t wants = 0;    // That it has sent and the links have not granted.
   bool has_ridden = false;  // One of its replies came on a connection that the links dialled.
 };
 
@@ -78,7 +94,8 @@ class Host : Links::Listener {
       view_.apply({.kind = EventKind::join,
                    .author = NodeId{id},
                    .incarnation = Incarnation{1},
-                   .endpoint = local_endpoint(listeners_[id].get())});
+                   .endpoint = local_endpoint(listeners_[id].get()),
+                   .machine = NodeId{id} == kApart ? 2u : 1u});
     }
     links_.on_view(view_);
   }
@@ -114,6 +131,9 @@ class Host : Links::Listener {
         moved |= hear(end) || end.unsent.size() < unsent;
       }
       moved |= poller_.wait({}, [] {});
+      if (moved || !awaits_requests()) continue;
+      FERRY_CHECK(links_.next_flush() != kNever);
+      moved = true;
     }
     for (const End& end : ends_) {
       FERRY_CHECK(end.may_end || (end.ended && may_have_lost_replies(end)) ||
@@ -141,6 +161,11 @@ class Host : Links::Listener {
 
  private:
   static bool is_unwanted(const Message& message) { return message.is<wire::Data>() && label_of(message).unwanted; }
+
+  bool awaits_requests() {
+    const End* end = newest(kApart, true);
+    return !unheard_.empty() && end && end->stage == End::Stage::open && !end->may_end;
+  }
 
   std::set<const End*>& carriers_of(const End& end) { return carriers_[{end.node, end.dial}]; }
   bool may_have_lost_replies(const End& end) {
@@ -213,6 +238,11 @@ class Host : Links::Listener {
     for (int count = input_.below(4); count > 0; --count) {
       Message message = draw(end.number);
       const Bytes payload = node_.payload_of(message);
+      if (message.is<wire::Want>()) {
+        const std::uint64_t bytes = input_.number();
+        std::memcpy(message.body, &bytes, sizeof bytes);
+        ++end.wants;
+      }
       message = header_for(message, payload);
       if (input_.below(32) == 31) {
         const std::uint32_t excess = 1 + input_.number() % (1u << 31);
@@ -231,7 +261,8 @@ class Host : Links::Listener {
         end.unsent[end.unsent.size() - 1 - from_end] ^= std::byte(1 << input_.below(8));
         end.may_end = end.spoilt = true;
       }
-      if (!end.spoilt && view_.is_live(end.node)) end.due.push_back(message);
+      const bool is_for_the_links = end.node == kApart && is_flow_message(message);
+      if (!end.spoilt && view_.is_live(end.node) && !is_for_the_links) end.due.push_back(message);
     }
   }
 
@@ -246,13 +277,23 @@ class Host : Links::Listener {
     Bytes rest = end.heard;
     while (rest.size() >= sizeof(Message)) {
       const Message message = load<Message>(rest.data());
+      if (label_of(message).serial == 0) {
+        FERRY_CHECK(end.node == kApart && is_flow_message(message));
+        FERRY_CHECK(message.is<wire::Want>() ? end.dialled : end.wants-- > 0);
+        if (message.is<wire::Want>()) end.put(header_for(wire::Grant{}, {}));
+        rest = rest.subspan(sizeof message);
+        continue;
+      }
+      const bool is_in_order = end.node != kApart || message.handling().in_order_for;  // All name the same shard.
       std::uint64_t& last_heard = end.last_heard[message.handling().is_reply];
-      FERRY_CHECK((message.handling().is_reply || end.dialled) && label_of(message).serial > last_heard);
+      FERRY_CHECK(message.handling().is_reply || end.dialled);
+      FERRY_CHECK(!is_in_order || label_of(message).serial > last_heard);
       if (rest.size() < sizeof message + message.payload_bytes) break;
       FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
       FERRY_CHECK(message.payload_checksum == payload_checksum_of(node_.payload_of(message)));
       FERRY_CHECK(message.header_checksum == header_checksum_of(message));
-      last_heard = label_of(message).serial;
+      if (is_in_order) last_heard = label_of(message).serial;
+      unheard_.erase(label_of(message).serial);
       if (message.handling().is_reply) {
         End& asker = *askers_.at(label_of(message).serial);
         FERRY_CHECK(&asker == &end || carriers_of(asker).contains(&end));
@@ -276,6 +317,7 @@ class Host : Links::Listener {
     if (End* asker = newest(to, false); asker && message.handling().is_reply)
       answered_.insert(askers_[label_of(message).serial] = asker);
     if (!message.handling().is_reply) asked_.insert(to);
+    if (!message.handling().is_reply && to == kApart) unheard_.insert(label_of(message).serial);
     const Bytes payload = node_.payload_of(message);
     input_.ConsumeBool() ? links_.lend(to, message, payload) : links_.send(to, message, payload);
   }
@@ -315,12 +357,13 @@ class Host : Links::Listener {
 
   void on_reset(NodeId peer) override {
     ++resets_[peer];
+    if (peer == kApart) unheard_.clear();
     if (answering_ && input_.ConsumeBool()) send(peer);
   }
 
   Node& node_;
   Input& input_;
-  View view_{kNodeOf};
+  View view_ = large_job();
   Fd listeners_[std::size(kNodeOf)];
   Poller poller_;
   Links links_{poller_, job_secret(), {NodeId{0}, 0, Incarnation{1}}, node_.file, *this};
@@ -330,6 +373,7 @@ class Host : Links::Listener {
   std::map<std::uint64_t, End*> askers_;  // By the index of a reply.
   std::set<const End*> answered_;         // These two, since the last flush.
   std::set<NodeId> asked_;
+  std::set<std::uint64_t> unheard_;  // Requests to the other machine, since its last reset.
   std::map<std::pair<NodeId, std::uint64_t>, std::set<const End*>> carriers_;  // Where a dial's replies may have gone.
   std::uint64_t serial_ = 0;
   std::size_t budget_ = 2 * MiB;  // Of payloads, so that an input is soon done.
