@@ -283,8 +283,9 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 ferry_status ferry_tasks_end(ferry_tasks pool);
 
 /* Leaves the thread's task unfinished, if it has one, so that it is run again. A thread that quits the loop must call
- * this if other threads of its rank go on, since they would wait for it; and before it adds to an output again, which
- * would count as a part of the task. Any number of tasks may be given back, but the same one only twice. */
+ * this, or exit, if other threads of its rank go on, since they would wait for it; and before it adds to an output
+ * again, which would count as a part of the task. Any number of tasks may be given back, but the same one only twice.
+ */
 ferry_status ferry_tasks_give_back(ferry_tasks pool);
 /* From now on this rank claims no new task, though it still runs unfinished ones again. Once every rank has stopped,
  * the pool ends early, and exactly the tasks below ferry_tasks_report's `claimed` have counted. */

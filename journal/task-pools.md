@@ -104,7 +104,18 @@ one for fear of a collective in a destructor, but giving back is none. An iterat
 loop or collective raises.
 
 **An inexact sum** was lost if another thread's fence took the warning and the rank then died. A test showed it. The pool now goes by a
-count of such sums, which no fence resets.
+count of such sums, which no fence resets. For an unfinished run, its repeat used to add zeros in place of the counted parts, to be
+warned again. That missed a sum that had come back: 1 + 2^54 − 2^54 gave 0, and no warning. These were weighed on paper.
+
+| Option | Why, or why not |
+|---|---|
+| Warn after every repeat into an exact sum | Halcyon would be warned after every crash, and could not tell a real overflow. |
+| The repeat judges by its own terms | A small term can take a sum over the edge, and the next bring it back. |
+| A bit in the cell's tally | No lane computes a rank's local write, and the rank cannot reach the tally. |
+| **One flag for each copy, in its gate** | Any inexact sum warns the whole pool, so nobody need know which task it was. Whoever adds the terms sets it: a lane, a mirror or a local rank. A merged sum brings it in its receipt, and a repair with the tallies. The zeros are gone. |
+
+**A thread that exits** with a task gives it back. Its destructor only sets a flag that its siblings see, because another thread may be
+ending the pool at that moment: Python's `join` returns before such destructors run.
 
 **Halcyon** took the same processor time, in four alternating runs of 1.5 s. In µs an operation, before and after: 58.8 to 66.3 and
 56.7 to 63.3 on 4 × 4; 74.4 to 89.0 and 77.6 to 83.7 on 8 × 2; 4.5 to 4.8 and 4.1 to 4.9 on 1 × 8. The machine had twice as much work
@@ -122,6 +133,6 @@ as cores, so its rates say little. The code is hardly shorter: what the sweep an
 
 - A pool with an unmirrored output runs no task twice. A dead node takes that output with it anyway, but a single dead rank
   need not have been fatal.
-- An exact sum that an unfinished run took out of its range, and that later terms brought back, still goes unreported.
-- In C and Fortran nothing can notice a `break`. A thread must give its task back before it adds to an output again, or exits.
+- In C and Fortran nothing can notice a `break`. A thread that lives on must give its task back, or its siblings wait for it.
+  So must a Python thread that keeps its iterator.
 - On one node, the threads of a rank make their tasks' accumulates one at a time, since they share one record.

@@ -91,6 +91,14 @@ class Pools(unittest.TestCase):
         in_threads(4, work)
         self.assertEqual(self.total[0], 10_000)
 
+    def test_a_thread_that_exits_with_a_kept_iterator_holds_up_nobody(self):
+        pool = ferry.tasks(100, outputs=[self.total])
+        kept = iter(pool)
+        in_threads(1, lambda: ferry.rank() == 0 and next(kept, None))
+        for _ in pool:
+            self.total.accumulate(0, 1)
+        self.assertEqual(self.total[0], 100)
+
     def test_a_warning_at_the_start_leaves_no_pool_open(self):
         sums = ferry.zeros(1, sums="exact")
         sums.accumulate(0, 1e12)

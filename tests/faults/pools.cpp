@@ -310,6 +310,21 @@ TEST(Pool, ThreadsOfAFailedRankEachLeaveATask) {
   EXPECT_EQ(repeats(20), 3);
 }
 
+TEST_P(PoolOnNodes, AThreadThatExitsGivesItsTaskBack) {
+  Job job(ring(GetParam(), 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 20); });
+  job.on(0, [=] {
+    for (int thread = 0; thread < 8; ++thread) std::jthread([=] { next(), add_terms(output, board->claims[task]); });
+  });
+  job.on_all([=] {
+    work(output);
+    EXPECT_OK(end());
+    audit(output, 20);
+  });
+  EXPECT_EQ(repeats(20), 8);
+}
+
 TEST(Pool, SaysWhenItsOutputIsLost) {
   Job job(ring(4, 1));
   const ferry_segment output = job.allocate(kPart);

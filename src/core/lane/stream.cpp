@@ -73,6 +73,7 @@ bool Stream::merge(const Work& write) {
   Action term = write.action;
   term.offset = 0;
   if (apply(term, write.payload, sum->work.payload.data()).status != FERRY_OK) sum->warning = FERRY_ERR_INEXACT;
+  sum->work.action.receipt.inexact = !term.receipt.is_empty() && sum->warning != FERRY_OK;
   sum->work.checksum = 0;
   if (!planted(Bug::merge_without_receipts)) sum->work.action.receipt.extend(term.receipt);
   sum->merged.push_back(write);

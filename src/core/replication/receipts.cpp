@@ -19,7 +19,11 @@ void Receipts::clear() {
 }
 
 void Receipts::execute(const Action& action, Bytes payload) {
-  if (action.verb == Verb::drop && action.has(Action::receipts)) clear();
+  if (action.verb == Verb::drop && action.has(Action::receipts)) {
+    clear();
+    inexact_ = false;
+  }
+  if (action.receipt.inexact) inexact_ = true;
   for (std::uint32_t i = 0; i < payload.size() / sizeof(TaskTally); ++i)
     tally_of(action.receipt.cell + i) = load<TaskTally>(&payload[i * sizeof(TaskTally)]);
 }
@@ -27,7 +31,8 @@ void Receipts::execute(const Action& action, Bytes payload) {
 Payload Receipts::list(const Action& get) const {
   const Receipt& wanted = get.receipt;
   const bool found = wanted.cell < tallies_.size() && tallies_[wanted.cell].task == wanted.task;
-  const TaskTally tally = found ? tallies_[wanted.cell] : TaskTally{};
+  TaskTally tally = found ? tallies_[wanted.cell] : TaskTally{};
+  tally.inexact = inexact_;
   return Payload(bytes_of(tally)).keep();
 }
 
@@ -38,7 +43,8 @@ void Receipts::for_each_image(const std::function<void(const Action&, Bytes)>& v
     const auto first = tallies_.begin() + cell;
     const std::vector<TaskTally> some(first, first + std::min(kAtOnce, tallies_.size() - cell));
     const Bytes bytes = std::as_bytes(std::span(some));
-    visit({.bytes = std::uint32_t(bytes.size()), .verb = Verb::tallies, .receipt = {.cell = cell}}, bytes);
+    const Receipt from{.cell = cell, .inexact = inexact_};
+    visit({.bytes = std::uint32_t(bytes.size()), .verb = Verb::tallies, .receipt = from}, bytes);
   }
 }
 

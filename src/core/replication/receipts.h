@@ -3,6 +3,9 @@
 // A receipt is recorded by the very write that adds its terms, on the primary and on the mirror, and a repair copies
 // the tallies with the filter. So whatever fails, a copy has a receipt if and only if it has those terms.
 //
+// A run that is left unfinished also takes its warnings with it. So a copy remembers, in its gate, whether any task has
+// taken an exact sum out of its range, and says so with each tally.
+//
 // Their memory counts against the node's allowance. A write cannot be refused for it, since its rank may have applied
 // it already. Instead a pool is refused a cell for which there is no room (lib/tasks/ledger.h).
 #pragma once
@@ -11,19 +14,24 @@
 #include <functional>
 
 #include "memory/node/heap.h"
+#include "memory/shard/gate.h"
 #include "wire/payload.h"
 
 namespace ferry {
 
 class Receipts {
  public:
-  explicit Receipts(Heap& heap) : heap_(heap) {}
+  Receipts(Heap& heap, Gate& gate) : heap_(heap), inexact_(gate.inexact_task) { inexact_ = false; }
   Receipts(const Receipts&) = delete;
   ~Receipts() { clear(); }
 
   // For every write that was applied to the bytes.
   void on_sum(const Action& sum) {
     if (!sum.receipt.is_empty()) tally_of(sum.receipt.cell).add(sum.receipt);
+  }
+  // Whoever adds the terms calls this too, unless it is a local rank, which sets the flag itself.
+  void on_result(const Action& sum, Result result) {
+    if (!sum.receipt.is_empty() && (sum.receipt.inexact || result.status == FERRY_ERR_INEXACT)) inexact_ = true;
   }
   void execute(const Action& action, Bytes payload);  // Verb::tallies, or a drop.
 
@@ -39,6 +47,7 @@ class Receipts {
   void clear();
 
   Heap& heap_;
+  std::atomic<bool>& inexact_;
   std::deque<TaskTally> tallies_;  // By cell.
   Room earmarked_;
 };

@@ -54,7 +54,13 @@ Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
   }
   std::byte* base = find(action.segment, reach_of(action, payload));
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
+  const Result result = execute_on_bytes(action, payload, base, elsewhere);
   receipts_.on_sum(action);
+  receipts_.on_result(action, result);
+  return result;
+}
+
+Result Replica::execute_on_bytes(const Action& action, Bytes payload, std::byte* base, Result elsewhere) {
   if (!absent().empty() && partial_.lacks_bytes_of(action, payload))
     return partial_.apply(action, payload, base, elsewhere);
   if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);

@@ -112,6 +112,7 @@ class Replica {
     Shadow shadow;
   };
 
+  Result execute_on_bytes(const Action& action, Bytes payload, std::byte* base, Result elsewhere);
   Result execute_with_shadows(const Action& action, Bytes payload, std::byte* base);
   void read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const;
   void write_row(SegmentId segment, std::byte* base, std::uint64_t offset, Bytes row);
@@ -140,7 +141,7 @@ class Replica {
   bool has_old_bytes_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
-  Receipts receipts_{heap_};
+  Receipts receipts_{heap_, gate_};
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.

@@ -22,8 +22,10 @@ void Replica::shadow_unfinished_writes() {
     const std::vector<std::byte> before(record.before, record.before + (action.verb == Verb::put ? 0 : action.bytes));
     std::atomic_thread_fence(std::memory_order_acquire);
     if (record.ticket != ticket || !touches_bytes(action.verb) || !is_well_formed(action, payload)) continue;
-    if (std::byte* segment = find(action.segment, reach_of(action, payload)))
-      stalled_.push_back({local_rank, ticket, segment, Shadow(action, payload, before)});
+    std::byte* const segment = find(action.segment, reach_of(action, payload));
+    if (segment == nullptr) continue;
+    stalled_.push_back({local_rank, ticket, segment, Shadow(action, payload, before)});
+    receipts_.on_result(action, stalled_.back().shadow.result());
   }
   last_logged_.clear();
 }

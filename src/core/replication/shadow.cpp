@@ -27,7 +27,8 @@ Shadow::Shadow(const Action& action, Bytes payload, Bytes before) : range_(range
   const Unpacked plain(action, payload);
   for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
     for_each_overlap(offset, size, [&](std::size_t, std::size_t at, std::size_t) {
-      apply_to_row(plain, packed, {&bytes_[at], size});  // A row lies within one part.
+      const Result of_row = apply_to_row(plain, packed, {&bytes_[at], size});  // A row lies within one part.
+      if (of_row != Result{}) result_ = of_row;
     });
   });
 }

@@ -16,6 +16,7 @@ class Shadow {
   Shadow(const Action& write, Bytes payload, Bytes before);
 
   const ByteRange& range() const { return range_; }
+  Result result() const { return result_; }
 
   // `bytes` stands for the segment from `offset` on. Both copy only the part that this shadow covers.
   void read(std::uint64_t offset, MutableBytes bytes) const;
@@ -33,6 +34,7 @@ class Shadow {
   void for_each_overlap(std::uint64_t offset, std::size_t size, Visit visit) const;
 
   ByteRange range_;
+  Result result_;
   std::vector<Part> parts_;  // Sorted and disjoint.
   std::vector<std::byte> bytes_;
 };

@@ -72,6 +72,7 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   if (action.verb == Verb::accumulate && action.has(Action::exact)) op.result.value = PendingOp::kAppliedHere;
   if (!path.begin_logged_write(op)) return false;
   const Result result = apply(action, payload, path.base());
+  if (result.status == FERRY_ERR_INEXACT && !action.receipt.is_empty()) path.gate().inexact_task = true;
   path.end_write();
   attachment_.ring(attachment_.channel_of(pending.slot.shard));
   pending.local_warning = Status(result.status);

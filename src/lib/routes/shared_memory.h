@@ -80,6 +80,7 @@ inline bool SharedMemoryRoute::write_locked(LocalPath& path, const Write& write,
                       ? apply_scaled_row(write, to, from, bytes, before)
                       : apply_row(write.model, to, write.is_fill() ? write.pattern.data() : from, bytes, before);
     });
+    if (!in_range && !write.model.receipt.is_empty()) path.gate().inexact_task = true;
   };
   bool applied = true;
   if (write.model.receipt.is_empty())

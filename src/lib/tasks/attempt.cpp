@@ -32,6 +32,7 @@ Receipt receipt_after(Receipt receipt, const Write& write, const Piece& piece) {
 
 // A tally with an earlier window has only parts below the latest.
 void Counted::add(Rank rank, const TaskTally& tally) {
+  inexact_ |= tally.inexact != 0;
   if (tally.end == 0) return;
   if (tally.window > window_) in_window_.reset();
   window_ = std::max(window_, tally.window);
@@ -57,7 +58,6 @@ bool Counted::differs_at(const Receipt& piece) const {
 Attempt::Attempt(Rma& rma, Receipt name, bool in_order, Counted counted)
     : rma_(rma), in_order_(in_order), counted_(std::move(counted)), last_(name) {
   last_.window = counted_.window();
-  if (!counted_.is_empty()) zero_rows_.reserve(kMaxPayload / sizeof(Run));
 }
 
 // A call that is refused for now will be made again, and must then get the same numbers. One that is refused for good
@@ -115,7 +115,7 @@ bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const
   std::uint32_t counted = 0;
   for (std::uint32_t part = all.first; part < all.end(); ++part) counted += is_counted(part);
   if (counted == 0) return add(out, write, piece);
-  if (counted == all.parts) return check_range(out, write, piece);
+  if (counted == all.parts) return true;
 
   const Rows& row = piece.rows[0];
   const std::uint64_t start = row.remote.offset, end = start + piece.bytes;
@@ -133,18 +133,6 @@ bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const
 bool Attempt::add(PiecewiseWrite& out, Write write, const Piece& piece) const {
   if (in_order_) write.model.receipt.window = write.model.receipt.first;
   return out.add(write, piece);
-}
-
-// If a counted piece took an exact sum out of its range, the warning went to the run that failed. Adding zeros changes
-// no sum, and gives the warning again.
-bool Attempt::check_range(PiecewiseWrite& out, Write write, const Piece& piece) {
-  static std::byte zeros[kMaxPayload];
-  if (!write.model.has(Action::exact) || write.model.type < FERRY_FLOAT) return true;
-  write.model.receipt = {};
-  write.scale.reset();
-  zero_rows_.clear();
-  for (const Rows& some : piece.rows) zero_rows_.push_back({some.remote, zeros, 0});
-  return out.add(write, {zero_rows_, piece.bytes});
 }
 
 }  // namespace ferry

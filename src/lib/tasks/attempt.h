@@ -16,6 +16,7 @@ class Counted {
   void add(Rank rank, const TaskTally& tally);
 
   bool is_empty() const { return checks_.empty(); }
+  bool is_inexact() const { return inexact_; }  // Some task of the pool took an exact sum out of its range.
   bool has(std::uint32_t part, Rank home) const;
   std::uint32_t window() const { return window_; }
   std::uint32_t end() const { return is_empty() ? 0 : checks_.rbegin()->first; }
@@ -27,6 +28,7 @@ class Counted {
   std::bitset<kWindowParts> in_window_;
   std::map<Rank, std::uint32_t> ends_;
   std::map<std::uint32_t, std::uint32_t> checks_;  // By the end of a tally.
+  bool inexact_ = false;
 };
 
 class Attempt {
@@ -45,13 +47,11 @@ class Attempt {
   Status accumulate_by_pieces(PartialSums* sums, Write& write, const Patch& patch);
   bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
   bool add(PiecewiseWrite& out, Write write, const Piece& piece) const;
-  bool check_range(PiecewiseWrite& out, Write write, const Piece& piece);
 
   Rma& rma_;
   const bool in_order_;
   const Counted counted_;
-  Receipt last_;                 // Of the latest piece, but with the present window.
-  std::vector<Rows> zero_rows_;  // For check_range, which must take no memory in the middle of a write.
+  Receipt last_;  // Of the latest piece, but with the present window.
   bool differs_ = false;
 };
 

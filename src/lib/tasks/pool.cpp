@@ -1,5 +1,7 @@
 #include "lib/tasks/pool.h"
 
+#include <pthread.h>
+
 #include "lib/node/meters.h"
 
 namespace ferry {
@@ -16,6 +18,24 @@ struct CurrentWorker {
   void* worker;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local CurrentWorker current_worker{};
+
+// Becomes true when the calling thread exits. That touches no pool, which another thread may be ending just then.
+std::shared_ptr<const std::atomic<bool>> watch_for_exit() {
+  using Flag = std::shared_ptr<std::atomic<bool>>;
+  constexpr auto on_exit = [](void* flag) {
+    current_worker = {};
+    **std::unique_ptr<Flag>(static_cast<Flag*>(flag)) = true;
+  };
+  static pthread_key_t key;
+  static const bool has_key = pthread_key_create(&key, on_exit) == 0;
+  if (!has_key) throw std::bad_alloc();
+  if (pthread_getspecific(key) == nullptr) {
+    auto flag = std::make_unique<Flag>(std::make_shared<std::atomic<bool>>());
+    if (pthread_setspecific(key, flag.get()) != 0) throw std::bad_alloc();
+    (void)flag.release();
+  }
+  return *static_cast<Flag*>(pthread_getspecific(key));
+}
 
 HeldTask take_first(std::deque<HeldTask>& tasks) {
   const HeldTask first = tasks.front();
@@ -123,6 +143,10 @@ Status Pool::gather(Worker& me) {
   if (const Status status = rma_.flusher.settle()) return status;
   Counted counted;
   if (const Status status = ledger_.gather(ledger_.name_of(me.held.cell, me.held.value.task()), counted)) return status;
+  if (counted.is_inexact()) {
+    const std::lock_guard lock(mutex_);
+    inexact_ = true;
+  }
   start_attempt(me, std::move(counted));
   ++me.held.value.repeats;
   me.step = Worker::adopting;
@@ -192,12 +216,14 @@ void Pool::retire(Worker& me) {
 
 // Gives the calling thread a worker, if there is anything to do.
 bool Pool::hire() {
+  for (auto at = workers_.begin(); at != workers_.end();)
+    if (Worker& other = *at++; *other.has_exited) give_back(other);
   const bool retakes = may_claim() && given_back_.size() > kMostGivenBack;
   if (retakes && (plan_.hidden->unmirrored || !given_back_.front().value.may_be_repeated())) stopped_ = true;
   if (meeting_ || (!may_claim() && share_.empty())) return false;
   if (!earlier_inexact_sums_) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
-  Worker& me = workers_.emplace_back();
+  Worker& me = workers_.emplace_back(Worker{.has_exited = watch_for_exit()});
   current_worker = {serial_, &me};
   if (!share_.empty()) {
     me.held = take_first(share_);
@@ -231,6 +257,7 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock) {
   given_back_.clear();
   const Team world({{0, attachment_.ranks()}});
   Rounds rounds(attachment_, rma_, history_, world, kMeetingSignature);
+  if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.
   std::deque<HeldTask> share;
   Duration waited{};
   meeting_ = true;

@@ -65,6 +65,7 @@ class Pool {
     HeldTask held{};
     std::optional<Attempt> attempt;
     Ledger::Pending pending;
+    std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
   };
 
   Worker* find_worker() const;

@@ -20,7 +20,8 @@ inline constexpr std::uint32_t kWindowParts = 256;
 struct Receipt {
   std::uint64_t task = 0;       // Its number, plus one that is drawn for its pool.
   std::uint32_t cell : 20 = 0;  // Which holds the task (lib/tasks/cell.h).
-  std::uint32_t parts : 12 = 0;
+  std::uint32_t parts : 11 = 0;
+  std::uint32_t inexact : 1 = 0;  // An exact sum left its range on the way, as the parts were merged.
   std::uint32_t first = 0;
   std::uint32_t window = 0;  // Where that begins. Every earlier part is durable, wherever it went.
   std::uint32_t check = 0;   // A hash of where the task has added so far, up to the end of the whole piece.
@@ -29,7 +30,7 @@ struct Receipt {
   std::uint32_t end() const { return first + parts; }
   // Whether one receipt can stand for both, so that their writes may be merged.
   bool is_followed_by(const Receipt& next) const {
-    return task == next.task && window == next.window && end() == next.first && parts + next.parts < 1 << 12;
+    return task == next.task && window == next.window && end() == next.first && parts + next.parts < 1 << 11;
   }
   void extend(const Receipt& next) { parts += next.parts, check = next.check; }
   // If this is for a row that begins at offset `start`, the one for its bytes `from` to `to`, cut between blocks.
@@ -47,7 +48,8 @@ struct TaskTally {
   std::uint64_t task = 0;
   std::uint32_t window = 0;
   std::uint32_t end = 0;  // Beyond the window, the shard has each part below this whose home it is.
-  std::uint64_t check = 0;
+  std::uint32_t check = 0;
+  std::uint32_t inexact = 0;  // Only in the answer to a get: Gate::inexact_task.
   std::bitset<kWindowParts> in_window;
 
   // A cell gets another task only once the last has counted in full. So that one's tally is of no more use.

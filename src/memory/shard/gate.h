@@ -57,6 +57,8 @@ struct Gate {
   std::atomic<NodeId> mirror;     // Grants the lease.
   std::atomic<bool> unprotected;  // There should be a mirror. Writes are logged if there is one, or should be.
   std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
+  // A task of the open pool has taken an exact sum in this copy out of its range. Its rank may not live to tell.
+  std::atomic<bool> inexact_task;
   // As `opening`, but for a copy that is not served, from which ranks may only read (memory/shard/mirror_path.h).
   std::atomic<std::uint64_t> mirror_opening;
   std::atomic<Seal> mirror_covers;

@@ -137,7 +137,7 @@ void PoolUser::work() {
 
     if (!threads_.is_run_over()) world_.trace("rank {} leaves task {} unfinished", rank_, task);
     ++record_.given_back[task], ++process_.tasks_given_back;
-    if (!stays && script_.threads[rank_] == 1 && random.one_in(2)) return;  // The end of the pool gives it back.
+    if (!stays && random.one_in(2)) return;  // The thread's exit gives it back, or the end of the pool.
     call("ferry_tasks_give_back", [this] { return ferry_tasks_give_back(pool_); });
   }
 }
