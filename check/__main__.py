@@ -31,6 +31,8 @@ SHORT_RUNS = {
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
         ["pause_machine", "split_in_halves", "kill_rank", "lose_etcd", "expel_by_cut"],
         ["damage_bytes", "lose_large_packets", "damage_bytes"],
+        ["leave"],
+        ["leave", "trouble_in_leaving"],
     ],
 }
 

@@ -39,6 +39,10 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
     """Some faults need a special kind of job. A script gets the kind that it needs, and otherwise the seed says."""
     tight = "crash_after_tight_pause" in script or (not script and seed % 6 == 5)
     bulky = any(faults.BY_NAME[name] in faults.WITH_BULK for name in script) or (not script and seed % 3 == 1)
+    wrapped = "kill_process_group" in script or (not script and seed % 4 == 3)
+    leaves = not script or any(faults.BY_NAME[name] in faults.WITH_OWN_LOG for name in script)
+    warned = leaves and mode == "machines" and not tight
+    own_log = warned and seed % 3 == 2
     dice = random.Random(f"shape {seed}")
     machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
     lease = dice.choice([0.5, 1.0])
@@ -50,7 +54,7 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         timeout=dice.choice([1.5 * lease, 2, 6]),  # The shorter ones make calls time out in most faults.
         expel=12,
         mirror_width=dice.choice([1, 16]),
-        restart_agents=dice.random() < 0.7,
+        restart_agents=dice.random() < 0.7 or own_log,
         unmirrored=dice.random() < 0.5 and not tight,
         pace_us=dice.choice([5_000, 10_000]),
         direct_gets=seed % 2 == 1,
@@ -58,11 +62,13 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         cache=dice.random() < 0.7,
         lanes=dice.choice([0, 1, 2]),
         long_accesses="pause_under_open_access" in script or (not script and seed % 5 < 2),
-        wrapped="kill_process_group" in script or (not script and seed % 4 == 3),
+        wrapped=wrapped,
         fullness=dice.choice([0.8, 0.9, 0.95]) if tight else 0,
         bulk_mib=48 if bulky and not tight else 0,
         pack=("auto", "on", "auto", "off", "on")[seed % 5],
         waits_for_repairs=seed % 8 == 6,
+        own_log=own_log,
+        ignores_warnings=warned and not own_log and not wrapped and seed % 2 == 0,
     )
 
 

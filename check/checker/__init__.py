@@ -34,6 +34,7 @@ RULES = (
     repairs.check_repairs_end,
     repairs.check_warned,
     moves.check_drains,
+    moves.check_leaving,
     moves.check_returns,
     moves.check_shedding,
     waiting.check_deadlines,

@@ -17,7 +17,7 @@ TIMED_OUT = {"UNREACHABLE", "TIMEOUT"}
 
 UNHEARD = {"silence", "hamper", "half"}  # The effects that cost a node its shards, and in the end its ranks.
 HARMLESS = {"no_datagrams", "drain"}  # The effects that excuse nothing.
-FACTS_OF_FAULTS = ("nodes", "ranks", "links", "datagrams_pass", "in_write", "only_copy")
+FACTS_OF_FAULTS = ("nodes", "ranks", "links", "datagrams_pass", "in_write", "only_copy", "emptied")
 
 
 class Call:
@@ -51,6 +51,7 @@ class Fault:
     datagrams_pass: bool = False
     in_write: bool = False  # The stopped rank was in the middle of one.
     only_copy: bool = False  # The node had gone on alone.
+    emptied: bool = False  # The nodes had been warned, and went only when they held nothing.
     struck: float = NEVER
     healed: float = NEVER
 
@@ -150,6 +151,7 @@ class History:
                 by_id[line["healed"]].healed = line["t"]
             else:
                 self.notes[line["note"]].append(line)
+        self.faults.sort(key=lambda fault: fault.start)
         for note in self.notes["settings"]:
             vars(self.settings).update({k: note[k] for k in ("lease", "timeout", "expel") if k in note})
 

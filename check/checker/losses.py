@@ -34,8 +34,8 @@ def _crashed(history, fault) -> set[int]:
 
 
 def _held_nothing(history, crash: Fault) -> bool:
-    """Whether the node had been drained, and no other fault had struck since."""
-    return any(
+    """Whether the node left in good order, or had been drained with no other fault since."""
+    return crash.emptied or any(
         [note["node"]] == crash.nodes and not any(note["t"] < fault.start < crash.start for fault in history.faults)
         for note in history.notes["drained"]
         if note["t"] < crash.start

@@ -17,6 +17,7 @@ from .processes import Process, spawn, wait_until
 EXPOSED = 24 << 20  # By each rank, in a job with little memory.
 LONGEST_COMMAND = 60  # Seconds.
 WRAPPER = ["sh", "-c", 'timeout 3600 "$@"; true', "wrapper"]  # timeout starts a process group of its own.
+DEAFENER = ["env", "--ignore-signal=TERM"]
 
 
 @dataclass
@@ -41,6 +42,8 @@ class Shape:
     bulk_mib: int = 0  # Of data on each rank, so that repairs last.
     pack: str = "auto"
     waits_for_repairs: bool = False
+    own_log: bool = False  # The machines meet in a folder, and run etcd themselves.
+    ignores_warnings: bool = False  # Ranks work on after SIGTERM.
 
     @property
     def launchers(self) -> int:
@@ -66,6 +69,9 @@ class Cluster(ExitStack):
         if self.shape.machines:
             self.network = Network(self.shape.machines, self.directory / "network.log")
             self.callback(self.network.close)
+        if self.shape.own_log:
+            (self.directory / "meeting").mkdir()
+        elif self.shape.machines:
             self.etcd = Etcd(self.network.hub, self.directory)
             self.callback(self.etcd.close)
             if not wait_until(self.etcd.healthy, 60):
@@ -95,9 +101,11 @@ class Cluster(ExitStack):
         if self.network:
             command = self.network.machines[machine].enter + command
             command += ["--job", self._name, "--machine", machine, "--machines", shape.machines]
-            command += ["--secret-file", self.directory / "secret", "--interface", INTERFACE]
-            command += ["--etcd", ",".join(self.etcd.urls)]
-        command += ["--", *WRAPPER * shape.wrapped, self.build / "bin/ferry-check-client", self.directory]
+            command += ["--interface", INTERFACE] + ["--meet-in", self.directory / "meeting"] * shape.own_log
+        if self.etcd:
+            command += ["--secret-file", self.directory / "secret", "--etcd", ",".join(self.etcd.urls)]
+        command += ["--", *WRAPPER * shape.wrapped, *DEAFENER * shape.ignores_warnings]
+        command += [self.build / "bin/ferry-check-client", self.directory]
         command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
         command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
@@ -156,8 +164,10 @@ class Cluster(ExitStack):
         """Runs a command of `ferry` on the job."""
         name = self._name if self.network else f"local-{self.launchers[0].pid}"
         command = [self.build / "bin/ferry", verb, name, *map(str, arguments)]
-        if self.network and verb == "drain":
-            command = [*self.network.hub.enter, *command, "--etcd", ",".join(self.etcd.urls)]
+        if self.network:
+            command = [*self.network.hub.enter, *command]
+        if self.etcd and verb == "drain":
+            command += ["--etcd", ",".join(self.etcd.urls)]
         return subprocess.run(["timeout", str(LONGEST_COMMAND), *command], capture_output=True)
 
     def status(self) -> dict | None:

@@ -33,7 +33,7 @@ class Nemesis:
 
     def log(self, **fields) -> None:
         with (self.cluster.directory / "faults.jsonl").open("a") as file:
-            print(json.dumps(fields | {"t": time.monotonic_ns()}), file=file)
+            print(json.dumps(fields | {"t": fields.get("t", time.monotonic_ns())}), file=file)
 
     @contextmanager
     def fault(self, kind: str, effect: str, **victims):
@@ -120,3 +120,5 @@ class Nemesis:
             self.give_up("the job's processes to end with it")
         if self.cluster.etcd and not wait_until(lambda: not self.cluster.etcd.keys(), PATIENCE):
             self.give_up("the job to remove its keys from etcd")
+        if any(path.is_file() for path in (self.cluster.directory / "meeting").rglob("*")):
+            self.give_up("the job to clear up its meeting")

@@ -37,6 +37,29 @@ class Drains(Story):
         self.breaks("needless-loss")
 
 
+class Leaving(Story):
+    def leave(self, node, time):
+        self.fault("destroy", time, time, nodes=[node], emptied=True)
+        self.dead.add(node)
+
+    def test_its_ranks_are_reported_within_a_lease_or_so(self):
+        self.leave(3, 2)
+        self.collective(9, failed=[3], status="RANKS_FAILED")
+        self.breaks()
+
+    def test_nobody_waits_for_its_expulsion(self):
+        self.leave(3, 2)
+        self.collective(32, failed=[3], status="RANKS_FAILED")
+        self.breaks("leave")
+
+    def test_it_does_not_count_towards_a_loss(self):
+        self.leave(3, 2)
+        self.crash(2, 2.1)
+        self.collective(4, failed=[2, 3], status="RANKS_FAILED")
+        self.read(1, 3, 0, status="LOST")
+        self.breaks("needless-loss")
+
+
 class Returns(Story):
     def test_memory_comes_home(self):
         self.note("homecoming", 1, node=3, away=[3])

@@ -1,7 +1,8 @@
 """The faults. Each picks its victims, strikes, and heals what can be healed. One that finds no victim does nothing."""
 
 from ..cluster import Shape
-from . import aimed, damage, deaths, drains, half, holders, last_two, overlapping, partial, passing, repairing, tight
+from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
+from . import tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -64,7 +65,11 @@ ON_MACHINES = {
     half.expel_by_cutting_off_store: 0.3,
     half.lose_large_packets: 2.5,
     half.expel_by_losing_large_packets: 0.7,
+    leaving.leave: 4,
+    leaving.trouble_in_leaving: 6,
 }
+# Such a job may come to depend on one launcher, so only warnings befall whole machines.
+WITH_OWN_LOG = {leaving.leave: 25, leaving.trouble_in_leaving: 35}
 WITH_WRAPPED_RANKS = {deaths.kill_process_group: 10}
 WITH_LONG_ACCESSES = {passing.pause_under_open_access: 10}
 WITH_BULK = {
@@ -94,5 +99,6 @@ BY_NAME = {
 def weights_for(shape: Shape) -> dict:
     if shape.fullness:
         return WITH_LITTLE_MEMORY
-    weights = ANYWHERE | (ON_MACHINES if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
+    on_machines = WITH_OWN_LOG if shape.own_log else ON_MACHINES
+    weights = ANYWHERE | (on_machines if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
     return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {}) | (WITH_BULK if shape.bulk_mib else {})

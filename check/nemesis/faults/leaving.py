@@ -1,0 +1,87 @@
+"""Machines that are warned, leave the job, and come back empty. Until one goes, its warning excuses only its ranks."""
+
+import time
+from signal import SIGKILL, SIGSTOP, SIGTERM
+
+from ..nemesis import Nemesis
+from .deaths import await_end_of
+from .passing import between, send, shuffled_machines, with_launcher
+from .repairing import SecondFault
+
+
+def _nodes_on(n: Nemesis, machines: list[int]) -> list[int]:
+    return [node for machine in machines for node in n.cluster.nodes_on(machine)]
+
+
+def _warn(n: Nemesis, machines: list[int]) -> None:
+    ranks = n.cluster.ranks_on(_nodes_on(n, machines))
+    n.failed.update(ranks)
+    with n.fault("warn_machines", "kill_ranks", ranks=[] if n.shape.ignores_warnings else ranks) as struck:
+        for machine in machines:
+            processes = with_launcher(n, machine)
+            send(n.random.choice([processes, processes[:1]]), SIGTERM)  # Slurm signals every process.
+            time.sleep(n.random.choice([0, n.random.uniform(0, 0.02)]))
+        struck()
+
+
+def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) -> None:
+    """The launchers exit by themselves. The fault begins when all these nodes were last seen to be up."""
+
+    def have_left():
+        nonlocal last_seen
+        now = time.monotonic_ns()
+        if all(map(n.cluster.agent, nodes)):
+            last_seen = now
+        return all(n.cluster.launchers[machine].poll() is not None for machine in machines)
+
+    n.expect(f"machines {machines} to leave", have_left)
+    with n.fault("leave", "destroy", nodes=nodes, emptied=True, t=last_seen) as struck:
+        struck()
+
+
+def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
+    """Their ranks are still at work when the machines are cut off, and go on trying until the others have gone on."""
+
+    def are_empty():
+        status = n.cluster.status()
+        return status and all(entry.get("roles") == 0 for entry in status["nodes"] if entry["node"] in nodes)
+
+    n.expect(f"the memory of machines {machines} to move", are_empty)
+    links = between(machines, [*set(range(n.shape.machines)) - set(machines), "store"])
+    old = [process for machine in machines for process in with_launcher(n, machine)]
+    with n.fault("take_away", "destroy", nodes=nodes, emptied=True) as struck:
+        n.cluster.network.cut("power", links)
+        struck()
+        n.await_rounds(f"the job to go on without machines {machines}")
+        send(old, SIGSTOP)
+        send(old, SIGKILL)
+        for machine in machines:
+            n.cluster.launchers[machine].wait()
+        n.cluster.network.heal("power", links)
+
+
+def leave(n: Nemesis, trouble: bool = False):
+    machines = shuffled_machines(n)[: n.random.choice([1, 2])]
+    nodes = [node for node in _nodes_on(n, machines) if n.cluster.agent(node)]
+    if not n.can_spare(nodes) or {n.cluster.machine_of(node) for node in nodes} != set(machines):
+        return
+    second, old = SecondFault(n), n.cluster.processes_on(nodes)
+    others, began = sorted(set(n.nodes_up) - set(nodes)), time.monotonic_ns()
+    _warn(n, machines)
+    if trouble:
+        time.sleep(n.random.choice([0, n.random.uniform(0, 0.3)]))
+        second.any("in_leaving", others if n.shape.ignores_warnings else others + nodes[:1])
+    emptied = [node for node in nodes if node not in second.crashed]
+    if n.shape.ignores_warnings:
+        _take_away(n, machines, emptied)
+    else:
+        _see_off(n, machines, emptied, began)
+    for machine in machines:
+        n.cluster.launch(machine, rejoin=True)
+    await_end_of(n, _nodes_on(n, machines), old, restarted=True)
+    second.crashed = [node for node in second.crashed if node in others]
+    second.await_end()
+
+
+def trouble_in_leaving(n: Nemesis):
+    leave(n, trouble=True)
