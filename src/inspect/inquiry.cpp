@@ -21,27 +21,45 @@ namespace {
 constexpr Duration kAnswerWithin = 3s;
 constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers";
 
+// It names the launcher, so that whoever listens at the port of a machine that has left cannot pass it on to another.
 struct Question {
-  Signature signature;
+  Nonce nonce;
+  Endpoint to;
   std::uint32_t has_order = false;
   DrainOrder order;
 };
 
+struct SignedQuestion {
+  Question question;
+  Signature signature;
+};
+
+// An answer is signed with the question before it.
+std::string transcript(const SignedQuestion& asked, std::string_view packed) {
+  return std::string(reinterpret_cast<const char*>(&asked), sizeof asked).append(packed);
+}
+
 Secret secret_of(const Contact& contact) { return Secret(contact.key, kPurpose); }
 
-void answer(const Fd& caller, const Secret& secret) {
+void answer(const Fd& caller, const Contact& self) {
+  const Secret secret = secret_of(self);
   const timeval patience{.tv_sec = 1};
   fcntl(caller.get(), F_SETFL, 0);
   for (const int way : {SO_RCVTIMEO, SO_SNDTIMEO})
     setsockopt(caller.get(), SOL_SOCKET, way, &patience, sizeof patience);
   const Nonce nonce = random_nonce();
   send(caller.get(), &nonce, sizeof nonce, MSG_NOSIGNAL);
-  Question question;
-  if (recv(caller.get(), &question, sizeof question, MSG_WAITALL) != sizeof question) return;
-  if (!secret.verify(nonce, question.signature)) return;
+  SignedQuestion asked;
+  if (recv(caller.get(), &asked, sizeof asked, MSG_WAITALL) != sizeof asked) return;
+  const Question& question = asked.question;
+  if (question.nonce != nonce || question.to != self.endpoint || !secret.verify(bytes_of(question), asked.signature))
+    return;
   for (const Snapshot& job : survey({.launcher = getpid()}).jobs) {
     if (question.has_order) deliver(question.order, job);
-    const auto packed = nlohmann::json::to_msgpack(job);
+    std::string packed;
+    nlohmann::json::to_msgpack(job, packed);
+    const Signature signature = secret.sign(std::as_bytes(std::span<const char>(transcript(asked, packed))));
+    send(caller.get(), &signature, sizeof signature, MSG_NOSIGNAL);
     send(caller.get(), packed.data(), packed.size(), MSG_NOSIGNAL);
   }
 }
@@ -50,7 +68,7 @@ void answer(const Fd& caller, const Secret& secret) {
 struct Call {
   Fd socket;
   Secret secret;
-  Question question;
+  SignedQuestion asked;
   bool has_asked = false;
   std::string received;
 
@@ -61,14 +79,17 @@ struct Call {
     if (size < 0) return errno != EAGAIN;
     received.append(part, size);
     if (!has_asked && received.size() == sizeof(Nonce)) {
-      question.signature = secret.sign(std::as_bytes(std::span(received)));
-      send(socket.get(), &question, sizeof question, MSG_NOSIGNAL);
+      asked.question.nonce = load<Nonce>(received.data());
+      asked.signature = secret.sign(bytes_of(asked.question));
+      send(socket.get(), &asked, sizeof asked, MSG_NOSIGNAL);
       received.clear();
       has_asked = true;
     }
-    if (size > 0) return false;
-    const auto report = nlohmann::json::from_msgpack(received, true, false);
-    if (report.is_object()) seen.merge(report.get<Snapshot>());
+    if (size > 0 || received.size() < sizeof(Signature)) return size == 0;
+    const std::string_view packed = std::string_view(received).substr(sizeof(Signature));
+    if (secret.verify(std::as_bytes(std::span<const char>(transcript(asked, packed))),
+                      load<Signature>(received.data())))
+      seen.merge(nlohmann::json::from_msgpack(packed).get<Snapshot>());
     return true;
   }
 };
@@ -97,7 +118,7 @@ void Respondent::run(std::stop_token stop) {
   const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
   for (pollfd ready{listener_.get(), POLLIN}; !stop.stop_requested(); poll(&ready, 1, -1)) {
     try {
-      if (const Fd caller = accept_tcp(listener_.get())) answer(caller, secret_of(contact_));
+      if (const Fd caller = accept_tcp(listener_.get())) answer(caller, contact_);
     } catch (const std::exception& error) {
       spdlog::debug("cannot answer an observer: {}", error.what());
     }
@@ -120,8 +141,9 @@ Snapshot inquire(const Contacts& contacts, Snapshot seen, const std::optional<Dr
   std::list<Call> calls;
   for (const auto& [node, contact] : contacts)
     if (!is_complete(seen))
-      calls.push_back(
-          {dial_tcp(contact.endpoint), secret_of(contact), {{}, bool(order), order.value_or(DrainOrder{})}});
+      calls.push_back({dial_tcp(contact.endpoint),
+                       secret_of(contact),
+                       {{{}, contact.endpoint, bool(order), order.value_or(DrainOrder{})}}});
   for (const Instant until = Clock::now() + kAnswerWithin;
        !calls.empty() && !is_complete(seen) && Clock::now() < until;) {
     std::vector<pollfd> sockets;

@@ -1,7 +1,7 @@
 // How an observer sees a job on several machines: it asks each launcher for a snapshot of that one's nodes. This needs
 // no store, so it works while the log is down. An order to drain a node goes with a question.
 //
-//   launcher: a nonce    observer: the signed nonce, and any order    launcher: a snapshot, and the end
+//   launcher: a nonce    observer: a signed question, with any order    launcher: a signed snapshot, and the end
 #pragma once
 
 #include <thread>

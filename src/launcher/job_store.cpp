@@ -125,14 +125,16 @@ void JobStore::announce_leaving() {
 
 // The machine offers itself, so the log never goes to one that had died before.
 void JobStore::offer_to_keep(const View& view) {
-  if (!own_ || is_leaving_ || is_given_up_ || offered_ > moves() || !view.started()) return;
+  if (!own_ || is_leaving_ || is_given_up_ || offer_.epoch > moves() || !view.started()) return;
   if (!roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
-  offered_ = moves() + 1;
-  append({.kind = EventKind::log_moves, .epoch = offered_, .endpoint = endpoint(), .machine = plan_.machine});
+  offer_ = {.kind = EventKind::log_moves, .epoch = moves() + 1, .endpoint = endpoint(), .machine = plan_.machine};
+  offer_.incarnation = load<Incarnation>(random_nonce().data());  // Unlike that of an earlier launcher here.
+  append(offer_);
 }
 
 // Every launcher's server has the whole log, so the new keeper only has to go on from there.
 void JobStore::follow(const Event& move) {
+  if (move.machine == plan_.machine && move != offer_) throw std::runtime_error(OwnStore::kHasGoneWithIt);
   log_->follow([&](EventLog::Listener listener) {
     if (move.machine == plan_.machine) return make_memory_log(listener);
     return connect_to_log(move.endpoint, Secret(secret_, plan_.job), listener, taken_);
@@ -147,6 +149,7 @@ bool JobStore::let_go(const View& view, bool may_retire) {
 }
 
 bool JobStore::is_needed_by_others(const View& view) {
+  if (offer_.epoch > moves()) return true;
   return own_ && own_->is_kept_here() ? own_->is_needed_by_others(view) : !roster_.have_all_followed(moves(), view);
 }
 

@@ -65,8 +65,8 @@ class JobStore {
   std::optional<inspect::Respondent> respondent_;
   Roster roster_{plan_.nodes};
   bool is_leaving_ = false;
-  std::uint32_t offered_ = 0;  // The last move of the log to this machine that it has proposed.
-  std::uint64_t taken_ = 0;    // Events.
+  Event offer_{};            // The last move of the log that this launcher has proposed.
+  std::uint64_t taken_ = 0;  // Events.
   std::deque<Event> unlanded_;
   bool is_given_up_ = false;
   Instant asked_at_;

@@ -24,8 +24,8 @@ void Supervisor::on_signal(int signal) {
   if (signal == SIGUSR1 || signal == SIGUSR2) {
     pass_on(signal);
   } else if (is_warning && !warning_ && pid_records_.size() == plan_.nodes) {
-    spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
     warning_ = {.signal = signal, .at = Clock::now()};
+    spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
     pass_on(SIGTERM);
     if (may_leave) store_.announce_leaving();
   } else if (is_warning && warning_ && Clock::now() < warning_->at + kSameWarning) {

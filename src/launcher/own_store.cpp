@@ -94,8 +94,7 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
                 std::move(is_interrupted)}) {
   if (plan.rejoin) {
     take_up(meeting_.rejoin(), scratch);
-    if (!etcd_ && plan.machine == keepers_.front().machine)
-      throw std::runtime_error("this machine kept the job's log, which has gone with it");
+    if (!etcd_ && plan.machine == keepers_.front().machine) throw std::runtime_error(kHasGoneWithIt);
     return;
   }
   Keeper self{plan.machine, host_name(), address_text(address)};

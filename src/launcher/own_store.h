@@ -14,6 +14,8 @@ namespace ferry {
 
 class OwnStore {
  public:
+  static constexpr char kHasGoneWithIt[] = "this machine kept the job's log, which has gone with it";
+
   // Waits for the other machines, and starts this one's member of etcd if it has one. Makes the folder `scratch`.
   OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch, std::function<bool()> is_interrupted);
 

@@ -10,7 +10,10 @@ namespace ferry {
 class Roster {
  public:
   explicit Roster(std::uint32_t nodes_per_machine) : nodes_(nodes_per_machine) {}
-  void on_announcement(const Event& event) { latest_[event.machine] = event; }
+  // What was sent to an earlier keeper of the log may come again at any time, since that one passes it on too.
+  void on_announcement(const Event& event) {
+    if (event.epoch >= latest_[event.machine].epoch) latest_[event.machine] = event;
+  }
 
   bool is_leaving(std::uint32_t machine) const { return latest_.contains(machine) && latest_.at(machine).status != 0; }
   bool stays(std::uint32_t machine, const View& view) const { return !is_leaving(machine) && is_live(machine, view); }

@@ -1,5 +1,6 @@
 #include "store/movable_log.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ferry {
@@ -36,7 +37,8 @@ void MovableLog::follow(const LogFactory& next) {
 void MovableLog::on_events(std::span<const Event> events) {
   std::size_t count = 0;
   for (const std::lock_guard lock(mutex_); count < events.size() && !has_moved_; ++count) {
-    std::erase(unlanded_, events[count]);
+    if (const auto first = std::ranges::find(unlanded_, events[count]); first != unlanded_.end())
+      unlanded_.erase(first);
     has_moved_ = is_move(events[count], moves_);
     moves_ += has_moved_;
   }

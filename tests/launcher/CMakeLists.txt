@@ -4,5 +4,5 @@ target_link_libraries(barriers PRIVATE ferry)
 add_executable(launcher_test one_machine_test.cpp survival_test.cpp machines_test.cpp folder_test.cpp leaving_test.cpp)
 target_compile_definitions(launcher_test PRIVATE FERRY_PROGRAM="$<TARGET_FILE:ferry_cli>"
                            BARRIERS_PROGRAM="$<TARGET_FILE:barriers>" HALCYON_PROGRAM="$<TARGET_FILE:halcyon>")
-target_link_libraries(launcher_test PRIVATE test_processes GTest::gtest_main)
+target_link_libraries(launcher_test PRIVATE ferry_inspect test_processes GTest::gtest_main)
 gtest_discover_tests(launcher_test TEST_PREFIX launcher. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)

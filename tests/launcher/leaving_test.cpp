@@ -1,7 +1,14 @@
 // Warnings, and machines that leave a job which goes on. Nobody is ever expelled for silence alone in these jobs.
-#include <deque>
+#include <poll.h>
+#include <sys/socket.h>
 
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "inspect/inquiry.h"
 #include "launcher/rig.h"
+#include "net/socket.h"
 
 namespace ferry::test {
 namespace {
@@ -59,6 +66,9 @@ class Leaving : public testing::Test {
     for (int machine : leavers) machines[machine].expect_end(143, "nothing is left here that the others need");
   }
   json status() const { return json::parse(shell(FERRY_PROGRAM " status --json " + job)); }
+  void await_leaving(int node) const {
+    await("a node to be leaving", [&] { return !status()["nodes"][node].value("vacating", json()).empty(); });
+  }
   void expect_no_harm() const {
     const json now = status();
     EXPECT_EQ(now["failovers"], 0);
@@ -117,6 +127,79 @@ TEST_F(Leaving, ALauncherThatSleptThroughTheMoveStillFindsTheLog) {
   machines[3].signal(SIGCONT);
   machines[0].expect_end(143, "nothing is left here");
   expect_success_on({1, 2, 3});
+}
+
+// Machine 2 announces its leaving to the old keeper, which passes that on only after machine 2's later word.
+TEST_F(Leaving, AnAnnouncementThatComesAgainLateHoldsNobodyUp) {
+  start_all(4, kWithoutEtcd + " FERRY_LEASE=3s", deaf(program.command()));
+  for (int machine : {2, 3}) machines[machine].signal(SIGSTOP);
+  machines[0].signal(SIGTERM);
+  machines[1].await_output("taken over its log");
+  machines[0].signal(SIGSTOP);
+  machines[2].signal(SIGTERM);
+  for (int machine : {2, 3}) machines[machine].signal(SIGCONT);
+  await_leaving(2);
+  machines[0].signal(SIGCONT);
+  for (int machine : {0, 2}) machines[machine].signal_rank(0, 0, SIGKILL);
+  for (int machine : {0, 2}) machines[machine].expect_end(143, "nothing is left here");
+  expect_success_on({1, 3});
+}
+
+TEST_F(Leaving, ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog) {
+  start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
+  for (int machine : {1, 2, 3}) machines[machine].signal(SIGSTOP);
+  machines[0].signal(SIGTERM);
+  await_leaving(0);
+  machines[0].signal(SIGSTOP);
+  machines[1].signal(SIGCONT);
+  std::this_thread::sleep_for(200ms);  // Nothing shows that it has made its offer.
+  machines[1].signal_node(0, SIGKILL);
+  machines[1].await_output("node 1 has died");
+  std::this_thread::sleep_for(200ms);  // Nor that it has found itself without work.
+  for (int machine : {0, 2, 3}) machines[machine].signal(SIGCONT);
+  machines[0].expect_end(143);
+  expect_success_on({2, 3});
+}
+
+// The folder is as if the keeper had crashed before it could note the move there. The others have seen more of the log.
+TEST_F(Leaving, AKeeperThatComesBackEmptyDoesNotStartASecondLog) {
+  start_all(3, kWithoutEtcd, deaf(program.command()));
+  const Scratch earlier;
+  shell(fmt::format("cp {}/.ferry-*/*/.call {}", shared.path(), earlier / "call"));
+  machines[2].signal(SIGSTOP);
+  machines[0].signal(SIGTERM);
+  machines[1].await_output("taken over its log");
+  machines[2].signal(SIGCONT);
+  machines[1].signal(SIGKILL);
+  machines[1].wait();
+  shell(fmt::format("cp {} {}/.ferry-*/*/.call", earlier / "call", shared.path()));
+  Launcher& again = start(1, "--rejoin");
+  again.await_output("log");
+  ASSERT_THAT(again.output(), Not(HasSubstr("taken over")));
+  again.expect_end(1, "this machine kept the job's log");
+}
+
+// Observers go on calling a machine that has left, and anybody may listen at its port by then.
+TEST_F(Leaving, AStrangerAtALaunchersPortCanNeitherBorrowASignatureNorAnswer) {
+  start_all(2, kWithoutEtcd);
+  const inspect::Contact real = inspect::contacts_known_to(machines[0].pid()).at(0);
+  const Fd port = listen_tcp({kLoopback, 0}), launcher = dial_tcp(real.endpoint);
+  auto seen = std::async([&] { return inspect::inquire({{0, {0, local_endpoint(port.get()), real.key}}}); });
+  Fd observer;
+  await("the observer", [&] { return bool(observer = accept_tcp(port.get())); });
+  const auto hear = [](const Fd& from) {
+    char bytes[KiB];
+    pollfd ready{from.get(), POLLIN};
+    poll(&ready, 1, 60'000);
+    return std::string(bytes, std::max<ssize_t>(recv(from.get(), bytes, sizeof bytes, 0), 0));
+  };
+  const auto say = [](const Fd& to, const auto& bytes) { send(to.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL); };
+  say(observer, hear(launcher));
+  say(launcher, hear(observer));
+  EXPECT_EQ(hear(launcher).size(), 0u);
+  say(observer, json::to_msgpack({{"nodes", std::string(100, 'x')}}));
+  observer = {};
+  EXPECT_TRUE(seen.get().nodes.empty());  // An exception would end a launcher that was looking for room.
 }
 
 TEST_F(Leaving, TheLogOutlivesEveryMemberOfEtcd) {

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "launcher/rig.h"
 
 namespace ferry::test {
@@ -134,7 +136,8 @@ TEST(Run, RanksThatIgnoreSigtermAreKilledOnTheSecond) {
   job.await_output("started");
   job.signal(SIGTERM);
   job.await_output("passing SIGTERM on");
-  job.terminate_until_it_ends();
+  std::this_thread::sleep_for(50ms);  // One that comes sooner counts as the same.
+  job.signal(SIGTERM);
   job.expect_end(143);
 }
 

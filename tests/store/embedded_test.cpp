@@ -8,6 +8,7 @@
 
 #include "net/socket.h"
 #include "store/log_wire.h"
+#include "store/movable_log.h"
 #include "store/recorder.h"
 
 namespace ferry::test {
@@ -162,6 +163,25 @@ TEST(EmbeddedServer, HandsOverItsLastEventsBeforeItGoes) {
   for (std::uint32_t i = 0; i < 100; ++i) backing->append(numbered(0, i));
   server.reset();
   client.await_size(100);
+}
+
+// As when a node is drained, that is undone, and it is drained again.
+TEST(MovableLog, CarriesOverAnEventThatEqualsOneWhichHasLanded) {
+  const Event one = numbered(0, 1), other = numbered(0, 2), move{.kind = EventKind::log_moves, .epoch = 1};
+  EventLog::Listener old_store;
+  MovableLog* log = nullptr;
+  Recorder recorder([&](EventLog::Listener listener) {
+    const auto first = [&](EventLog::Listener own) {
+      old_store = own;
+      return make_memory_log({.on_events = [](auto) {}});
+    };
+    return std::unique_ptr<EventLog>(log = new MovableLog(listener, first, 0));
+  });
+  for (const Event& event : {one, other, one}) log->append(event);
+  old_store.on_events(std::vector{one, move, other, one});
+  log->follow(make_memory_log);
+  recorder.confirm();
+  EXPECT_EQ(recorder.events(), std::vector({one, move, other, one}));
 }
 
 }  // namespace
