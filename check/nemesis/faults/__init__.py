@@ -88,6 +88,7 @@ WITH_LITTLE_MEMORY = {
     passing.reset_connections: 1,
     aimed.pause_in_phase: 2,
     tight.crash_after_tight_pause: 2,
+    leaving.warn_without_room: 1,
 }
 BY_NAME = {
     fault.__name__: fault

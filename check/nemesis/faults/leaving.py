@@ -4,13 +4,17 @@ import time
 from signal import SIGKILL, SIGSTOP, SIGTERM
 
 from ..nemesis import Nemesis
-from .deaths import await_end_of
+from .deaths import await_end_of, crash
 from .passing import between, send, shuffled_machines, with_launcher
 from .repairing import SecondFault
 
 
 def _nodes_on(n: Nemesis, machines: list[int]) -> list[int]:
     return [node for machine in machines for node in n.cluster.nodes_on(machine)]
+
+
+def _works_on(n: Nemesis, machine: int) -> bool:
+    return n.shape.ignores_warnings and bool(set(n.cluster.ranks_on(n.cluster.nodes_on(machine))) - n.failed)
 
 
 def _warn(n: Nemesis, machines: list[int]) -> None:
@@ -47,7 +51,7 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
         return status and all(entry.get("roles") == 0 for entry in status["nodes"] if entry["node"] in nodes)
 
     n.expect(f"the memory of machines {machines} to move", are_empty)
-    links = between(machines, [*set(range(n.shape.machines)) - set(machines), "store"])
+    links = between(machines, [*range(n.shape.machines), "store"]) - {(machine, machine) for machine in machines}
     old = [process for machine in machines for process in with_launcher(n, machine)]
     with n.fault("take_away", "destroy", nodes=nodes, emptied=True) as struck:
         n.cluster.network.cut("power", links)
@@ -62,6 +66,8 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
 
 def leave(n: Nemesis, trouble: bool = False):
     machines = shuffled_machines(n)[: n.random.choice([1, 2])]
+    work_on = _works_on(n, machines[0])
+    machines = [machine for machine in machines if _works_on(n, machine) == work_on]
     nodes = [node for node in _nodes_on(n, machines) if n.cluster.agent(node)]
     if not n.can_spare(nodes) or {n.cluster.machine_of(node) for node in nodes} != set(machines):
         return
@@ -70,9 +76,9 @@ def leave(n: Nemesis, trouble: bool = False):
     _warn(n, machines)
     if trouble:
         time.sleep(n.random.choice([0, n.random.uniform(0, 0.3)]))
-        second.any("in_leaving", others if n.shape.ignores_warnings else others + nodes[:1])
+        second.any("in_leaving", others if work_on else others + nodes[:1])
     emptied = [node for node in nodes if node not in second.crashed]
-    if n.shape.ignores_warnings:
+    if work_on:
         _take_away(n, machines, emptied)
     else:
         _see_off(n, machines, emptied, began)
@@ -85,3 +91,16 @@ def leave(n: Nemesis, trouble: bool = False):
 
 def trouble_in_leaving(n: Nemesis):
     leave(n, trouble=True)
+
+
+def warn_without_room(n: Nemesis):
+    """The machine moves what it can, and its end is then a single crash."""
+    if n.shape.machines != n.shape.nodes or not n.can_spare(nodes := shuffled_machines(n)[:1]):
+        return
+    old = with_launcher(n, nodes[0])
+    _warn(n, nodes)
+    time.sleep(n.random.choice([n.random.uniform(0, 0.3), 3]))
+    crash(n, "crash_after_warning", nodes, old)
+    n.cluster.launchers[nodes[0]].wait()
+    n.cluster.launch(nodes[0], rejoin=True)
+    await_end_of(n, nodes, old, restarted=True)
