@@ -437,6 +437,21 @@ TEST_P(PoolOnNodes, RanksDieWhileTheyDoLittleButClaim) {
   });
 }
 
+// As when a machine leaves: its ranks go first.
+TEST(Pool, ReportsNoFailedRanksForANodeThatHadNoneLeft) {
+  Job job(ring(3, 1));
+  const ferry_segment output = job.allocate(kPart);
+  job.crash_rank(2);
+  job.expect_failures_reported();
+  job.on_all([=] { begin(output, 4); });
+  job.crash_node(2);
+  job.on_all([=] { work(output); });
+  job.on_all([=] {
+    EXPECT_OK(end());
+    audit(output, 4);
+  });
+}
+
 TEST(Pool, AClaimThatTimesOutSkipsNoTask) {
   Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
   const ferry_segment output = job.allocate(kPart);

@@ -68,7 +68,10 @@ Status end_pool(Client& client, Rounds& rounds) {
   client.pool.reset();
   for (Segment* output : plan.outputs)
     if (const Status status = end_phase(client, rounds, *output)) return status;
-  if (client.history.failures != plan.failures) rounds.warn(FERRY_ERR_RANKS_FAILED);
+  // A node counts as a failure even if all its ranks had failed before.
+  for (int rank = 0; rank < ferry_size() && client.history.failures != plan.failures; ++rank)
+    if (ferry_rank_failed(rank) && client.attachment.memory().entry(Rank(rank)).failed_at > plan.failures)
+      rounds.warn(FERRY_ERR_RANKS_FAILED);
   for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
   plan.hidden->ends_pool = true;
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
