@@ -460,6 +460,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 |---|---|---|---|
 | A copy that is being made | `core/replication`, `core/view`, failover and moves, `lane/holding`, `lib/rma/accesses`, and the tests that had changed. 75,000 new simulator seeds | Three defects, and a wrong load in the simulator | **Yes: one wrong answer,** which lost a survivor's fenced stores |
 | Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
+| Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -498,3 +499,38 @@ Three shortfalls stay, and [the model](../docs/model.md#pools-of-tasks) states e
 | Tallies grow as threads times copies | A cell's next task need not write to the same shard, and time proves nothing about a paused rank. Only a message to every shard could, which is the sweep again |
 | A node that fills up later keeps tallies beyond its limit | A rank has applied a local write before any lane could refuse it. The excess has the same bound |
 | An unfinished run's inexact sum that comes back into range is not reported | A bit in the tally would not do: the lane does not compute a local write, nor a new mirror one to blocks that it lacks |
+
+### Warnings and leaving
+
+Each has a test that failed before its fix. The first five were found by reading, and the last by the history check.
+
+- **Machines that were warned together could never leave.** An announcement that reaches the old keeper after the move is sent on by
+  both it and its author. If the old keeper's came last, the author seemed not to have followed the log, and all leavers waited for
+  it, itself too. An announcement from before a later move is now ignored.
+- **A launcher took over the log and exited,** if its node died while its offer was on the way. That one agent's crash ended the job.
+  An open offer now keeps the launcher.
+- **A keeper that came back empty could start a second log.** If it had crashed before it noted the move in the folder, `--rejoin` read the
+  old store, met the move to its own machine, and went on from there. With `--port` the others would have called it, and had other
+  events at the same places; the test stops short of that. A launcher now takes the log only on its own offer.
+- **A move lost an event** that equalled an earlier one still under way, as in drain, undo, drain.
+- **An observer signed for anybody.** It goes on calling machines that have left. Whoever listened at such a port could have it sign another
+  launcher's nonce, and add an order to drain. A forged answer threw an exception, which ends a launcher that is looking for
+  room. Now the signature covers the order and the address called, and answers are signed too.
+- **`ferry_tasks_end` reported failed ranks when there were no new ones.** It compared counts of failures, and a node counts even if its ranks
+  had all failed before, which is how a machine leaves.
+
+**The history check** warns one or two machines, with a crash or a pause meanwhile, on full nodes, and in jobs that run their own etcd. With the
+early expulsion taken out, its rule `leave` fails. In three more jobs we crashed the launcher that had taken over the log: no rule
+about data was broken, and the other launchers exited with 1 after twice `FERRY_EXPEL`.
+
+**Changed tests.** `RanksThatIgnoreSigtermAreKilled` had come to send signals until the job ended, and now sends exactly two. The others
+are as strict: each refusal that went is of something that now works and is tested.
+
+**Left as it is,** and none reproduced but the first:
+
+- A machine that is warned while another is paused may say that it cannot hand over its memory, and then do so.
+- A launcher answers one observer at a time, so idle connections to its port can hold up `ferry status`.
+- The log's handshake does not name the address called, so a stranger at a dead keeper's port could pass it on to another launcher.
+- Saves: one expelled first rank commits late while a second, and the present one, are both clearing up. Each of those might discard the
+  save that the other keeps, leaving none until the present attempt commits.
+- A restore may take another thread's `FERRY_ERR_LOST` for its own, and fail. It gives no wrong data.
