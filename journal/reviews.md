@@ -523,6 +523,10 @@ Each has a test that failed before its fix. The first five were found by reading
 early expulsion taken out, its rule `leave` fails. In three more jobs we crashed the launcher that had taken over the log: no rule
 about data was broken, and the other launchers exited with 1 after twice `FERRY_EXPEL`.
 
+The rule first asked when a collective reported the ranks. That blamed ferry for a program that was busy between two, so it now asks `ferry status`.
+At a load average over 100 on 32 cores, two jobs with timeouts of 1.5 leases broke `needless-timeout`. Seed 65 did so before its first
+fault. In seed 64, a few calls timed out while two machines were being emptied; the load is the likely cause, but that is not proven.
+
 **Changed tests.** `RanksThatIgnoreSigtermAreKilled` had come to send signals until the job ended, and now sends exactly two. The others
 are as strict: each refusal that went is of something that now works and is tested.
 

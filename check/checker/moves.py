@@ -1,6 +1,5 @@
 """Moves that no failure forces: a drain and its undoing, a machine's leaving, a return, and shedding."""
 
-from .collectives import first_reports
 from .history import SLACK, History, Violation
 
 
@@ -20,15 +19,9 @@ def check_drains(history: History):
 
 def check_leaving(history: History):
     """Nobody waits FERRY_EXPEL for a machine that was emptied. That it takes nothing along is `needless-loss`."""
-    reports = first_reports(history)
-    for fault in history.faults:
-        due = fault.struck + history.settings.lease + 2 * SLACK
-        others = (f for f in history.faults if f is not fault and f.effect not in ("kill_ranks", "restart"))
-        if not fault.emptied or any(f.start < min(due, fault.healed) and fault.start < f.healed for f in others):
-            continue
-        ranks = [rank for rank in history.ranks if history.node_of[rank] in fault.nodes]
-        if any(rank not in reports or reports[rank].end > due for rank in ranks):
-            yield Violation("leave", "the others waited for a machine that held nothing", (fault,))
+    for note in history.notes["given_up"]:
+        if note["t"] - note["from"] > history.settings.lease + 2 * SLACK:
+            yield Violation("leave", "the others waited for a machine that held nothing", (note,))
 
 
 def check_returns(history: History):

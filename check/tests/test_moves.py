@@ -42,14 +42,10 @@ class Leaving(Story):
         self.fault("destroy", time, time, nodes=[node], emptied=True)
         self.dead.add(node)
 
-    def test_its_ranks_are_reported_within_a_lease_or_so(self):
-        self.leave(3, 2)
-        self.collective(9, failed=[3], status="RANKS_FAILED")
-        self.breaks()
-
     def test_nobody_waits_for_its_expulsion(self):
-        self.leave(3, 2)
-        self.collective(32, failed=[3], status="RANKS_FAILED")
+        self.note("given_up", 9, nodes=[3], **{"from": 2e9})
+        self.breaks()
+        self.note("given_up", 42, nodes=[3], **{"from": 12e9})
         self.breaks("leave")
 
     def test_it_does_not_count_towards_a_loss(self):

@@ -158,7 +158,7 @@ TEST_F(Leaving, ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog) {
   std::this_thread::sleep_for(200ms);  // Nor that it has found itself without work.
   for (int machine : {0, 2, 3}) machines[machine].signal(SIGCONT);
   machines[0].expect_end(143);
-  expect_success_on({2, 3});
+  expect_success_on({1, 2, 3});
 }
 
 // The folder is as if the keeper had crashed before it could note the move there. The others have seen more of the log.

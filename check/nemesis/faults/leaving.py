@@ -28,6 +28,19 @@ def _warn(n: Nemesis, machines: list[int]) -> None:
         struck()
 
 
+def _await_expulsion(n: Nemesis, nodes: list[int]) -> None:
+    """Asks `ferry status`, since the ranks may be busy for long before their next collective."""
+    since, ranks = time.monotonic_ns(), set(n.cluster.ranks_on(nodes))
+
+    def have_failed():
+        status = n.cluster.status() or {"nodes": (), "failed_ranks": ()}
+        failed = {entry["node"] for entry in status["nodes"] if entry["state"] == "failed"}
+        return failed >= set(nodes) and set(status["failed_ranks"]) >= ranks
+
+    n.expect(f"nodes {nodes} to be given up", have_failed)
+    n.log(note="given_up", nodes=nodes, **{"from": since})
+
+
 def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) -> None:
     """The launchers exit by themselves. The fault begins when all these nodes were last seen to be up."""
 
@@ -41,6 +54,7 @@ def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) 
     n.expect(f"machines {machines} to leave", have_left)
     with n.fault("leave", "destroy", nodes=nodes, emptied=True, t=last_seen) as struck:
         struck()
+    _await_expulsion(n, nodes)
 
 
 def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
@@ -56,6 +70,7 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
     with n.fault("take_away", "destroy", nodes=nodes, emptied=True) as struck:
         n.cluster.network.cut("power", links)
         struck()
+        _await_expulsion(n, nodes)
         n.await_rounds(f"the job to go on without machines {machines}")
         send(old, SIGSTOP)
         send(old, SIGKILL)
