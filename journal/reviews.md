@@ -460,6 +460,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 |---|---|---|---|
 | A copy that is being made | `core/replication`, `core/view`, failover and moves, `lane/holding`, `lib/rma/accesses`, and the tests that had changed. 75,000 new simulator seeds | Three defects, and a wrong load in the simulator | **Yes: one wrong answer,** which lost a survivor's fenced stores |
 | Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
+| Pools, afresh | The same, the fold, tallies in repairs and merges, and four changes to tests | Two lost warnings, and a hang | **Yes: a wrong sum without its warning,** in two ways. No task counted twice or not at all, and no loss |
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
@@ -492,13 +493,35 @@ small requests, a lane's repairs may fall to 256 KiB in 4 ms, which is slow over
   their check. Its cells stay below 64, so it does not try the 56 MiB table that a peer could ask for. `has_room` only counts
   what the heap now counts, the model keeps its assertions, and the other two plants went with their mechanisms.
 
-Three shortfalls stay, and [the model](../docs/model.md#pools-of-tasks) states each.
+Three shortfalls stayed. [The model](../docs/model.md#pools-of-tasks) states the first two, and the next review mended the third.
 
 | Shortfall | Why it stays |
 |---|---|
 | Tallies grow as threads times copies | A cell's next task need not write to the same shard, and time proves nothing about a paused rank. Only a message to every shard could, which is the sweep again |
 | A node that fills up later keeps tallies beyond its limit | A rank has applied a local write before any lane could refuse it. The excess has the same bound |
 | An unfinished run's inexact sum that comes back into range is not reported | A bit in the tally would not do: the lane does not compute a local write, nor a new mirror one to blocks that it lacks |
+
+### Pools, afresh
+
+- **The warning of a finished task died with its rank,** if that rank failed after its loop and before `ferry_tasks_end`. The warning was
+  on record beside the counter, but only a survey reads that, and a meeting without failures takes none. Each meeting now spreads it.
+- **An unfinished run's sum left its range and came back.** 1 + 2^54 − 2^54 gave 0, and the end said that the sums were complete.
+  Each copy now [keeps a flag](task-pools.md#the-second-design). Both are in `tests/faults/pool_warnings.cpp`.
+- **A thread that exited with a task** made its siblings wait for ever. It now gives the task back, and the simulator's threads exit so too.
+
+| Change to a test | Verdict |
+|---|---|
+| `ReceiptsSurviveTheCrashOfBothTheirHoldersInTurn` | It was wrong: it could crash the second holder before the repair, which nothing promises to survive. Its audit is the same, so it is as strict. |
+| `sim.pools` on 2,000 seeds, and not under ThreadSanitizer | Sound. The imitation had no threads, and ran none of `lib/tasks`. But `window_without_fence` has needed more seeds than that. |
+| `require_contained` skips jobs of one node | Sound. Such a job has no mirror, and no other node to spare. |
+| No program need progress while a rank is stalled | It hides no hang, since all must finish once the stall ends. That others go on claiming meanwhile is left to the tests with real processes. |
+
+**Why the simulator missed the old double count.** We found nothing that the rig cannot do, but a product of small odds, and did not
+make it fail either. With a sweep after every 4 receipts, 173 sweeps passed over a task whose successor's claim had not returned, and in 141 that claim was
+mirrored already: it takes some 10 µs. We then cut the link to the mirror at that very moment, which a fault could follow in only 6 of 21 cases.
+We traced four. In two, every rank had left its loop, so the task was never run again. In one it was, and its sums were right, presumably
+since a sweep visits only some shards. In the fourth it was never handed out again, so the claim had reached the mirror before the cut.
+So large pools whose threads leave are largely wasted: their audit only demands that no sum is too high.
 
 ### Warnings and leaving
 

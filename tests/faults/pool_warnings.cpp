@@ -56,12 +56,12 @@ TEST(InexactPool, WarnsOfAnUnfinishedRunOnOneNode) {
   expect_warning(job, to);
 }
 
-// The sum is made by the rank itself, or by another node's lane.
+// The sum is made by the rank itself, or by another node's lane. No term goes to a partial sum.
 class InexactPoolAt : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Rank, InexactPoolAt, testing::Values(1, 2), testing::PrintToStringParamName());
 
 TEST_P(InexactPoolAt, WarnsOfAnUnfinishedRun) {
-  Job job({3, 1});
+  Job job({3, 1, {"FERRY_PHASE_NODES=100"}});
   const ferry_address to{begin(job), GetParam(), 0};
   job.on(1, [=] { leave_the_range_and_return(to); });
   job.crash_rank(1);
@@ -69,7 +69,7 @@ TEST_P(InexactPoolAt, WarnsOfAnUnfinishedRun) {
 }
 
 TEST_P(InexactPoolAt, WarnsOnceBothHoldersOfTheSumHaveCrashed) {
-  Job job({5, 1, {"FERRY_LEASE=500ms", "FERRY_MIRROR_WIDTH=1"}});
+  Job job({5, 1, {"FERRY_LEASE=500ms", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=100"}});
   const ferry_address to{begin(job), GetParam(), 0};
   job.on(1, [=] { leave_the_range_and_return(to); });
   job.crash_rank(1);
