@@ -27,7 +27,8 @@ saves the huge page, punches it out of the file, and copies it back. The socket 
 
 - A reader repays with its next get to that holder, so repaying costs no packet. A timer would cost one for nearly every reply
   in a wide job. The last loans therefore stay open, and are recalled.
-- A mirror has at most 64 loans open, which bounds what a takeover must recall. Beyond that it copies.
+- A lane has at most 256 loans open, which bounds what one turn must recall. Beyond that it copies. At first each mirror
+  had 64, until [a review](reviews.md#flow-control-and-lent-replies) recalled those of 16 mirrors at once.
 - After each replaced page it copies 256 replies. So a program that unseals all the time, or a link that loses replies, pays
   little more than it would without lending.
 - A reply is lent only if it lies in one aligned huge page that belongs to its segment alone.

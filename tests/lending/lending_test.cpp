@@ -223,6 +223,22 @@ TEST_F(LendingReplies, OnlyItsBorrowerRepaysALoan) {
   EXPECT_FALSE(readers[1].reads_old_bytes());  // Its page stayed, since the reader claimed to be done.
 }
 
+// One turn of the lane may have to recall them all.
+TEST_F(LendingReplies, TheMirrorsOfALaneShareItsLoans) {
+  std::deque<Lender> others;
+  const Action get{.segment = kSegment, .bytes = kBytes, .verb = Verb::get};
+  for (int mirror = 0; mirror < 4; ++mirror) {
+    others.emplace_back(context, copy);
+    for (std::uint64_t tag = 0; tag < 64; ++tag) ASSERT_TRUE(others.back().answer(kReader, get, {.tag = tag}));
+    ASSERT_EQ(std::exchange(readers, {}).size(), 64u);
+  }
+  EXPECT_FALSE(ask(0, 1));
+  others.front().repay(kReader, {.tag = 5});
+  EXPECT_TRUE(ask(0, 2));
+  others.clear();
+  EXPECT_TRUE(ask(0, 3));
+}
+
 TEST_F(LendingReplies, OnlyAHugePageOfTheSegmentsOwnIsLent) {
   EXPECT_FALSE(ask(kHugePageBytes - 8, 1));
   EXPECT_FALSE(ask(2 * kHugePageBytes, 2));

@@ -28,7 +28,7 @@ struct LaneLimits {
 
   struct {
     std::size_t page_bytes = kHugePageBytes;
-    std::size_t most_loans = 64;          // Of one mirror.
+    std::size_t most_loans = 256;         // Of all its mirrors together.
     std::size_t copies_per_recall = 256;  // So replacing pages never costs much beside copying every reply.
   } lending;
 
@@ -95,6 +95,7 @@ class LaneContext {
   std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
+  std::size_t lent_replies = 0;   // By all its Lenders.
   RepairPace repair_pace;
 
   // kMaxPayload bytes, for the length of one call.

@@ -19,6 +19,7 @@ bool Lender::answer(NodeId to, const Action& get, wire::Data reply) {
   message.payload_checksum = checksum_for(get, bytes);
   if (reply.lent) {
     loans_.push_back({to, repay, get.segment, page, context_.outbox.now()});
+    ++context_.lent_replies;
     context_.outbox.lend(to, message, bytes);
   } else {
     context_.outbox.send(to, message, bytes);
@@ -27,7 +28,8 @@ bool Lender::answer(NodeId to, const Action& get, wire::Data reply) {
 }
 
 void Lender::repay(NodeId from, const wire::Repay& repay) {
-  std::erase_if(loans_, [&](const LentReply& loan) { return loan.to == from && loan.repay == repay; });
+  context_.lent_replies -=
+      std::erase_if(loans_, [&](const LentReply& loan) { return loan.to == from && loan.repay == repay; });
 }
 
 // The copy may have been the primary's. Its gate stays closed, so a rank that has left cannot come back.
@@ -54,14 +56,15 @@ std::byte* Lender::page_around(SegmentId segment, Bytes bytes) const {
   return fits ? context_.memory.at(Place{page}) : nullptr;
 }
 
-// Few loans are open at a time, so that recalling them is quick. Those of lost replies would stay for ever.
+// A lane has few loans open, since one turn may have to recall all. Those of lost replies would stay for ever.
 bool Lender::has_room_for_loan() {
   if (replies_to_copy_ > 0) {
     --replies_to_copy_;
     return false;
   }
-  if (loans_.size() < context_.limits.lending.most_loans) return true;
-  if (context_.outbox.now() > loans_.front().at + context_.view->rules().lease) replace(loans_.front().page);
+  if (context_.lent_replies < context_.limits.lending.most_loans) return true;
+  if (!loans_.empty() && context_.outbox.now() > loans_.front().at + context_.view->rules().lease)
+    replace(loans_.front().page);
   return false;
 }
 
@@ -79,7 +82,7 @@ void Lender::recall_all() {
 
 // Ranks that copy from the page meanwhile may see zeros, but then find that the copy was closed.
 void Lender::replace(std::byte* page) {
-  std::erase_if(loans_, [page](const LentReply& loan) { return loan.page == page; });
+  context_.lent_replies -= std::erase_if(loans_, [page](const LentReply& loan) { return loan.page == page; });
   replies_to_copy_ += context_.limits.lending.copies_per_recall;
   if (planted(Bug::write_into_lent_page)) return;
   copy_.close_mirror();
