@@ -37,13 +37,13 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
  public:
   AgentThread(Agent& agent, std::uint32_t index);
   Port port;
-  bool is_link_always_full = false;
+  std::optional<bool> link_is_full;  // Unless a story says, it is so for an eighth of the time.
 
   Instant now() override;
   void send(NodeId to, const Message& message, Bytes payload) override;
   void lend(NodeId to, const Message& message, Bytes payload) override;
   bool congested(NodeId node) override;
-  bool is_link_full() override { return is_link_always_full || around_.world.now().count() / (1ms / 1ns) % 8 == 0; }
+  bool is_link_full() override { return link_is_full.value_or(around_.world.now() % 8ms < 1ms); }
   void wake(Op& op) override;
   void propose(Event event) override;
   void confirm(Instant asked) override;

@@ -38,6 +38,7 @@ class LentReply : public Scenario {
     complete(r2, accumulate);
     all(seal);
     for (NodeId holder : {n0, n1}) job->network.slow_down(holder, n3, kLease / 2);  // So both are asked.
+    job->agent(n1).thread(0).link_is_full = false;                                  // And the mirror answers.
     job->process(r3).give({.what = get, .segment = segment, .relayed = true});
     await([&] { return job->network.lent_replies() > 0; });
     for (AgentThread* thread : job->agent(n3).threads()) thread->pause_until(kForever);

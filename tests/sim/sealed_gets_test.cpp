@@ -42,7 +42,7 @@ TEST_P(SealedGet, GoesBackToABusyHolderIfTheOtherIsSilent) {
   start_four();
   complete(r2, accumulate);
   all(seal);
-  for (NodeId holder : {n0, n1}) job->agent(holder).thread(0).is_link_always_full = true;
+  for (NodeId holder : {n0, n1}) job->agent(holder).thread(0).link_is_full = true;
   job->pause(seed() % 2 == 0 ? n0 : n1, 3 * kLease);
   for (int i = 0; i < 4; ++i) EXPECT_LT(time_to_fetch(r3), kLease / 3);
 }
