@@ -462,6 +462,8 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
 | Pools, afresh | The same, the fold, tallies in repairs and merges, and four changes to tests | Two lost warnings, and a hang | **Yes: a wrong sum without its warning,** in two ways. No task counted twice or not at all, and no loss |
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
+| Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
+| Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -561,3 +563,27 @@ are as strict: each refusal that went is of something that now works and is test
 - Saves: one expelled first rank commits late while a second, and the present one, are both clearing up. Each of those might discard the
   save that the other keeps, leaving none until the present attempt commits.
 - A restore may take another thread's `FERRY_ERR_LOST` for its own, and fail. It gives no wrong data.
+
+### Flow control and lent replies
+
+- **A refused get waited for a silent holder.** A busy holder left it to the other, and was never asked again. If the other was
+  silent, the get took about a lease. One that has refused now counts as not yet asked
+  (`SealedGet.GoesBackToABusyHolderIfTheOtherIsSilent`).
+- **One silent machine made an idle link count as full,** so that its node refused gets just when that hurt most. Data must now be
+  waiting for two machines (`FlowControlTest.OneSilentMachineDoesNotMakeALinkFull`). Two silent ones still do it, at the cost of a round trip.
+- **A grant could ride on the other connection,** as small replies do. If that ended and the granter did not notice, nothing would
+  ask again, while probes passed. We reproduced the ride and not the hang. Grants are now written after replies have been moved
+  (`Links.AGrantTakesTheConnectionOfItsWantAndRidesOnNoOther`).
+- **Neither the fuzzer nor a fault test needed a grant.** The links' fuzzer now has a peer on another machine, and
+  `Resets.FlowControlBetweenMachinesOutlastsThemAndAPauseAndACrash` has ten machines. With grants ignored, the first fails and the second hangs.
+- **Loans were bounded for each mirror, and not for a lane.** Replacing a page took 0.6 to 6 ms on a crowded machine, and a lane of
+  16 mirrors could have 1,024 to replace in one turn. In a job made for that, the first writes after an unsealing took 426 to 497 ms,
+  against 6 to 17 without loans. A lane now has 256 (`LendingReplies.TheMirrorsOfALaneShareItsLoans`). The same job then took 211 to 430 ms,
+  but the machine's load had risen, so the gain is not well measured. Nor is the cost to Halcyon, if there is any.
+
+These stay, all found by reading.
+
+- The receiver's budget and the allowances are each node's own, so what may be on its way to a machine grows with its nodes.
+- A refusal counts as a quick answer, so a busy holder looks like a good first choice.
+- A page that was cut out lives on while a socket has it, and nothing counts it. Nor are the kept checksums counted, which take 24 bytes for 16 KiB.
+- Freeing a segment copies its lent pages back before it drops them.
