@@ -50,8 +50,11 @@ target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp h
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp)
-add_test(NAME sim.scenarios COMMAND sim_scenarios --gtest_brief=1)
+# In four processes, like the seeds.
+set(scenarios sh -c "seq 0 3 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=4 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
+  $<TARGET_FILE:sim_scenarios>)
+add_test(NAME sim.scenarios COMMAND ${scenarios})
 
 add_test(NAME sim.seeds_with_packed_sums COMMAND ferry-sim --seeds ${seeds} -j 4)
-add_test(NAME sim.scenarios_with_packed_sums COMMAND sim_scenarios --gtest_brief=1)
+add_test(NAME sim.scenarios_with_packed_sums COMMAND ${scenarios})
 set_tests_properties(sim.seeds_with_packed_sums sim.scenarios_with_packed_sums PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)
