@@ -514,7 +514,7 @@ Three shortfalls stayed. [The model](../docs/model.md#pools-of-tasks) states the
 | Change to a test | Verdict |
 |---|---|
 | `ReceiptsSurviveTheCrashOfBothTheirHoldersInTurn` | It was wrong: it could crash the second holder before the repair, which nothing promises to survive. Its audit is the same, so it is as strict. |
-| `sim.pools` on 2,000 seeds, and not under ThreadSanitizer | Sound. The imitation had no threads, and ran none of `lib/tasks`. But `window_without_fence` has needed more seeds than that. |
+| `sim.pools` on 2,000 seeds, and not under ThreadSanitizer | Sound. The imitation had no threads, and ran none of `lib/tasks`. The margin is thin: `window_without_fence` fell at seed 1,154 after this review, and at 4,039 before. |
 | `require_contained` skips jobs of one node | Sound. Such a job has no mirror, and no other node to spare. |
 | No program need progress while a rank is stalled | It hides no hang, since all must finish once the stall ends. That others go on claiming meanwhile is left to the tests with real processes. |
 
