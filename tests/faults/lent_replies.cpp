@@ -1,4 +1,5 @@
-// A large reply on a rank's own connection may lie unread for long. These fail if its bytes are lent from the segment.
+// A large reply on a rank's own connection may lie unread for long. These fail if unsealed bytes are lent,
+// or if a mirror loses anything in taking sealed ones back.
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -145,6 +146,32 @@ TEST(LentReplies, DamageToOneIsStillCounted) {
     EXPECT_TRUE(buffer_holds(7));
   });
   EXPECT_EQ(damage_reported(job), 1u);
+}
+
+// The last loans of each sealing are never repaid, so the mirror replaces their pages: at a write, or to take over.
+TEST(LentReplies, AMirrorKeepsEveryByteThroughRecalls) {
+  for (const char* direct_gets : {"FERRY_DIRECT_GETS=0", "FERRY_DIRECT_GETS=64"}) {
+    constexpr size_t kPart = 4 * MiB;
+    Job job({3, 1, {direct_gets, "FERRY_CACHE=0", "FERRY_MIRROR_WIDTH=1"}});
+    const ferry_address memory = {job.allocate(kPart), 1, 0};
+    const auto add = [=] {
+      add_pattern(memory, kPart, 1);
+      flush(1);
+    };
+    const auto seal_and_read = [&](uint64_t identity, int times) {
+      job.on_all([=] { EXPECT_OK(ferry_seal(memory.segment)); });
+      for (int time = 0; time < times; ++time) job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, kPart, identity)); });
+    };
+    for (uint64_t identity = 1; identity <= 3; ++identity) {
+      if (identity > 1) job.on_all([=] { EXPECT_OK(ferry_unseal(memory.segment)); });
+      job.on(0, add);
+      seal_and_read(identity, 12);
+    }
+    EXPECT_EQ(damage_reported(job), 0u);
+    job.crash_node(1);
+    job.expect_failures_reported();
+    job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, kPart, 3)); });
+  }
 }
 
 }  // namespace
