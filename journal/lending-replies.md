@@ -53,4 +53,4 @@ simulator counted 132 requests for 100 gets. The favour is now at most 5 ms, and
 machines the links are the limit, and we have not measured it there.
 
 **Tests.** The simulator lends every sealed reply that it may, and compares the bytes when they arrive. The plant
-`write_into_lent_page` fails two scenarios on every seed, though 5,000 random seeds miss it. `tests/lending` does the same on the real kernel, with huge pages.
+`write_into_lent_page` fails two scenarios on every seed, and the random campaign first at seed 6,107. `tests/lending` does the same on the real kernel, with huge pages.
