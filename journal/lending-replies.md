@@ -52,5 +52,46 @@ The new pools merge a tenth as many sums or fewer, which we feared would cost. I
 simulator counted 132 requests for 100 gets. The favour is now at most 5 ms, and less with a short lease. It applies only within a machine, since between
 machines the links are the limit, and we have not measured it there.
 
+**In the end,** against `d9f0e9b` in turn, on a slower and busier host. The later commit also has the new rule for polling.
+
+| Thousands/s, three rounds | `d9f0e9b` | Now | Medians |
+|---|---|---|--:|
+| Halcyon, 4×8 | 374, 405, 420 | 425, 360, 443 | 1.05 |
+| Halcyon, 16×16 | 190, 201, 215 | 244, 240, 262 | 1.21 |
+| Its CPU per operation, µs | 133, 125, 119 | 105, 104, 97 | 0.84 |
+| `armci_bench halcyon`, 4×8 | 258, 238, 266 | 256, 260, 302 | 1.01 |
+| One agent of 16 lanes, offered 120 of 64 KiB | 100, 91, 106 | 106, 109, 115 | 1.09 |
+| Its cores | 8.2, 7.7, 8.3 | 8.2, 8.3, 8.4 | 1.01 |
+
+Only the gain at 16×16 is clearly beyond the spread here. The last two loads seal nothing, so no reply of theirs is lent.
+
 **Tests.** The simulator lends every sealed reply that it may, and compares the bytes when they arrive. The plant
 `write_into_lent_page` fails two scenarios on every seed, and the random campaign first at seed 6,107. `tests/lending` does the same on the real kernel, with huge pages.
+
+## What is left
+
+One profile of each load after this change, as shares of all samples. The last includes the senders.
+
+| | Copies | Additions and packing | Checksums | Sending, with the delivery on loopback | Waiting |
+|---|--:|--:|--:|--:|---|
+| Halcyon, 16×16 | 14% | 10% | 2% | 17% | futexes 12% |
+| Halcyon, 4×8 | 13% | 13% | 2% | 16% | yielding 19% |
+| `armci_bench halcyon`, 4×8 | 14% | 1% | 3% | 25% | yielding 22% |
+| One agent, 64 KiB | 10% | 2% | 2% | 22% | futexes 11%, sleeping lanes 9% |
+
+We had meant to join each checksum to a copy. But every one that is left already follows a copy or a packing of the same bytes,
+or is kept. So they read from the cache, and all of them together are 2 to 3%. We did not build that. At 16×16, in single runs,
+two lanes gave 280 thousand operations/s against 276, at 105 µs against 90; Reno in place of BBR gave 268; and no packing 229.
+
+Replies from memory that is not sealed are still copied, summed and copied again. Two unsound trials show what that costs, in two
+runs each:
+
+| | `armci_bench halcyon`, thousands/s | One agent, paced: thousands served; cores |
+|---|---|---|
+| As it is | 255, 292 | 110, 117; 8.3, 8.4 |
+| Summed in the segment, without the first copy | 285, 295 | 110, 119; 8.3, 8.4 |
+| Lent from the segment | 345, 360 | 119, 120; 8.2, 8.1 |
+
+The first trial is within the noise, and would blame links for a rank's stores. The second is worth a quarter or more to `libarmci`, but its
+programs store through pointers whenever they like, so nobody could recall a page first. The agent's cores hardly moved even then:
+its lanes pay for waking and for packets, and not for passes.
