@@ -37,4 +37,4 @@ with `base/copy.h`. The last commit that lends them is `8e15ed2`.
 
 **Still behind** ([the table](../docs/performance.md)). A large put is copied into a bounce buffer so that it can be sent again, and
 checked before it is applied, which makes two copies and two sums that MPI-PR does not make. A small blocking get waits for a lane,
-where MPICH's target answers it from its own wait.
+where MPICH's target answers it from its own wait. [A later entry](small-and-large.md) takes up both.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/spinner.h"
+#include "base/time_slice.h"
 
 namespace ferry {
 
@@ -58,7 +59,9 @@ void LaneThread::run() {
   pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", name_.channel).c_str());
   const auto look = [this] { return poller_.wait({}, [] {}); };
   const auto has_work = [this] { return lane_.has_work(); };
+  bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
+    if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
     busy_since_ = Clock::now();
     return has_work() || look();
   };
@@ -73,7 +76,10 @@ void LaneThread::run() {
     }
     count_busy_time();
     const Instant due = std::min(lane_.next_poll(), transport_->next_flush());
-    spinner.wait(spin_, round_trip_, due - now, finds_work, [&] { sleep_until(due, has_work); });
+    spinner.wait(spin_, round_trip_, due - now, finds_work, [&] {
+      if (std::exchange(is_polling, false)) ask_for_short_slices();
+      sleep_until(due, has_work);
+    });
   }
 }
 

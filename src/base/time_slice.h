@@ -3,6 +3,9 @@
 // Since Linux 6.12 a thread may ask for a short time slice. It gets no larger share of a core for that, but when it
 // wakes, it displaces a thread with a longer slice at once. Older kernels accept the request and ignore it. Those
 // before 6.6 favour a thread that wakes anyway.
+//
+// A yield costs a thread the rest of its slice. So of two that poll on one core, one with a short slice gets some 30
+// turns for each of the other's. A thread should have one only while it mostly sleeps.
 #pragma once
 
 #include <sched.h>
@@ -39,10 +42,10 @@ inline std::optional<SchedulingAttributes> scheduling_of(pid_t thread) {
 
 // For the calling thread, and those that it starts later. Its nice value stays, and so does a policy that the user
 // has chosen. A refusal costs only time.
-inline void ask_for_short_slices() {
+inline void ask_for_short_slices(bool wanted = true) {
   std::optional<SchedulingAttributes> attributes = scheduling_of(0);
   if (!attributes || attributes->policy != SCHED_OTHER) return;
-  attributes->slice_ns = kShortSlice / 1ns;
+  attributes->slice_ns = wanted ? kShortSlice / 1ns : 0;
   syscall(SYS_sched_setattr, 0, &*attributes, 0);
 }
 

@@ -12,17 +12,36 @@
 namespace ferry::test {
 namespace {
 
-TEST(Scheduling, EveryThreadOfAnAgentHasAShortSliceAndNoRankHas) {
+TEST(Scheduling, EveryIdleThreadOfAnAgentHasAShortSliceAndNoRankHas) {
   const std::optional<SchedulingAttributes> usual = scheduling_of(0);
   if (!usual || usual->policy != SCHED_OTHER || usual->slice_ns == 0) GTEST_SKIP() << "no short slices here";
   Job job({2, 1, {"FERRY_LANES=2"}});
   job.allocate(8);
   for (const auto& task : std::filesystem::directory_iterator("/proc/" + std::to_string(job.agent(0)) + "/task")) {
-    const SchedulingAttributes thread = scheduling_of(std::stoi(task.path().filename())).value();
+    SchedulingAttributes thread;
+    for (int look = 0; look < 1000 && Duration(thread.slice_ns) != kShortSlice; ++look) {
+      std::this_thread::sleep_for(5ms);  // A lane may still be polling.
+      thread = scheduling_of(std::stoi(task.path().filename())).value();
+    }
     EXPECT_EQ(Duration(thread.slice_ns), kShortSlice);
     EXPECT_EQ(thread.nice, usual->nice);
   }
   EXPECT_EQ(scheduling_of(job.process_of(0))->slice_ns, usual->slice_ns);
+}
+
+TEST(Scheduling, ALaneThatPollsHasTheSliceOfARank) {
+  const std::optional<SchedulingAttributes> usual = scheduling_of(0);
+  if (!usual || usual->policy != SCHED_OTHER || usual->slice_ns == 0) GTEST_SKIP() << "no short slices here";
+  Job job({2, 1, {"FERRY_LANES=1", "FERRY_SPIN=1s"}});
+  const ferry_address word = {job.allocate(8), 0, 0};
+  bool seen = false;
+  for (int look = 0; look < 5000 && !seen; ++look) {
+    job.on(1, [=] { get(word); });
+    for (const auto& task : std::filesystem::directory_iterator("/proc/" + std::to_string(job.agent(0)) + "/task"))
+      seen |=
+          scheduling_of(std::stoi(task.path().filename())).value_or(SchedulingAttributes{}).slice_ns == usual->slice_ns;
+  }
+  EXPECT_TRUE(seen);
 }
 
 // A process keeps the page faults of its threads that have ended.
