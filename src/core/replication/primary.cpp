@@ -194,7 +194,8 @@ bool Primary::may_quiesce() {
   if (!has_third_copy()) return true;
   // Nobody has waited for that copy so far, so it may be far behind, or out of reach.
   if (!move_.third_due) move_.third_due = third_copy_->log.end();
-  return placement_.invited_is_ready && third_copy_->log.durable() >= *move_.third_due;
+  const bool has_caught_up = third_copy_->log.durable() >= *move_.third_due || planted(Bug::move_without_draining);
+  return placement_.invited_is_ready && has_caught_up;
 }
 
 // ---- The ranks of this node ----
