@@ -40,6 +40,19 @@ class Holders : public Scenario {
     await([&] { return placement(r0).invited != kNoNode; });
     pass(kLease / 4);
   }
+  // n0 is paused, and n1 copies the shard of r0 to n2 as slowly. No other node has room for it.
+  void begin_slow_repair(Duration pause) {
+    start({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+           .limits = {.repair_window = 1, .image_bytes = 8},
+           .latency = 1ms,
+           .memory = {2 * kPageBytes, 2 * kPageBytes, 4 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
+    complete(r3, accumulate);
+    complete(r3, fence);
+    pass(kLease / 4);
+    job->pause(n0, pause);
+    await([&] { return placement(r0).state == PlacementState::copying; });
+  }
   void expect_service_for(Duration duration) {
     for (const Time end = job->world.now() + duration; job->world.now() < end;) {
       for (const Order::What what : {put, get}) issue(r4, what);
@@ -74,6 +87,39 @@ TEST_P(Holders, AnUnchangedCopyStaysWholeWhileItBecomesTheMirrorAgain) {
   when([&](const Event&) { return placement(r0).mirror != kNoNode; }, [&] { job->crash(alone, true); });
   await([&] { return !job->view().is_live(alone); });
   complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
+  begin_slow_repair(12 * kLease);
+  job->pause(n2, 10 * kLease);
+  await([&] { return placement(r0).dormant; });
+  ASSERT_TRUE(placement(r0).apart);
+  complete(r3, get);
+  job->crash(n1, true);
+  pass(10 * kLease);
+  complete(r3, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// The merge may have brought a write that n1 has never had.
+TEST_P(Holders, AMergedCopyAnswersNoGetWhileTheOldPrimarysCopyCounts) {
+  begin_slow_repair(4 * kLease);
+  job->pause(n1, kLong);
+  when([&](const Event& event) { return event.kind == EventKind::merged && event.rank == r0; },
+       [&] { job->pause(n0, 8 * kLease); });
+  await([&] { return placement(r0).primary == n2 && placement(r0).dormant; });
+  complete(r3, get);
+  EXPECT_NE(placement(r0).previous, n1);
+}
+
+// The two silent nodes return in either order. The crash comes as soon as their copies no longer count.
+TEST_P(Holders, CopiesThatCanBeMergedAreKeptUntilThereIsANewMirror) {
+  begin_slow_repair(12 * kLease);
+  job->pause(n2, (seed() % 2 == 0 ? 7 : 14) * kLease);
+  await([&] { return placement(r0).dormant; });
+  when([&](const Event&) { return placement(r0).previous == kNoNode; }, [&] { job->crash(n1, true); });
+  EXPECT_TRUE(job->run_until([&] { return !job->view().is_live(n1); }));
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 

@@ -210,9 +210,14 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   const Placement shard = view_.placement(shard_of(rank, false));
-  if (shard.dormant && shard.previous != self_ && !liveness_.is_silent(shard.previous, now)) return shard.previous;
-  const NodeId any = view_.choose_mirror(rank, self_, [&](NodeId node) { return moves_.can_take(node, rank, now); });
-  if (any == kNoNode || !view_.is_vacating(any)) return any;
+  // A dormant copy is the first choice if it can rejoin. A merged one may have to make room, so it is the last.
+  const bool is_back = shard.dormant && shard.previous != self_ && !liveness_.is_silent(shard.previous, now);
+  const NodeId old = is_back && shard.partial == kNoNode ? shard.previous : kNoNode;
+  if (old != kNoNode && !shard.apart) return old;
+  const NodeId any =
+      view_.choose_mirror(rank, self_, [&](NodeId node) { return node != old && moves_.can_take(node, rank, now); });
+  if (any == kNoNode) return old;
+  if (!view_.is_vacating(any)) return any;
   const NodeId instead = moves_.choose_replacement(rank, any, now);
   return instead != kNoNode ? instead : any;
 }

@@ -14,7 +14,7 @@ Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeI
       role_(role),
       replica_(replica),
       state_(role == Role::merger ? State::filling : State::following) {
-  if (role == Role::merger) replica.partial().begin_merge();
+  if (role == Role::merger) replica.partial().begin_merge(), replica.set_merged(true);
 }
 
 Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {

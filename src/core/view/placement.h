@@ -35,8 +35,8 @@ struct Placement {
   NodeId previous = kNoNode;  // Keeps its copy until a new mirror is whole.
   NodeId partial = kNoNode;   // The copying to it broke off, and `previous` is sending it the rest.
   NodeId invited = kNoNode;   // While serving: the primary is making a third copy there, which is to replace one.
-  // A partial copy has come between the primary's and the previous holder's. Their tails no longer tell how they
-  // differ.
+  // A partial copy has come between the primary's and the previous holder's. Their tails no longer tell whether
+  // they are equal.
   bool apart = false;
   // This repair skips `copying`, and nothing is served until it ends: the copies are apart, or `previous` is itself the
   // new mirror, or the job wants it so.

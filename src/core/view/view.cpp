@@ -196,7 +196,8 @@ bool View::move_shard(const Event& event) {
       if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
       shard.lose_mirror();
       // It has no room for a new copy beside the old one, so that must go if the shard is ever to have a mirror.
-      if (shard.dormant && shard.previous == author) shard.forget_dormant_copy();
+      // But a merge that has yet to end will free that room.
+      if (shard.dormant && shard.previous == author && shard.partial == kNoNode) shard.forget_dormant_copy();
       return true;
     default:
       return false;
@@ -209,6 +210,8 @@ bool View::end_transfer(const Event& event) {
   if (event.epoch != shard.transfer()) return false;
   if (shard.partial != kNoNode) {
     if (event.kind != EventKind::merged || (author != shard.partial && author != shard.previous)) return false;
+    // The old copy goes now, so its node is worth asking again, before the merged one is given up for lack of room.
+    if (shard.dormant && author != shard.previous) nodes_[raw(shard.previous)].too_large = kNeverDeclined;
     shard.previous = author;
     shard.partial = kNoNode;
     return true;
