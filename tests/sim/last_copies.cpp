@@ -17,10 +17,15 @@ void LastCopies::on_change(ShardId shard, const View& before) {
     const std::optional<Copy> served = copy_on(was.primary, shard, before);
     std::erase_if(copies, [&](const Copy& copy) { return !served || copy.applied != served->applied; });
   }
-  if (is_in_demand(shard) || was.state == PlacementState::copying) copies.clear();
+  if (is_in_demand(shard)) copies.clear();
+  if (was.state == PlacementState::copying)
+    for (Copy& copy : copies)
+      if (copy.agent->node != was.primary) copy.partners.emplace_back(was.mirror, before.node(was.mirror).incarnation);
   if (view.placement(shard).state != PlacementState::lost) return;
-  for (const auto& [agent, applied] : copies)
-    around_.world.require(!agent->is_running() || !view.is_live(agent->node, agent->incarnation),
+  const auto has_failed = [&](const auto& partner) { return !view.is_live(partner.first, partner.second); };
+  for (const auto& [agent, applied, partners] : copies)
+    around_.world.require(!agent->is_running() || !view.is_live(agent->node, agent->incarnation) ||
+                              std::ranges::any_of(partners, has_failed),
                           "{} is lost, though n{} has lived on with a whole and current copy", describe(shard),
                           raw(agent->node));
 }

@@ -1,8 +1,8 @@
 // Which nodes could still serve a shard, whatever the view remembers of them: those that had a whole copy when it last
 // had two, for as long as nobody has written to it, or tried to. While one of them lives, the shard must not be lost.
 //
-// A new mirror that has joined counts as a write. From then on writes are confirmed with no word to the event log, so
-// nobody can know that there were none. Cluster::check_holders says which copies must be enough after that.
+// Once a new mirror has joined, writes are confirmed with no word to the event log, so nobody can know that there were
+// none. From then on an old copy counts only while that mirror's node lives too.
 #pragma once
 
 #include "sim/agent.h"
@@ -20,6 +20,7 @@ class LastCopies {
   struct Copy {
     const Agent* agent;
     Applied applied;
+    std::vector<std::pair<NodeId, Incarnation>> partners;  // The mirrors that have joined since it was left behind.
   };
 
   std::optional<Copy> copy_on(NodeId node, ShardId shard, const View& view) const;
