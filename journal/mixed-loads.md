@@ -79,6 +79,8 @@ It also found two losses that it now excuses, since the design cannot avoid them
 - Once a new mirror has joined, writes are confirmed with no word to the event log. If that repair breaks off, nobody knows that there
   were none, and the old copy no longer counts by itself. This was 29 of 6,000 mixed seeds at first, with the defect above. All that were read had a second
   crash, or a second silence before the crash. The cure would be an event before the first write of every repair.
+  That excuse was too wide: [a review](reviews.md#a-copy-that-is-being-made-afresh) found two avoidable losses behind it. It now holds
+  only if the new mirror's node has failed too.
 - After a failure, even a get may make a primary give up a dormant copy, which could bring back a write of the failed.
 
 ## What went wrong

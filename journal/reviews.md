@@ -464,6 +464,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 | Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
+| A copy that is being made, afresh | The same code after those fixes, with the heap and the decoder; three changes to the simulator; what holds if messages are in order only within a shard | Two losses, behind one excuse of the simulator | **Yes: two losses** of fenced data by one crash. No wrong answer |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -480,6 +481,37 @@ and letting the kernel copy would mend the first fault only, since a store throu
 Three limits stay, all found by reading. A get still forgets a whole copy if a merge has come between: that takes two silent nodes and a
 full job, and then a crash to lose anything. A holder that loses the store in a move's last round trips still stalls the shard. And while ranks send
 small requests, a lane's repairs may fall to 256 KiB in 4 ms, which is slow over a long round trip, and also holds for a node that is leaving.
+
+### A copy that is being made, afresh
+
+Both losses begin alike. A holder is paused, the new mirror joins and is paused too, and no other node has room. Nothing is written, and
+no rank fails. The two silent copies can be merged into a whole one, and the model allowed no loss by one crash.
+
+- **One get made the primary forget both copies.** The first review had listed this as a limit. But a primary with no tail has nothing
+  that the merge would lack. Only a merged copy may be ahead without a tail, so only such a primary withholds gets now
+  (`AGetCostsNoCopyAfterARepairHasBrokenOff`, which lost the shard under all 20 seeds).
+- **The return of a node did the same, with no get.** It was chosen as the mirror, had no room beside its old copy, and gave that up.
+  Now no copy is given up for room before the merge, which frees that very room, and the merged copy's node is asked last
+  (`CopiesThatCanBeMergedAreKeptUntilThereIsANewMirror`, 12 of 20). The price: if the partial copy's node has in fact crashed, such
+  unwritten memory gets its new mirror only once that is known.
+
+Two narrower cases stay, and [the model](../docs/model.md#room-for-mirrors) now states them. A merged copy that serves still forgets
+the old primary's at a get. And a merged copy is still overwritten in place if no other node has room.
+
+| Changed test | Verdict |
+|---|---|
+| `Process::access` | Sound. Two ranks had write accesses open on the same bytes, which `ferry.h` forbids. Only other ranks' notes have left the held range |
+| The simulator's `spare_memory` | Sound. The real one cannot overflow, and full nodes still decline copies |
+| The excuse after a join, in `last_copies` | **Too wide:** it hid both losses. It now holds only if the joined mirror's node has failed too, which is a second crash |
+| The excuse for a get after a failure | Needed, since nothing more may appear from a reported rank. The model had it under "Room for mirrors", but not beside the fourth promise |
+
+Nothing was found in these:
+
+- **Merges.** Only a primary with no partial copy behind it sends its tail, so the previous holder has a prefix of that and none of
+  its own. A dormant copy changes nothing there, since its primary writes nothing. A throwaway fuzzer made 6,000 repairs and merges
+  with real blocks, and the copies came out equal. It had odd sizes, all six types, packed sums and puts, fills, claims whose cells were absent,
+  and old copies. It ran `LogChunk::skipped`, which only weighs a chunk, but nothing checks that weight.
+- **Order.** A log, a stream and a refetch each stay within one shard, and their replies may overtake each other.
 
 ### Pools
 
