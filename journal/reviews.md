@@ -494,6 +494,7 @@ no rank fails. The two silent copies can be merged into a whole one, and the mod
   Now no copy is given up for room before the merge, which frees that very room, and the merged copy's node is asked last
   (`CopiesThatCanBeMergedAreKeptUntilThereIsANewMirror`, 12 of 20). The price: if the partial copy's node has in fact crashed, such
   unwritten memory gets its new mirror only once that is known.
+  The first fix failed one seed, in which a second shard took the freed room beside its own old copy. So a merge under way is waited for.
 
 Two narrower cases stay, and [the model](../docs/model.md#room-for-mirrors) now states them. A merged copy that serves still forgets
 the old primary's at a get. And a merged copy is still overwritten in place if no other node has room.

@@ -214,6 +214,8 @@ NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   const bool is_back = shard.dormant && shard.previous != self_ && !liveness_.is_silent(shard.previous, now);
   const NodeId old = is_back && shard.partial == kNoNode ? shard.previous : kNoNode;
   if (old != kNoNode && !shard.apart) return old;
+  // A merge frees the room for one new copy. A copy made beside it would take the room that another merge has freed.
+  if (is_back && shard.partial != kNoNode && !liveness_.is_silent(shard.partial, now)) return kNoNode;
   const NodeId any =
       view_.choose_mirror(rank, self_, [&](NodeId node) { return node != old && moves_.can_take(node, rank, now); });
   if (any == kNoNode) return old;
