@@ -59,7 +59,9 @@ class Host : AgentTransport::Listener {
                              .rank_connection = input.number()});
   }
   void on_message(NodeId from, const Message& message, Payload payload) override {
-    FERRY_CHECK(message.is<wire::Get>() && message.as<wire::Get>()->rank_connection != 0);
+    const auto get = message.as<wire::Get>();
+    const auto repay = message.as<wire::Repay>();
+    FERRY_CHECK(get ? get->rank_connection != 0 : repay && repay->rank_connection != 0);
     victim_.lane->on_message(from, message, std::move(payload));
   }
 
