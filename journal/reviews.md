@@ -461,6 +461,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | A copy that is being made | `core/replication`, `core/view`, failover and moves, `lane/holding`, `lib/rma/accesses`, and the tests that had changed. 75,000 new simulator seeds | Three defects, and a wrong load in the simulator | **Yes: one wrong answer,** which lost a survivor's fenced stores |
 | Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
 | Pools, afresh | The same, the fold, tallies in repairs and merges, and four changes to tests | Two lost warnings, and a hang | **Yes: a wrong sum without its warning,** in two ways. No task counted twice or not at all, and no loss |
+| Pools, a third time | The same; the inexact flag in repairs, moves, merges and reused gates; deferred and blocked writes; the short path; Python's loop; five changes to tests | A lost warning | **Yes: a wrong sum without its warning,** after a pause and two crashes. No task counted twice or not at all, and no loss |
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 | Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
@@ -557,6 +558,31 @@ mirrored already: it takes some 10 µs. We then cut the link to the mirror at th
 We traced four. In two, every rank had left its loop, so the task was never run again. In one it was, and its sums were right, presumably
 since a sweep visits only some shards. In the fourth it was never handed out again, so the claim had reached the mirror before the cut.
 So large pools whose threads leave are largely wasted: their audit only demands that no sum is too high.
+
+### Pools, a third time
+
+**A merge brought back an inexact sum without its flag.** A rank's own sum left its range while its agent was paused, and the rank died.
+The mirror took over, and crashed before its own new mirror had that block. The merge then took the block from the old copy, and counted
+its receipts. But the log has no result for a write that a rank applies itself, and the receiver had no bytes to compute one from. So
+the pool ended with `FERRY_ERR_RANKS_FAILED`. The old copy's last writes now carry its flag (`InexactPool.WarnsOfASumThatComesBackInAMerge`).
+We did not send the flag by itself, since an old copy may have missed the end of the pool that set it.
+
+Repairs and moves were sound: they bar the gate before they read the flag, and ranks make no sums of their own until the copy is whole.
+`WarnsOfASumThatWasUnderWayWhenARepairBegan` passed from the start. Three things stay, all found by reading.
+
+- A rank that dies between the last round of an inexact pool and its drop leaves the flag set. The next pool then warns needlessly, if it repeats a task.
+- How a strided accumulate is cut depends on whether its local rows are dense. A repeat with another local stride may get `FERRY_ERR_TASK`.
+- The simulator's pools still never leave the exact range, so only the tests with real processes guard the flag.
+
+**Changed tests,** judged by reading.
+
+| Change | Verdict |
+|---|---|
+| Simulated threads also exit without giving back | Stricter. The explicit give-back is still drawn |
+| `Network::overtake` | Stricter. It keeps the order within a shard, as `FlowControl::admit` does |
+| `default_lanes` | It follows a new rule, is as exact, and has one more case |
+| `RanksThatOutnumberTheCoresNeverPoll` is deleted | Its rule is gone, and the new one has two tests. No test now bounds what crowded ranks spend on polling |
+| The links' fuzzer asks another machine's peer for order only within a shard | Right, as flow control promises no more, and it now notices a request that sticks. But that check also caught duplicates, which it no longer would among that peer's unordered messages |
 
 ### Warnings and leaving
 

@@ -112,7 +112,7 @@ warned again. That missed a sum that had come back: 1 + 2^54 − 2^54 gave 0, an
 | Warn after every repeat into an exact sum | Halcyon would be warned after every crash, and could not tell a real overflow. |
 | The repeat judges by its own terms | A small term can take a sum over the edge, and the next bring it back. |
 | A bit in the cell's tally | No lane computes a rank's local write, and the rank cannot reach the tally. |
-| **One flag for each copy, in its gate** | Any inexact sum warns the whole pool, so nobody need know which task it was. Whoever adds the terms sets it: a lane, a mirror or a local rank. A merged sum brings it in its receipt, and a repair with the tallies. The zeros are gone. |
+| **One flag for each copy, in its gate** | Any inexact sum warns the whole pool, so nobody need know which task it was. Whoever adds the terms sets it: a lane, a mirror or a local rank. A merged sum brings it in its receipt, a repair with the tallies, and a merge with the old copy's last writes. The zeros are gone. |
 
 **A thread that exits** with a task gives it back. Its destructor only sets a flag that its siblings see, because another thread may be
 ending the pool at that moment: Python's `join` returns before such destructors run.

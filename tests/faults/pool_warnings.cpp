@@ -82,9 +82,8 @@ TEST_P(InexactPoolAt, WarnsOnceBothHoldersOfTheSumHaveCrashed) {
   expect_warning(job, to);
 }
 
-// The lane completes the write that leaves the range.
-TEST(InexactPool, WarnsThoughTheRankDiesInsideItsOwnSum) {
-  Job job({3, 1, {"FERRY_PHASE_NODES=100"}});
+// Rank 1 stops inside the write that leaves the range, so the lane must complete that.
+ferry_address stall_inside_own_sum(Job& job) {
   const ferry_address to{job.allocate(KiB, {.sums = FERRY_SUMS_EXACT, .quantum = 1}), 1, 0};
   void* const page = reinterpret_cast<void*>(job.on(1, [=] {
     void* address;
@@ -99,7 +98,50 @@ TEST(InexactPool, WarnsThoughTheRankDiesInsideItsOwnSum) {
     add(to, 0x1p54);
   });
   job.await_paused(1);
+  return to;
+}
+
+TEST(InexactPool, WarnsThoughTheRankDiesInsideItsOwnSum) {
+  Job job({3, 1, {"FERRY_PHASE_NODES=100"}});
+  const ferry_address to = stall_inside_own_sum(job);
   job.crash_rank(1);
+  expect_warning(job, to);
+}
+
+TEST(InexactPool, WarnsOfASumThatWasUnderWayWhenARepairBegan) {
+  Job job({5, 1, {"FERRY_LEASE=500ms", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=100"}});
+  const ferry_address to = stall_inside_own_sum(job);
+  job.crash_node(2);
+  await("the failover", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  job.await_mirrors();
+  job.crash_node(1);
+  expect_warning(job, to);
+}
+
+// Only node 1 has the sum, and no lane has computed it. Node 2 takes over, and crashes when node 3 has only the first
+// blocks. So the sum comes in a block of the old copy.
+TEST(InexactPool, WarnsOfASumThatComesBackInAMerge) {
+  constexpr size_t kPart = 128 * MiB;
+  Job job({5,
+           1,
+           {"FERRY_LEASE=1s", "FERRY_EXPEL=10min", "FERRY_MIRROR_WIDTH=1", "FERRY_MERGE=0", "FERRY_PHASE_NODES=100"}});
+  const ferry_address word{job.allocate(8), 1, 0};
+  job.on_all([] {
+    ferry_segment ballast;
+    EXPECT_OK(ferry_alloc(ferry_rank() == 1 ? kPart : 0, nullptr, &ballast));
+    if (ferry_rank() == 1) put_pattern({ballast, 1, 0}, kPart, 1);
+  });
+  const ferry_address to{begin(job), 1, 0};
+  job.pause_agent(1);
+  job.on(1, [=] {
+    for (const double term : {1.0, 0x1p54, -0x1p54})
+      EXPECT_OK(ferry_accumulate(to, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr));
+  });
+  job.crash_rank(1);
+  job.on(0, [=] { put(word, 1), flush(1); });
+  job.crash_node(2);
+  await("the failover", [&] { return job.counter(0, &ferry_counters::failovers) >= 4; });
+  job.resume(1);
   expect_warning(job, to);
 }
 

@@ -39,6 +39,7 @@ class Receipts {
   Payload list(const Action& get) const;
   // Calls visit with the writes that give an empty copy these tallies. The bytes last only for the call.
   void for_each_image(const std::function<void(const Action&, Bytes)>& visit) const;
+  bool is_inexact() const { return inexact_; }
   std::size_t size() const { return tallies_.size(); }
   std::uint64_t bytes() const { return earmarked_.allowance; }  // Of the node's allowance.
 
