@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import mixed, takeover, waiting
+from . import accesses, mixed, takeover, waiting
 from .history import History, Violation
 
 RULES = (
@@ -20,6 +20,7 @@ RULES = (
     atomics.check_swaps,
     atomics.check_mutexes,
     mixed.check,
+    accesses.check,
     collectives.check,
     failures.check_statuses,
     failures.check_warnings_last,

@@ -3,6 +3,7 @@
 from itertools import combinations
 
 from .cells import accepted, flushes
+from .collectives import carried_out
 from .history import DONE, NEVER, Call, Fault, History, Violation, group
 from .repairs import maybe_unrepaired, repair_due
 
@@ -114,13 +115,18 @@ def _memory_of(call: Call):
 
 
 def check_final(history: History):
-    calls, first = history.of("read", "count"), {}
+    mixed = [call for call in history.of("mixed") if call.verb == "get" or call.steps]
+    calls, first = history.of("read", "count") + mixed, {}
+    unsealings = group((call for call in history.of("collective") if call.name == "unseal"), lambda call: call.rank)
     for call in sorted((call for call in calls if call.status == "LOST" and call.segment), key=lambda call: call.end):
         first.setdefault(_memory_of(call), call)
     for call in calls if first else ():
         loss = first.get(_memory_of(call))
-        # A sealed segment may still be in the node's cache, and is right there.
-        if loss and loss.end < call.start and call.status in DONE and call.segment != "sealed":
+        if not (loss and loss.end < call.start and call.status in DONE):
+            continue
+        # A sealed segment may still be in the node's cache, and is right there until it is unsealed.
+        since = (u for u in unsealings[call.rank] if loss.end < u.start and u.end < call.start)
+        if call.segment != "sealed" or any(map(carried_out, since)):
             yield Violation("lost-is-final", "memory that was reported as lost was read again", (loss, call))
 
 

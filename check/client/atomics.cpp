@@ -1,5 +1,6 @@
 // Counters, swaps and mutexes.
 #include "load.h"
+#include "still.h"
 
 namespace check {
 
@@ -102,7 +103,7 @@ void keep_mutex(Worker& worker, const Segment& segment, std::chrono::millisecond
   if (ferry_size() < 3) return;
   increment(worker, segment, 1, keep, [&] {
     const auto until = std::chrono::steady_clock::now() + keep;
-    while (!stop.stop_requested() && std::chrono::steady_clock::now() < until) worker.nap(20'000);
+    while (!stop.stop_requested() && !is_still() && std::chrono::steady_clock::now() < until) worker.nap(20'000);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "chatter.h"
 #include "holder.h"
 #include "mixed.h"
+#include "still.h"
 
 namespace check {
 namespace {
@@ -56,9 +57,13 @@ void read_one(Worker& worker, const Blocks& blocks, int target) {
   worker.read({block, target, pick(worker, block->writers(target))});
 }
 
-void access_one(Worker& worker, const Blocks& blocks) {
+// Removing `request` tells whoever made it that an access on this node is open, and will stay so for a moment.
+void access_one(Worker& worker, const Blocks& blocks, const std::filesystem::path& request = {}) {
   const int target = worker.one_in(3) ? worker.any_rank() : pick(worker, ranks_where(true));
-  worker.access(*pick(worker, blocks), target, worker.one_in(3) ? FERRY_READ : FERRY_WRITE);
+  worker.access(*pick(worker, blocks), target, worker.one_in(3) ? FERRY_READ : FERRY_WRITE, [&] {
+    if (!request.empty() && ferry_node_of(target) == ferry_node_of(ferry_rank()) && remove(request))
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+  });
 }
 
 void write_rows(Worker& worker, const Block& rows) {
@@ -154,10 +159,16 @@ class CounterWatch {
 
 std::vector<std::jthread> start_load(const Memory& memory, const Options& options) {
   std::vector<std::jthread> threads;
-  const auto repeat = [&](std::size_t slowness, std::function<void(Worker&)> step) {
+  const auto watch = [&](std::size_t slowness, std::function<void(Worker&)> step) {  // It only reads.
     const std::uint64_t seed = mix(mix(options.seed) + ferry_rank()) + threads.size();
     threads.emplace_back([=, pace = slowness * options.pace_us](std::stop_token stop) {
       for (Worker worker(seed); !stop.stop_requested(); worker.nap(pace)) step(worker);
+    });
+  };
+  const auto repeat = [&](std::size_t slowness, std::function<void(Worker&)> step) {
+    watch(slowness, [step](Worker& worker) {
+      const LeaveToWrite leave;
+      step(worker);
     });
   };
   const auto blocks = [&](bool unmirrored, auto wanted) {
@@ -175,10 +186,10 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
 
   repeat(4, [b = blocks(false, is_put)](Worker& w) { write_burst(w, b); });
   repeat(3, [b = blocks(false, is_sum)](Worker& w) { write_burst(w, b); });
-  repeat(3, [b = blocks(false, is_direct)](Worker& w) { access_one(w, b); });
+  repeat(3, [b = blocks(false, is_direct), linger = request("linger")](Worker& w) { access_one(w, b, linger); });
   // A reader of its own node's memory, which still runs when the node is cut off, and a reader of the rest.
   for (const bool local : {true, false})
-    repeat(1, [b = blocks(false, is_shared), r = ranks_where(local)](Worker& w) { read_one(w, b, pick(w, r)); });
+    watch(1, [b = blocks(false, is_shared), r = ranks_where(local)](Worker& w) { read_one(w, b, pick(w, r)); });
   repeat(2, [&memory, serial = Word{0}](Worker& w) mutable {
     w.one_in(4) ? use_swap(w, memory.mirrored, serial) : use_counter(w, memory.mirrored);
   });
@@ -191,36 +202,40 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     });
   }
   threads.emplace_back([&memory, &options](std::stop_token stop) {
-    for (Worker worker(mix(options.seed) ^ ferry_rank()); !stop.stop_requested(); worker.nap(50 * options.pace_us))
+    for (Worker worker(mix(options.seed) ^ ferry_rank()); !stop.stop_requested(); worker.nap(50 * options.pace_us)) {
+      const LeaveToWrite leave;
       keep_mutex(worker, memory.mirrored, std::chrono::milliseconds(options.keep_ms), stop);
+    }
   });
   repeat(0, [&block = memory.named("chatter"), versions = std::vector<Version>(ferry_size())](Worker& w) mutable {
     chatter(w, block, versions);
   });
   // One word that only a rank of another node writes. In a hushed rank its reader is the last to hear bad news.
   repeat(4, [&watched = memory.named("watched")](Worker& w) { write_watched(w, watched); });
-  repeat(2, [&watched = memory.named("watched"), hush = request("hush")](Worker& w) {
+  watch(2, [&watched = memory.named("watched"), hush = request("hush")](Worker& w) {
     hush_other_threads(exists(hush));
     w.read({&watched, ferry_rank(), opposite(ferry_rank())});
   });
-  repeat(5, CounterWatch());
-  repeat(3, [&memory](Worker& w) { read_sealed(w, memory); });
+  watch(5, CounterWatch());
+  watch(3, [&memory](Worker& w) { read_sealed(w, memory); });
   if (options.bulk_mib > 0) {
     const auto bulk = std::make_shared<Bulk>(memory, mix(options.seed + ferry_rank()));
     repeat(9, [bulk](Worker&) { bulk->write_one(); });
-    repeat(2, [bulk](Worker& w) { bulk->read_one(w); });
+    watch(2, [bulk](Worker& w) { bulk->read_one(w); });
   }
   repeat(10, [&memory, hold = request("hold")](Worker& w) { stop_inside_write_if_asked(w, memory, hold); });
-  repeat(8, [&memory, turn = ferry_rank()](Worker& w) mutable { read_held(w, memory, ++turn % ferry_size()); });
+  watch(8, [&memory, turn = ferry_rank()](Worker& w) mutable { read_held(w, memory, ++turn % ferry_size()); });
   if (options.long_accesses) {
     repeat(2, [&rows = memory.named("rows")](Worker& w) { write_rows(w, rows); });
     repeat(1, [&open = memory.named("open")](Worker& w) { keep_open(w, open); });
-    repeat(4, [file = options.records / "quiet"](Worker&) { set_quiet(exists(file)); });
+    watch(4, [file = options.records / "quiet"](Worker&) { set_quiet(exists(file)); });
   }
   threads.emplace_back([&memory, &options](std::stop_token stop) {
     MixedLoad load(memory.mixed);
-    for (Worker worker(mix(options.seed + 1) ^ ferry_rank()); !stop.stop_requested(); worker.nap(2 * options.pace_us))
+    for (Worker worker(mix(options.seed + 1) ^ ferry_rank()); !stop.stop_requested(); worker.nap(2 * options.pace_us)) {
+      const LeaveToWrite leave;
       load.burst(worker);
+    }
     load.compare_all();
   });
   return threads;

@@ -67,7 +67,18 @@ MixedLoad::Patch MixedLoad::any_patch(Worker& worker, Patch patch, std::size_t s
 ferry_status MixedLoad::any_write(Worker& worker, const Patch& near) {
   if (worker.one_in(6)) return write(worker, any_patch(worker, near, 1, 1), nullptr);
   const Type& type = kTypes[worker.below(worker.one_in(2) ? 2 : std::size(kTypes))];
-  return write(worker, any_patch(worker, near, type.size, type.alignment), &type);
+  const Patch patch = any_patch(worker, near, type.size, type.alignment);
+  return patch.rows == 1 && worker.one_in(8) ? fill(worker, patch, type) : write(worker, patch, &type);
+}
+
+ferry_status MixedLoad::fill(Worker& worker, const Patch& patch, const Type& type) {
+  const Word element[] = {any_integer(worker), any_integer(worker)};
+  const ferry_status status = recorded("mixed", describe("fill", patch), [&] {
+    return ferry_fill(address_of(patch), patch.bytes, type.type, element, nullptr);
+  });
+  for (std::size_t at = 0; at < patch.bytes && !refused(status); at += type.size)
+    std::memcpy(own_row(patch, 0) + at, element, type.size);
+  return status;
 }
 
 ferry_status MixedLoad::write(Worker& worker, const Patch& patch, const Type* adds) {
@@ -76,7 +87,15 @@ ferry_status MixedLoad::write(Worker& worker, const Patch& patch, const Type* ad
 
   const ferry_address to = address_of(patch);
   const ferry_shape shape = shape_of(patch);
+  std::vector<ferry_piece> pieces;
+  if (worker.one_in(4))
+    for (std::size_t row = 0; row < patch.rows; ++row)
+      pieces.push_back(
+          {reinterpret_cast<char*>(data.data()) + row * patch.bytes, row * shape.remote_stride[1], patch.bytes});
   const ferry_status status = recorded("mixed", describe(adds ? "accumulate" : "put", patch), [&] {
+    if (!pieces.empty() && adds)
+      return ferry_accumulate_vector(to, pieces.data(), patch.rows, adds->type, nullptr, nullptr);
+    if (!pieces.empty()) return ferry_put_vector(to, pieces.data(), patch.rows, nullptr);
     if (patch.rows > 1 && adds) return ferry_accumulate_strided(to, data.data(), &shape, adds->type, nullptr, nullptr);
     if (patch.rows > 1) return ferry_put_strided(to, data.data(), &shape, nullptr);
     if (adds) return ferry_accumulate(to, data.data(), patch.bytes, adds->type, nullptr, nullptr);

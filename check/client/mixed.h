@@ -37,6 +37,7 @@ class MixedLoad {
   Json describe(const char* verb, const Patch& patch) const;
   ferry_status any_write(Worker& worker, const Patch& near);
   ferry_status write(Worker& worker, const Patch& patch, const Type* adds);  // A put, if it adds nothing.
+  ferry_status fill(Worker& worker, const Patch& patch, const Type& type);
   ferry_status atomic(Worker& worker, const Patch& near);
   ferry_status compare(const Patch& patch);
 

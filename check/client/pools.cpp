@@ -70,7 +70,16 @@ void Pools::add(const Sum& sum, std::int64_t task, Word term) const {
   while (recorded("task_add", arguments, accumulate) == FERRY_ERR_UNREACHABLE) continue;
 }
 
+// Hundreds of accumulates, to hot blocks and cold ones in turn, which come to nothing only if each counts once.
+void Pools::add_and_take_back(std::int64_t task) const {
+  constexpr int kTurns = 100;
+  for (int turn = 0; turn <= kTurns; ++turn)
+    for (const Sum& sum : sums_)
+      if (task % sum.every == sum.from && sum.name != "two-pieces") add(sum, task, turn < kTurns ? 1 : -kTurns);
+}
+
 void Pools::run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const {
+  if (plot_ == Plot::long_task && task < kColumns && task % 2 == 0) add_and_take_back(task);
   for (const Sum& sum : std::span(sums_).first(steps)) {
     if (task % sum.every != sum.from) continue;
     // Terms that follow each other at once are likely to merge. No set of these adds up to nothing.
@@ -141,8 +150,8 @@ void Pools::run_one(std::size_t pace_us) {
   if (sums_.empty() && !allocate()) return;
   const std::uint64_t dice = mix(mix(seed_) + ++pool_);
   const std::int64_t count = dice % (kMostTasks + 1);
-  constexpr Plot kPlots[] = {Plot::all_stop, Plot::one_leaves, Plot::hopeless, Plot::plain};
-  plot_ = kPlots[std::min<std::uint64_t>(3, (dice >> 16) % 10)];
+  constexpr Plot kPlots[] = {Plot::all_stop, Plot::one_leaves, Plot::hopeless, Plot::long_task, Plot::plain};
+  plot_ = kPlots[std::min<std::uint64_t>(4, (dice >> 16) % 10)];
   const bool leaves = plot_ == Plot::one_leaves && static_cast<int>((dice >> 32) % ferry_size()) == ferry_rank();
 
   ferry_tasks pool{};

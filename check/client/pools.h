@@ -15,7 +15,7 @@ class Pools {
 
  private:
   // Besides this, any run may be given back half done.
-  enum class Plot { plain, all_stop, one_leaves, hopeless };
+  enum class Plot { plain, all_stop, one_leaves, hopeless, long_task };
 
   struct Sum {
     std::string name;
@@ -33,6 +33,7 @@ class Pools {
   void release();
   void work(ferry_tasks pool, int thread, bool leaves, std::size_t pace_us) const;
   void run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const;
+  void add_and_take_back(std::int64_t task) const;
   void add(const Sum& sum, std::int64_t task, Word term) const;
   void read(Sum& sum);
   Json describe(const Sum& sum) const;

@@ -3,10 +3,13 @@
 #include <cmath>
 #include <cstring>
 
+#include "still.h"
+
 namespace check {
 namespace {
 
 constexpr int kTilesRewritten = 3;  // In each round.
+constexpr Word kWantsStill = 1 << 20;
 constexpr std::size_t kScratchWords = 300;
 constexpr std::size_t kScratchBytes = kScratchWords * sizeof(double);
 
@@ -18,7 +21,7 @@ Rounds::Rounds(Memory& memory, const Options& options)
       worker_(mix(options.seed) - ferry_rank()),
       phases_(worker_, std::bind_front(&Rounds::collective, this)),
       pools_(options.seed, std::bind_front(&Rounds::collective, this)),
-      saves_(options.saves, std::bind_front(&Rounds::collective, this)) {}
+      saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)) {}
 
 ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {
   const std::vector<int> failed_before = failed_;
@@ -71,17 +74,19 @@ void Rounds::allocate() {
 }
 
 bool Rounds::run_one(bool want_to_stop) {
-  // Element r is rank r's contribution, and the last counts those who want to stop.
+  // Element r is rank r's contribution, and the last counts those who want to stop, or to keep still.
+  const std::filesystem::path still = options_.records / "still";
   std::vector<Word> values;
   collective("allreduce", [&](Json& results) {
     values.assign(ferry_size() + 1, 0);
     values[ferry_rank()] = index_ + 1;
-    values.back() = want_to_stop;
+    values.back() = want_to_stop + kWantsStill * exists(still);
     const ferry_status status = ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM);
     results["values"] = values;
     return status;
   });
-  if (values.back() > 0) return false;
+  if (values.back() % kWantsStill > 0) return false;
+  if (values.back() > 0) keep_still(still, options_.records / ("rank-" + std::to_string(ferry_rank()) + ".still"));
   ++round_;
   reseal();
   phases_.run_one(options_.pace_us);

@@ -12,9 +12,9 @@ constexpr std::size_t kBuffersWatched = 16, kPageWords = 512, kReachableWords = 
 
 ferry_type type_of(const Block& block) { return block.update == Update::add_int64 ? FERRY_INT64 : FERRY_DOUBLE; }
 
-ferry_status end_access(void* pointer) {
+ferry_status end_access(void* pointer, const Json& arguments = Json::object()) {
   ferry_status status;
-  do status = recorded("access_end", Json::object(), [&] { return ferry_access_end(pointer); });
+  do status = recorded("access_end", arguments, [&] { return ferry_access_end(pointer); });
   while (status == FERRY_ERR_UNREACHABLE);
   return status;
 }
@@ -155,13 +155,14 @@ void Worker::access(const Block& block, int target, ferry_access mode, const std
 
   Json arguments = range.describe();
   arguments["version"] = ++version;
+  const Json which = arguments;
   arguments["steps"] = true;
   const Call store("write", arguments);
   range.fill(words.first(words.size() / 2), version);
   nap(2000);
   range.fill(words, version);
   linger();
-  store.returned(end_access(pointer));
+  store.returned(end_access(pointer, which));
 }
 
 }  // namespace check

@@ -96,6 +96,15 @@ class Losses(Story):
         self.read(0, 5, 0)
         self.breaks("lost-is-final")
 
+    def test_a_cache_outlives_a_loss_only_until_the_unsealing(self):
+        self.faults = None
+        self.read(1, 1, 0, status="LOST")
+        self.read(1, 2, 0, segment="sealed")
+        self.breaks()
+        self.collective(3, name="unseal")
+        self.read(1, 4, 0, segment="sealed")
+        self.breaks("lost-is-final")
+
     def test_an_expelled_node_s_own_memory_still_does_not_go_back(self):
         self.fault("hamper", 1, 41, nodes=[3])
         self.dead.add(3)

@@ -2,10 +2,10 @@ from .story import Story
 
 
 class Saves(Story):
-    def look(self, op, time, save, *versions, invalid=0):
+    def look(self, op, time, save, *versions, invalid=0, part_of=None):
         for target, version in enumerate(versions):
             holds = [10, version, version, invalid, 10 * version]
-            self.call(1, op, time, time + 0.1, segment="saved", save=save, target=target, holds=holds)
+            self.call(1, op, time, time + 0.1, segment="saved", save=save, target=target, holds=holds, part_of=part_of)
 
     def save(self, number, status="OK"):
         self.collective(2 * number, index=number, name="save", save=number, status=status)
@@ -29,6 +29,20 @@ class Saves(Story):
     def test_but_the_two_are_never_mixed(self):
         self.save(2, "LOST")
         self.look("restored_part", 9, 2, 1, 2)
+        self.breaks("save")
+
+    def test_nor_are_the_segments_of_two(self):
+        self.look("saved_part", 3, 1, 1, part_of=1)
+        self.save(2, "LOST")
+        self.look("saved_part", 5, 2, 2, part_of=1)
+        self.look("restored_part", 9, 2, 2)
+        self.look("read_part", 9, 2, 1, part_of=1)
+        self.breaks("save")
+
+    def test_the_state_is_that_of_the_same_save(self):
+        self.save(2, "LOST")
+        self.collective(8, index=3, name="saved_open", save=2, values=[1, 2])
+        self.look("restored_part", 9, 2, 2, 2)
         self.breaks("save")
 
     def test_every_word_is_right(self):

@@ -30,6 +30,7 @@ ANYWHERE = {
     aimed.trouble_in_pool: 6,
     aimed.deaths_in_pool: 3,
     aimed.moves_under_task: 3,
+    aimed.kill_in_access: 4,
     aimed.trouble_in_save: 3,
     aimed.expel_in_save: 0.5,
     drains.drain_and_undo: 2,
@@ -87,6 +88,7 @@ WITH_LITTLE_MEMORY = {
     passing.pause_agent: 3,
     passing.reset_connections: 1,
     aimed.pause_in_phase: 2,
+    tight.crash_in_still_pause: 5,
     tight.crash_after_tight_pause: 2,
     leaving.warn_without_room: 1,
 }

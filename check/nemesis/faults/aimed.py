@@ -6,6 +6,7 @@ import time
 from contextlib import ExitStack, contextmanager
 
 from ..nemesis import Nemesis
+from ..processes import wait_until
 from .deaths import await_end_of, crash, kill_rank, outlast_expel, spare_nodes
 from .passing import any_length, any_node, paused, reset_connections
 from .repairing import SecondFault, pause_and_crash_other_holder, pause_and_return
@@ -123,6 +124,21 @@ def _await_accumulate(n: Nemesis, rank: int) -> None:
         while left > 0 and time.monotonic() < deadline:
             time.sleep(0.0002)
             left -= sum(b'"op":"task_add"' in line for _, line in news())
+
+
+def kill_in_access(n: Nemesis):
+    """A rank dies with its stores in place. Half of the time a second fault strikes while they are being undone."""
+    rank, second = n.random.choice(n.survivors), SecondFault(n)
+    home, request = rank // n.shape.ranks_per_node, n.cluster.directory / f"rank-{rank}.linger"
+    if not n.can_spare([home]):
+        return
+    request.touch()
+    wait_until(lambda: not request.exists(), LONGEST_AIM)
+    kill_rank(n, rank, "kill_in_access")
+    if n.random.random() < 0.5:
+        time.sleep(n.random.uniform(0, n.random.choice([0.002, 0.05])))
+        second.any("after_access", [home, any_node(n)])
+    second.await_end()
 
 
 def trouble_in_save(n: Nemesis):

@@ -39,10 +39,10 @@ def await_end_of(n: Nemesis, nodes: list[int], old: list[Process], restarted: bo
             )
 
 
-def kill_rank(n: Nemesis, rank: int | None = None):
+def kill_rank(n: Nemesis, rank: int | None = None, kind: str = "kill_rank"):
     rank = n.random.choice(n.survivors) if rank is None else rank
     if n.can_spare([rank // n.shape.ranks_per_node]):
-        with n.fault("kill_rank", "kill_ranks", ranks=[rank]) as struck:
+        with n.fault(kind, "kill_ranks", ranks=[rank]) as struck:
             n.cluster.ranks[rank].signal(SIGKILL)
             struck()
         n.failed.add(rank)

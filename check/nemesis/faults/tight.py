@@ -1,6 +1,7 @@
 """Jobs whose memory is 80 to 95% full. A pause leaves no room for new mirrors until the node is back."""
 
 import time
+from contextlib import ExitStack, contextmanager
 
 from ...checker.history import SECOND
 from ..nemesis import Nemesis
@@ -32,6 +33,47 @@ def crash_after_tight_pause(n: Nemesis):
     time.sleep(n.random.choice([0, n.random.uniform(0, 0.3), n.times.repair / SECOND + 1]))
     crash(n, "crash_after_tight_pause", [victim], old)
     await_end_of(n, [victim], old, n.shape.restart_agents)
+
+
+@contextmanager
+def _still(n: Nemesis):
+    """Every rank has fenced, and only reads."""
+    request = n.cluster.directory / "still"
+    answers = [n.cluster.directory / f"rank-{rank}.still" for rank in n.survivors]
+    request.touch()
+    n.expect("the ranks to stop writing", lambda: all(answer.exists() for answer in answers))
+    yield
+    for file in (request, *answers):
+        file.unlink()
+
+
+def crash_in_still_pause(n: Nemesis):
+    """Memory finds no mirror, and is only read. The paused node's copy counts, so the other holder may crash.
+
+    A node that was to be a new mirror may be paused too, and the first may wake just before the crash.
+    """
+    if not n.shape.restart_agents:
+        return
+    node, lease = any_node(n), n.shape.lease
+    with _still(n), ExitStack() as later, ExitStack() as pause:
+        pause.enter_context(paused(n, "still_pause", "hamper", n.cluster.processes_on([node]), nodes=[node]))
+        time.sleep(n.random.uniform(0.8, n.random.choice([1.4, 2])) * lease)
+        others = [other for other in n.nodes_up if other != node]
+        serving = [shard["primary"] for shard in n.note_shards() or () if shard["state"] != "moved"]
+        victim = n.random.choice([other for other in serving if other in others] or others)
+        if not n.can_spare([victim]):
+            return
+        if len(others) > 2 and n.random.random() < 0.3:
+            third = [n.random.choice([other for other in others if other != victim])]
+            later.enter_context(paused(n, "still_pause", "hamper", n.cluster.processes_on(third), nodes=third))
+            time.sleep(n.random.uniform(0, 1.5) * lease)
+        if n.random.random() < 0.3:
+            pause.close()
+            time.sleep(n.random.uniform(0, 0.3))
+        old = n.cluster.processes_on([victim])
+        crash(n, "crash_in_still_pause", [victim], old)
+        time.sleep(n.random.uniform(0, 1.2) * lease)
+    await_end_of(n, [victim], old, restarted=True)
 
 
 def end_without_room(n: Nemesis):
