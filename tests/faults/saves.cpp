@@ -465,6 +465,17 @@ TEST_F(Saves, AreRestoredAfterAWriteToOtherMemoryWasLost) {
   });
 }
 
+TEST_F(Saves, OfLostMemoryReportTheFailedRanksOnce) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job, {.unmirrored = 1});
+  job.crash_node(2);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_LOST);
+  job.on_all([] {
+    EXPECT_TRUE(ferry_rank_failed(2));
+    EXPECT_OK(ferry_barrier());
+  });
+}
+
 TEST_F(Saves, AreNotRestoredIntoMemoryThatIsLost) {
   Job job({.nodes = 3, .ranks_per_node = 1});
   EXPECT_EQ(save(job, allocate(job, {.unmirrored = 1})), FERRY_OK);

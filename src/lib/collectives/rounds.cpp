@@ -30,7 +30,8 @@ Status Rounds::conclude(Status status) {
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
     rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
   if (status == FERRY_OK) return warning_;
-  history_.unreported_warning = warning_;
+  // A loss outranks failed ranks, and is no refusal: the caller has been shown them.
+  if (status != FERRY_ERR_LOST || warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
   return status;
 }
 
