@@ -26,7 +26,7 @@ RULES = (
     failures.check_warnings_last,
     failures.check_failovers,
     failures.check_damage_shows,
-    failures.check_store_cuts,
+    failures.check_early_expulsions,
     failures.check_failed_ranks,
     losses.check_reasons,
     losses.check_reported,

@@ -1,6 +1,6 @@
 """Collectives: the same outcome on all survivors, and an outcome that fits what happened."""
 
-from .history import DONE, Call, History, Violation, group
+from .history import DONE, NEVER, Call, History, Violation, group
 
 
 def carried_out(call: Call) -> bool:
@@ -26,9 +26,13 @@ def check(history: History):
         survivors = [
             call for call in done if last.get(call.rank, 0) > index or history.ends.get(call.rank) == "finished"
         ]
-        for call in survivors:
-            if _outcome(call) != _outcome(survivors[0]):
+        for call in done if survivors else ():
+            if _outcome(call) == _outcome(survivors[0]):
+                continue
+            if call in survivors:
                 yield Violation("agreement", "survivors got different outcomes", (survivors[0], call))
+            elif not _may_be_decided_afresh(history, attempts):
+                yield Violation("agreement", "a rank saw another outcome, and then failed", (survivors[0], call))
         for call in done:
             # A refused call announces no failures, and nothing can be asked after finalizing.
             if call.failed is not None and carried_out(call):
@@ -41,6 +45,14 @@ def check(history: History):
     for calls in ids.values():
         if calls[0].index != calls[-1].index:
             yield Violation("allocation", "a segment's id was used again", (calls[0], calls[-1]))
+
+
+def _may_be_decided_afresh(history, attempts) -> bool:
+    """Two nodes hold an outcome before anyone leaves with it, so both must have gone meanwhile."""
+    skew = history.settings.skew
+    start, end = attempts[0].start - skew, max(call.end for call in attempts if call.end < NEVER) + skew
+    crashes = (f for f in history.faults if history.destroys(f) and f.start < end and start < f.healed)
+    return not history.knows_faults or len({node for crash in crashes for node in crash.nodes}) > 1
 
 
 def _outcome(call: Call):

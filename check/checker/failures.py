@@ -99,15 +99,17 @@ def check_damage_shows(history: History):
             yield Violation("damage-shown", "`ferry status` counted no damaged message", (note,))
 
 
-def check_store_cuts(history: History):
-    """A node that has lost only the view store counts as cut off after 7 leases and twice the time to expel."""
+def check_early_expulsions(history: History):
+    """A silent node gets all its time. One that has lost only the view store first gets 7 leases and twice as long."""
     settings, reports = history.settings, first_reports(history)
     killed = {rank for fault in history.faults if fault.effect == "kill_ranks" for rank in fault.ranks}
     for fault in history.faults:
         only_store = fault.links and all("store" in link for link in fault.links)
-        if fault.effect != "hamper" or not only_store or not history.alone(fault):
+        if fault.effect not in UNHEARD or not history.alone(fault):
             continue
-        earliest = fault.start + 7 * settings.lease + (2 + 0.8) * settings.expel - settings.skew
+        earliest = fault.start + history.grace(fault) - settings.skew
+        if fault.effect == "hamper" and only_store:
+            earliest += 7 * settings.lease + 2 * settings.expel
         for rank, report in reports.items():
             if history.node_of[rank] in fault.nodes and report.end < min(earliest, fault.healed):
                 if rank not in killed and not history.doomed(rank, fault.start - settings.skew - 1):

@@ -180,12 +180,16 @@ class History:
         """Whether `time`, on any clock, is surely before the call began."""
         return time + self.settings.skew < call.start
 
-    def destroys(self, fault: Fault) -> bool:
-        """Whether the job may give the fault's nodes up. The margin is for the heartbeat that came before it."""
+    def grace(self, fault: Fault) -> float:
+        """For how long a silent node is waited for. The margin is for the heartbeat that came before the fault."""
         grace = 0.8 * self.settings.expel * (2 if fault.only_copy else 1)
         if fault.effect == "half":
             grace += 7 * self.settings.lease  # No sooner does it count as silent.
-        return fault.effect == "destroy" or (fault.effect in UNHEARD and fault.healed - fault.start > grace)
+        return grace
+
+    def destroys(self, fault: Fault) -> bool:
+        """Whether the job may give the fault's nodes up."""
+        return fault.effect == "destroy" or (fault.effect in UNHEARD and fault.healed - fault.start > self.grace(fault))
 
     def down_at(self, time: float) -> set[int]:
         """The nodes that may have been given up by then, and are not known to have rejoined."""

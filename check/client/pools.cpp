@@ -89,8 +89,8 @@ void Pools::run_task(Worker& worker, std::int64_t task, std::size_t steps, std::
   }
 }
 
-void Pools::work(ferry_tasks pool, int thread, bool leaves, std::size_t pace_us) const {
-  Worker worker(mix(mix(seed_ + pool_) + ferry_rank()) + thread);
+std::optional<Call> Pools::work(ferry_tasks pool, int thread, int life, bool leaves, std::size_t pace_us) const {
+  Worker worker(mix(mix(seed_ + pool_) + ferry_rank()) + thread + life);
   const Json who = {{"pool", pool_}, {"thread", thread}};
   const auto give_back = [&] { recorded("give_back", who, [&] { return ferry_tasks_give_back(pool); }); };
   for (;;) {
@@ -100,7 +100,7 @@ void Pools::work(ferry_tasks pool, int thread, bool leaves, std::size_t pace_us)
     call.returned(status, {{"task", task}});
     if (timed_out(status)) continue;
     if (status != FERRY_OK) give_back();
-    if (task < 0) return;
+    if (task < 0) return {};
     if (plot_ == Plot::all_stop && worker.one_in(2)) recorded("stop", who, [&] { return ferry_tasks_stop(pool); });
 
     const bool quits = leaves && worker.one_in(2);
@@ -108,9 +108,19 @@ void Pools::work(ferry_tasks pool, int thread, bool leaves, std::size_t pace_us)
     run_task(worker, task, unfinished ? worker.below(sums_.size() + 1) : sums_.size(), pace_us);
     if (quits) {
       note("left", who);
-      return;
+      return {};
     }
+    if (unfinished && thread == 1 && worker.one_in(2)) return Call("give_back", who);
     if (unfinished) give_back();
+  }
+}
+
+void Pools::work_in_new_threads(ferry_tasks pool, std::size_t pace_us) const {
+  for (int life = 0;; ++life) {
+    std::optional<Call> exit;
+    std::jthread([&] { exit = work(pool, 1, life, false, pace_us); }).join();
+    if (!exit) return;
+    exit->returned(FERRY_OK);
   }
 }
 
@@ -169,8 +179,8 @@ void Pools::run_one(std::size_t pace_us) {
   });
   {
     std::jthread second;
-    if (!leaves) second = std::jthread([&] { work(pool, 1, false, pace_us); });
-    work(pool, 0, leaves, pace_us);
+    if (!leaves) second = std::jthread([&] { work_in_new_threads(pool, pace_us); });
+    work(pool, 0, 0, leaves, pace_us);
   }
   ferry_tasks_report report{.size = sizeof report};
   ferry_tasks_progress(pool, &report);

@@ -3,6 +3,8 @@
 // task counted there.
 #pragma once
 
+#include <optional>
+
 #include "phases.h"
 
 namespace check {
@@ -31,7 +33,9 @@ class Pools {
 
   bool allocate();
   void release();
-  void work(ferry_tasks pool, int thread, bool leaves, std::size_t pace_us) const;
+  // The second thread may return with a task, and then exits. That counts as a call to give it back, which this begins.
+  std::optional<Call> work(ferry_tasks pool, int thread, int life, bool leaves, std::size_t pace_us) const;
+  void work_in_new_threads(ferry_tasks pool, std::size_t pace_us) const;
   void run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const;
   void add_and_take_back(std::int64_t task) const;
   void add(const Sum& sum, std::int64_t task, Word term) const;

@@ -9,10 +9,29 @@ class Collectives(Story):
         self.collective(1, ranks=[3], failed=[0], status="RANKS_FAILED")
         self.breaks("agreement")
 
+    def test_so_does_a_rank_that_then_fails_unless_two_nodes_do(self):
+        self.crash(0, 1.05)
+        self.call(0, "collective", 1, 1.01, index=0, name="barrier", failed=[])
+        self.collective(1, failed=[0], status="RANKS_FAILED")
+        self.breaks("agreement")
+        self.setUp()
+        self.crash(0, 1.05)
+        self.crash(1, 1.05)
+        self.call(0, "collective", 1, 1.01, index=0, name="barrier", failed=[])
+        self.call(1, "collective", 1, None, index=0)
+        self.collective(1, ranks=[2, 3], failed=[0, 1], status="RANKS_FAILED")
+        self.breaks()
+
     def test_nobody_leaves_before_all_have_entered(self):
         self.collective(1, ranks=[0, 1, 2])
         self.collective(2, ranks=[3])
         self.breaks("barrier")
+
+    def test_a_long_silence_does_not_excuse_an_early_report(self):
+        self.fault("hamper", 1, 41, nodes=[3])
+        self.dead.add(3)
+        self.collective(20, failed=[3], status="RANKS_FAILED")
+        self.breaks("needless-failure")
 
     def test_new_failures_are_announced_once(self):
         self.crash(0, 0)
