@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import time
+import tracemalloc
 import unittest
 
 import ferry
@@ -186,6 +187,18 @@ class LikeNumPy(unittest.TestCase):
         with ferry.array(x, tile=x.shape) as a, ferry.array(y) as b:
             assert_allclose(np.asarray(a @ b.T), x @ y.T)
             assert_allclose([(2 * a - b).sum(), a.vdot(b), a.norm()], [np.sum(2 * x - y), np.vdot(x, y), np.linalg.norm(x)])
+
+    def test_a_product_reuses_the_memory_of_the_last(self):
+        x = np.arange(512.0 * 512).reshape(512, 512) % 7
+        with ferry.array(x) as a:
+            (a @ a).free()
+            tracemalloc.start()
+            product = a @ a
+            _, peak = tracemalloc.get_traced_memory()
+            tracemalloc.stop()
+            self.assertLess(peak, x.nbytes / ferry.size() / 2)
+            assert_array_equal(np.asarray(product), x @ x)
+            assert_array_equal(np.asarray(ferry.zeros((9, 0)) @ ferry.zeros((0, 9))), np.zeros((9, 9)))
 
     def test_arithmetic_that_raises(self):
         with ferry.zeros((4, 4), np.int64) as a:

@@ -11,7 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from . import survival
+from . import scratch, survival
+from .reading import Reading
+from .selection import Selection
 from .tiling import blocks_of
 from .values import NoValue
 
@@ -150,17 +152,8 @@ class Arithmetic(NoValue):
         dtype = (np.empty((0, 0), left.dtype) @ np.empty((0, 0), right.dtype)).dtype
         result = self._zeros(left.shape[:-1] + right.shape[1:], dtype)
 
-        def product(block):
-            rows, columns = block[:left.ndim - 1], block[left.ndim - 1:]
-            total = np.zeros([side.stop - side.start for side in block], dtype)
-            depth = math.ceil(PANEL / max(total.shape))
-            inner = [slice(start, start + depth) for start in range(0, right.shape[0], depth)]
-            panels = ([_start(left, (*rows, k)), _start(right, (k, *columns))] for k in inner)
-            for fetches in _one_ahead(panels):
-                total += np.matmul(*(wait() for wait in fetches))
-            return total
-
-        result._compute(_describe("product", left, right), product)
+        with scratch.rooms() as rooms:
+            result._compute(_describe("product", left, right), lambda block: _multiply(left, right, block, dtype, rooms))
         return result
 
     # ---- Sharing out ----
@@ -194,10 +187,10 @@ def _describe(*items):
                  else survival.fingerprint(item) if isinstance(item, np.ndarray) else item for item in items)
 
 
-def _start(operand, index):
+def _start(operand, index, empty=np.empty):
     """Begins to fetch operand[index], and returns the function that waits for it."""
     if isinstance(operand, Arithmetic):
-        return operand.get((*index, ...), wait=False).wait
+        return Reading(operand, Selection((*index, ...), operand.shape), empty).wait
     return lambda: operand[index] if np.ndim(operand) else operand
 
 
@@ -207,6 +200,25 @@ def _parts(operands, block):
         return tuple(slice(None) if length == 1 else side for length, side in zip(shape, block[len(block) - len(shape):]))
 
     return [wait() for wait in [_start(x, index(_shape(x))) for x in operands]]
+
+
+def _multiply(left, right, block, dtype, rooms):
+    """One block of left @ right, as a sum of products of panels. It is valid until the rooms are used again."""
+    rows, columns = block[:left.ndim - 1], block[left.ndim - 1:]
+    shape = [side.stop - side.start for side in block]
+    depth = math.ceil(PANEL / max(shape))
+
+    def fetch(step):  # Two steps are under way at a time, so they take turns in two pairs of rooms.
+        inner = slice(step * depth, (step + 1) * depth)
+        return (_start(left, (*rows, inner), rooms["left", step % 2].empty),
+                _start(right, (inner, *columns), rooms["right", step % 2].empty))
+
+    steps = range(max(1, math.ceil(right.shape[0] / depth)))  # The product of empty panels is zero.
+    panels = ([wait() for wait in waits] for waits in _one_ahead(map(fetch, steps)))
+    total = np.matmul(*next(panels), out=rooms["total"].empty(shape, dtype))
+    for pair in panels:
+        total += np.matmul(*pair, out=rooms["term"].empty(shape, dtype))
+    return total
 
 
 def _one_ahead(items):

@@ -21,9 +21,9 @@ class Reading(NoValue):
 
     _advice = "wait() gives its result, and test() says whether it is done"
 
-    def __init__(self, array, selection):
+    def __init__(self, array, selection, empty=np.empty):
         self._array = array  # Keeps it from being freed as unused.
-        self._selection, self._block = selection, np.empty(selection.block_shape, array.dtype)
+        self._selection, self._block = selection, empty(selection.block_shape, array.dtype)
         self._pieces, self._under_way = array._pieces(selection), collections.deque()
         self._next = next(self._pieces, None)
         self._start_more()
