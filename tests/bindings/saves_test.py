@@ -107,6 +107,27 @@ def read_zarr():
     assert_array_equal(np.asarray(ferry.from_dataset(zarr.open_array("square", mode="r"), tile=(50, 50))), SQUARE)
 
 
+def write_hdf5_through_crashes():
+    import h5py
+    for name, values in ("scalar", 3), ("empty", np.zeros((0, 4))), ("records", RECORDS):
+        ferry.to_hdf5(ferry.array(values), f"{name}.h5", name)
+    square = ferry.array(SQUARE)
+    assert_raises((FileExistsError, ferry.Error), ferry.to_hdf5, square, "scalar.h5", "square")
+    datasets.PIECE_BYTES, get = 50_000, square.get
+
+    def get_a_piece(index):
+        assert SQUARE[index].nbytes <= datasets.PIECE_BYTES
+        return get(index)
+
+    square.get = get_a_piece
+    crash_in(h5py.Dataset, "__setitem__", rank=0)
+    if ferry.rank() == 1:  # It takes over, and fails with the file in place. Its node stays.
+        replace = os.replace
+        os.replace = lambda *paths: (replace(*paths), os.kill(os.getpid(), signal.SIGKILL))
+    ferry.to_hdf5(square, "square.h5", "square", compression="gzip")
+    assert ferry.failed_ranks() == [0, 1]
+
+
 def read_hdf5():
     import h5py
 
@@ -174,6 +195,15 @@ class Saves(unittest.TestCase):
         with h5py.File("file.h5", "w") as file:
             file.create_dataset("square", data=SQUARE.astype(">f8"), compression="gzip")
         run(4, read_hdf5)
+
+    @unittest.skipUnless(importlib.util.find_spec("h5py"), "needs h5py")
+    def test_writing_hdf5(self):
+        import h5py
+        run(3, write_hdf5_through_crashes)
+        for name, model in ("square", SQUARE), ("scalar", 3), ("empty", np.zeros((0, 4))), ("records", RECORDS):
+            with h5py.File(f"{name}.h5", "r") as file:
+                assert (file[name].shape, file[name].dtype) == (np.shape(model), np.asarray(model).dtype)
+                assert_array_equal(file[name][...], model)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Global arrays to and from the files of other libraries. Each rank moves its own share, a piece at a time."""
+"""Global arrays to and from the files of other libraries. No rank holds more than a piece of one at a time."""
 
 from __future__ import annotations
 
@@ -48,8 +48,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     path = os.path.abspath(path)
 
     def choose_draft(_: int) -> int:
-        if os.path.lexists(path):
-            raise FileExistsError(f"{path} exists already")
+        _require_absent(path)
         return secrets.randbits(63)
 
     def create(_: int) -> None:
@@ -71,6 +70,35 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     survival.share_out(1, create)
     survival.share_out(job.size(), write)
     survival.share_out(1, publish)
+
+
+def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) -> None:
+    """Collective, and needs the package h5py. Writes a new HDF5 file with one dataset of that name. The options, such
+    as `chunks` and `compression`, go to h5py.
+
+    An HDF5 file has one writer, so one rank fetches the array a piece at a time. If it fails, another begins a file of
+    its own. Each is called PATH.partial-... until it is complete, and a failure leaves that behind. HDF5 does not sync
+    its files: a checkpoint belongs in save().
+    """
+    import h5py
+
+    path = os.path.abspath(path)
+
+    def write(_: int) -> None:
+        draft = f"{path}.partial-{secrets.token_hex(8)}"
+        with h5py.File(draft, "x") as file:
+            target = file.create_dataset(name, a.shape, a.dtype, **options)
+            for piece in _pieces(tuple(slice(0, length) for length in a.shape), a.dtype.itemsize):
+                target[piece] = a.get(piece)
+        os.replace(draft, path)  # It exists if a rank got this far, and then failed.
+
+    survival.share_out(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
+    survival.share_out(1, write)
+
+
+def _require_absent(path: str) -> None:
+    if os.path.lexists(path):
+        raise FileExistsError(f"{path} exists already")
 
 
 def _pieces(region: tuple[slice, ...], itemsize: int) -> Iterator[tuple[slice, ...]]:
