@@ -45,21 +45,44 @@ programs, factors made to fit, and a crash that may fence first, it finds all fi
 
 ## Against Dask
 
-The goal was to beat Dask's `@` on the same cores. **It was not met.** `bench/matmul-against-dask` ran each in turn, with OpenBLAS 0.3.21
-and Dask 2022.12, on 8 of an EPYC's 32 cores. The machine was shared with builds and simulations, at a load of 40 to 51.
+The goal was to beat Dask's `@` on the same cores. **ferry beats Dask's workers, but not the threads of one process,** which move
+nothing and keep one copy. All figures are for doubles, with OpenBLAS 0.3.21 and Dask 2022.12, on 8 of the 32 cores of a virtual EPYC
+that was shared with builds and simulations. ferry had 4 nodes of 2 ranks, and Dask 4 workers of 2 threads, or 8 threads.
 
-| 4096 x 4096 doubles on 8 cores | Seconds | Median | Worst |
-|---|---|--:|--:|
-| ferry, 4 nodes of 2 ranks | 1.41, 1.53, 1.07 | 1.41 | 1.53 |
-| Dask, 4 workers of 2 threads, chunks of 2048 | 0.69, 1.32, 0.90 | 0.90 | 1.32 |
-| Dask, 4 workers of 2 threads, chunks of 1024 | 0.79, 1.33, 0.82 | 0.82 | 1.33 |
-| Dask, 4 workers of 2 threads, chunks of 512 | 2.72, 3.34, 2.11 | 2.72 | 3.34 |
-| Dask, threads of one process, chunks of 2048 | 0.80, 0.66, 0.74 | 0.74 | 0.80 |
-| Dask, threads of one process, chunks of 1024 | 0.65, 0.84, 0.63 | 0.65 | 0.84 |
-| Dask, threads of one process, chunks of 512 | 1.68, 1.45, 1.39 | 1.45 | 1.68 |
+`bench/matmul-against-dask` ran each in turn, three times. Dask is shown with the best of its three sizes of chunk. The worst run is bold.
 
-In that crowd the bare BLAS calls of eight ranks, with a barrier and no data moved, took 0.59 and 0.67 s in two medians of seven, for 0.4 s of CPU
-each. A rank's share is fixed, so the slowest core sets the time, while Dask hands chunks to whichever thread is free. With ferry's
-transfers a rank uses about 0.5 s of CPU, and each agent 0.09 s. ferry also allocates and fills two copies of the product.
-Panels of 2^19 to 2^22 elements, and a scratch array that is reused, changed nothing that could be told from the noise.
-Not tried: a quiet machine, larger matrices, and fetching a panel once for all the ranks of a node.
+| M, K, N | Load | ferry, seconds | Dask's workers | Dask's threads |
+|---|---|---|---|---|
+| 2048 each | 73 to 50 | 0.11, 0.10, **0.13** | **0.19**, 0.16, 0.18 | 0.08, **0.17**, 0.12 |
+| 4096 each | 50 to 33 | 0.65, **0.80**, 0.74 | **0.94**, 0.75, 0.85 | 0.58, **0.77**, 0.56 |
+| 3001, 5003, 2503 | 114 to 60 | **0.87**, 0.56, 0.65 | **0.91**, 0.64, 0.80 | 0.38, **0.48**, 0.42 |
+
+The first version had lost to both: 1.41, 1.53 and 1.07 s for 4096, against 0.79, 1.33 and 0.82 for the workers, at a load of 40 to 51.
+That was another hour's crowd, and the code explains only a part of the difference. Here both versions take turns in one job,
+at a load of 60 to 114. Each figure is the median of nine: wall seconds, and in brackets a rank's CPU seconds.
+
+| | 2048 | 4096 | 3001, 5003, 2503 |
+|---|--:|--:|--:|
+| New arrays for each panel and each term | 0.24 (0.087) | 1.49 (0.60) | 1.02 (0.38) |
+| **Scratch memory that is kept** | 0.20 (0.073) | 1.30 (0.51) | 0.81 (0.31) |
+| The same, into a result that exists already | 0.20 (0.072) | 1.24 (0.50) | 0.80 (0.31) |
+| One BLAS call on each rank, and a barrier | 0.15 (0.060) | 1.14 (0.47) | 0.61 (0.26) |
+
+**The waste was the first touch of memory.** For 4096, a rank went through 240 MiB of new arrays, and spent 0.06 to 0.10 s in the kernel.
+Reusing memory within one product left 0.07 s, which is why an earlier trial of that saw nothing. Keeping it between products leaves 0.015 s.
+It costs 56 MiB a rank at that size, and a rank's first product gains little. Memory that was in use at an exception is dropped, since a get may still land in it.
+
+| Also tried, for 4096 | What happened |
+|---|---|
+| Panels of 2^21 or 2^22 elements | 0.01 s less adding, for twice and four times the panels' memory. |
+| One panel, so nothing to add | With new memory, 0.25 s in the kernel. Its size has no bound. |
+| Panels in `ferry.buffer` | The gets took 0.003 to 0.014 s less CPU, but the BLAS was slower in three of four pairs of runs, at various sizes. Uneven shapes gain nothing, since only whole pages land in place. |
+| Each rank begins at another panel | Nothing, on one machine. |
+| Idle ranks take quarters or eighths of others' tiles | The wait at the end fell from 0.11-0.18 s to 0.05-0.09, but more is fetched and packed. The whole took 0.76 to 1.04 s against 0.76 to 1.20. It would need a recovery of its own. |
+| Reusing an unreachable array for the result | The third row above is the most that it could give. |
+
+**What remains,** for 4096 at a load of 33: the BLAS takes 0.45 s of a rank's CPU, gets 0.03, adding 0.015, and the agents 0.045 for each rank.
+Everyone waits 0.05 s while the last result is freed and two copies of the new one are reserved. And ranks wait 0.11 to 0.14 s for the slowest, since their shares
+are fixed, while Dask hands chunks to whichever thread is free. A rank spends its time on gets in starting them, and not in waiting for them, so they
+probably overlap little with the BLAS. That costs nothing where the agents share its cores, but `ferry.buffer` deserves another trial on a real network.
+Not tried: a quiet machine, several machines, and fetching a panel once for all the ranks of a node.
