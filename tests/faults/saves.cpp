@@ -51,8 +51,12 @@ extern "C" [[gnu::visibility("default")]] int remove(const char* path) noexcept 
 
 // A folder that appears only when this rank tries to make one, as on a file system that caches its listings.
 static std::string unseen_folder;
+// What happens when this rank next begins an attempt, which only the first survivor does.
+static bool stops_before_beginning, fills_disk_by_beginning;
 
 extern "C" [[gnu::visibility("default")]] int mkdir(const char* path, mode_t mode) noexcept {
+  if (std::exchange(stops_before_beginning, false)) std::raise(SIGSTOP);
+  if (fills_disk_by_beginning) disk = Disk::full;
   if (!unseen_folder.empty()) rename(std::exchange(unseen_folder, "").c_str(), path);
   return mkdirat(AT_FDCWD, path, mode);
 }
@@ -231,6 +235,55 @@ TEST_F(Saves, AreSafeFromARankThatWakesWhileItRemovesAFailedAttempt) {
   job.resume(0);
   job.finish(0);
   expect_restored(job, 20);
+}
+
+// Ranks 0 and 1 stop in turn while they are the first, and are expelled. Then the attempt of rank 2 fails.
+class SavesOfSleepers : public Saves {
+ protected:
+  SavesOfSleepers() {
+    write(job, segment, 10);
+    EXPECT_EQ(save(job, segment), FERRY_OK);
+    write(job, segment, 20);
+    job.on(2, [] { fills_disk_by_beginning = true; });
+  }
+  void expel(int rank) {
+    job.await_paused(rank);
+    job.pause_agent(rank);
+    job.note_crash(rank);
+  }
+  void wake(int rank) {
+    job.resume(rank);
+    job.finish(rank);
+  }
+
+  Job job{{5, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=2s"}}};
+  const ferry_segment segment = allocate(job);
+};
+
+TEST_F(SavesOfSleepers, OneThatWasCommittedLateIsNotDiscardedAsUnfinished) {
+  for (const int rank : {0, 1}) job.on(rank, [] { stops_before_removing = true; });
+  start_saving(job, segment);
+  expel(0);             // It is about to commit attempt 2,
+  job.await_paused(1);  // and this one to discard it.
+  wake(0);
+  expel(1);
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_DISK);
+  EXPECT_FALSE(fs::exists(file("save-1")));
+  wake(1);
+  expect_restored(job, 20);
+}
+
+TEST_F(SavesOfSleepers, OneThatWasDiscardedIsNotBegunAgainAndCommitted) {
+  job.on(0, [] { stops_before_beginning = true; });
+  job.on(1, [] { stops_before_removing = true; });
+  start_saving(job, segment);
+  expel(0);  // It is about to begin attempt 2,
+  expel(1);  // and this one to commit its own of that number.
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_DISK);
+  EXPECT_FALSE(fs::exists(file("save-2")));
+  wake(0);
+  wake(1);
+  expect_restored(job, 10);
 }
 
 TEST_F(Saves, LeaveOneThatTheFirstRankSeesLate) {

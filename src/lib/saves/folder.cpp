@@ -63,16 +63,22 @@ std::uint64_t SaveFolder::newest_save() const {
   return 0;
 }
 
-// A shared file system may show a proof late, so the number is above those of strangers too. It may list a new folder
-// late, so only making one shows that its number was free.
-std::uint64_t SaveFolder::begin_attempt() const {
-  make_folder(fs::absolute(path_));
+// A shared file system may show a proof late, so strangers count too.
+std::uint64_t SaveFolder::highest_number() const {
   std::uint64_t highest = 0;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_))
     highest = std::max(highest, number_in(entry, "save-").value_or(0));
   if (highest > INT64_MAX / 2) throw std::runtime_error(folder_of(highest).string() + " leaves no higher number");
-  std::uint64_t attempt = highest + 1;
-  while (!make_folder(fs::absolute(folder_of(attempt)))) ++attempt;
+  return highest;
+}
+
+// A folder may be listed late, so only making one shows that its number is free. And only the highest is sure to be
+// new: a lower one may have been used and discarded while this rank slept, and its first owner may still commit it.
+std::uint64_t SaveFolder::begin_attempt() const {
+  make_folder(fs::absolute(path_));
+  std::uint64_t attempt = 0;
+  do attempt = std::max(attempt, highest_number()) + 1;
+  while (!make_folder(fs::absolute(folder_of(attempt))) || highest_number() > attempt);
   File::write(proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
   sync_folder(folder_of(attempt));  // Or a power cut could leave parts that nobody may remove.
   return attempt;
@@ -95,7 +101,7 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
       sync_folder(folder_of(other));  // Whoever committed it may have failed before this.
       has_kept_one = true;
     } else if (other < attempt) {
-      discard(other);
+      discard(other, has_kept_one);
     }
   }
 } catch (const std::exception&) {
@@ -110,11 +116,13 @@ void SaveFolder::remove_parts(std::uint64_t attempt) const noexcept try {
 }
 
 // The state changes first, so that nobody can commit the attempt, or take it for a save, while it is half removed.
-void SaveFolder::discard(std::uint64_t attempt) const {
+// Unless a higher one is saved, it stays if it has been committed meanwhile: others may have discarded the lower ones.
+void SaveFolder::discard(std::uint64_t attempt, bool is_outranked) const {
   if (fs::is_symlink(folder_of(attempt))) return;  // The user has moved it elsewhere.
   const fs::path discarded = proof(attempt, "discarded");
   std::error_code ignored;
-  for (const char* state : {"begun", "saved"}) fs::rename(proof(attempt, state), discarded, ignored);
+  fs::rename(proof(attempt, "begun"), discarded, ignored);
+  if (is_outranked) fs::rename(manifest(attempt), discarded, ignored);
   if (!fs::exists(discarded)) return;
   sync_folder(folder_of(attempt));
   remove_parts(attempt);

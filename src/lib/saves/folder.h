@@ -46,7 +46,8 @@ class SaveFolder {
   std::filesystem::path folder_of(std::uint64_t attempt) const;
   std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
   std::vector<std::uint64_t> attempts() const;  // The highest first.
-  void discard(std::uint64_t attempt) const;
+  std::uint64_t highest_number() const;
+  void discard(std::uint64_t attempt, bool is_outranked) const;
 
   std::filesystem::path path_;
 };
