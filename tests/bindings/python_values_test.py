@@ -50,6 +50,13 @@ class Values(unittest.TestCase):
                         lambda: len(element), lambda: copy.deepcopy(remote), lambda: remote[True]):
             self.assertRaises((TypeError, ValueError), mistake)
 
+    def test_a_matrix_or_a_mask_is_not_taken_for_a_plain_array(self):
+        with ferry.array(np.ones((2, 2))) as a:
+            for special in np.ones((2, 2)).view(np.matrix), np.ma.array(np.ones((2, 2)), mask=np.eye(2)):
+                for combine in operator.mul, operator.matmul:
+                    self.assertRaises(TypeError, combine, a, special)
+                    self.assertRaises(TypeError, combine, special, a)
+
     def test_no_store_goes_astray(self):
         remote, row = self.remote, self.remote[0]
         for mistake in (lambda: operator.iadd(row, 1), lambda: np.add(1, 1, out=row), lambda: np.add.at(row, 0, 1),

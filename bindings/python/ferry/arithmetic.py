@@ -87,7 +87,7 @@ class Arithmetic(NoValue):
         return np.sqrt(self._total("norm", squares, self))
 
     def _total(self, name, function, *operands):
-        operands = [x if isinstance(x, Arithmetic) else np.asarray(x) for x in operands]
+        operands = list(map(_array, operands))
         if any(x.shape != self.shape for x in operands):
             raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
         dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
@@ -126,7 +126,7 @@ class Arithmetic(NoValue):
     T = property(transpose)
 
     def _elementwise(self, ufunc, *operands, dtype=None):
-        operands = [x if isinstance(x, (Arithmetic, numbers.Number)) else np.asarray(x) for x in operands]
+        operands = [x if isinstance(x, numbers.Number) else _array(x) for x in operands]
         if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the result's type.
             raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
         shape = np.broadcast_shapes(*map(_shape, operands))
@@ -144,7 +144,7 @@ class Arithmetic(NoValue):
         return self
 
     def _product(self, left, right):
-        left, right = (x if isinstance(x, Arithmetic) else np.asarray(x) for x in (left, right))
+        left, right = _array(left), _array(right)
         if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
             raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
         if left.ndim == right.ndim == 1:
@@ -175,6 +175,12 @@ class Arithmetic(NoValue):
 
 
 _METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
+
+
+def _array(operand):
+    if isinstance(operand, (np.matrix, np.ma.MaskedArray)):
+        raise TypeError(f"a {type(operand).__name__} has arithmetic of its own: for a plain array's, pass np.asarray(x)")
+    return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
 
 
 def _shape(operand):
