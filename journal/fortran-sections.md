@@ -22,6 +22,10 @@ as before, cannot work: a packed copy has none.
 
 **What is left.** A request for `p(2:3)` in the last column goes to the wrong address, and the descriptor does not show it.
 gfortran 12 makes the same mistake in `q => p(2:3)`, with no library involved. The module's first page warns of it.
+A separate review found that an associate name fares no better than a pointer, and that the empty `a(5:2)` arrives with an extent of −2
+and was refused. Only a last extent of −1 still is, since that also marks an array of assumed size. Worse, the ordinary procedure lost that mark
+unless the lower bound was 1: a blocking put of `a(0:*)` moved nothing, and gave `FERRY_OK`. It now passes `size()` on, which is negative for all of them.
+The price: a function's result whose last upper bound is −1 has the same descriptor, and is refused too.
 
 **Expressions.** `ferry_start_put(to, 2*a, request)` read a temporary that had been freed. The argument is now
 `intent(inout)`, so that does not compile. The price is that an `intent(in)` array needs the blocking call.

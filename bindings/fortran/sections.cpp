@@ -6,6 +6,7 @@
 #include FERRY_FORTRAN_DESCRIPTORS
 
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <iterator>
 #include <vector>
@@ -20,12 +21,16 @@ namespace {
 class Section {
  public:
   // Without `within`, the remote elements follow each other. With it, they begin an array of that shape.
-  Section(const CFI_cdesc_t& values, const CFI_cdesc_t* within) : base_(static_cast<std::byte*>(values.base_addr)) {
-    valid_ = within == nullptr || within->dim[0].extent == values.rank;
+  // A negative number of `elements` says that the size is unknown, whatever the descriptor says.
+  Section(const CFI_cdesc_t& values, const CFI_cdesc_t* within, std::int64_t elements = 0)
+      : base_(static_cast<std::byte*>(values.base_addr)) {
+    valid_ = elements >= 0 && (within == nullptr || within->dim[0].extent == values.rank);
     axes_[0] = {values.elem_len, 1, 1};
     std::size_t remote_stride = values.elem_len;
     for (int d = 0; valid_ && d < values.rank; ++d) {
-      const CFI_index_t count = values.dim[d].extent;  // Negative for an array of assumed size.
+      // A last extent of -1 marks an array of assumed size. gfortran gives a(5:2) one of -2.
+      const CFI_index_t extent = values.dim[d].extent;
+      const CFI_index_t count = extent < 0 && (extent != -1 || d + 1 < values.rank) ? 0 : extent;
       const CFI_index_t room = within != nullptr ? element_of(*within, d) : count;
       add_axis({std::size_t(count), values.dim[d].sm, remote_stride});
       valid_ = count >= 0 && count <= room && !__builtin_mul_overflow(remote_stride, room, &remote_stride);
@@ -121,8 +126,8 @@ ferry_status accumulate(ferry_address to, const Section& from, ferry_type type, 
   return ferry_accumulate_strided(to, from.base(), &shape, type, scale, request);
 }
 
-ferry_status allreduce(const CFI_cdesc_t& values, ferry_type type, ferry_reduction reduction) {
-  const Section section(values, nullptr);
+ferry_status allreduce(const CFI_cdesc_t& values, std::int64_t elements, ferry_type type, ferry_reduction reduction) {
+  const Section section(values, nullptr, elements);
   if (!section.valid()) return ferry_allreduce(nullptr, 1, type, reduction);  // Refused.
   const auto pieces = section.pieces();
   const std::size_t bytes = pieces.empty() ? 0 : pieces.back().offset + pieces.back().bytes;
@@ -150,40 +155,43 @@ ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size
 
 using Array = const CFI_cdesc_t*;
 using Address = const ferry_address*;
+using Count = std::int64_t;
 
 }  // namespace
 
 // What typed.inc declares, for one type. An optional argument that is absent is null.
 #define FERRY_EXPORT extern "C" [[gnu::visibility("default")]] void
-#define FERRY_CALLS_ON(name, type)                                                                              \
-  FERRY_EXPORT ferry_fortran_put_##name(Address to, Array values, Array within, int* stat) noexcept {           \
-    ferry_fortran_report(put(*to, {*values, within}, nullptr), stat);                                           \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_get_##name(Array values, Address from, Array within, int* stat) noexcept {         \
-    ferry_fortran_report(get({*values, within}, *from, nullptr), stat);                                         \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, const void* scale, Array within,       \
-                                               int* stat) noexcept {                                            \
-    ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, nullptr), stat);                       \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_start_put_##name(Address to, Array values, ferry_request* request, Array within,   \
-                                              int* stat) noexcept {                                             \
-    ferry_fortran_report(put(*to, {*values, within}, request), stat);                                           \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_start_get_##name(Array values, Address from, ferry_request* request, Array within, \
-                                              int* stat) noexcept {                                             \
-    ferry_fortran_report(get({*values, within}, *from, request), stat);                                         \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_start_accumulate_##name(Address to, Array values, ferry_request* request,          \
-                                                     const void* scale, Array within, int* stat) noexcept {     \
-    ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, request), stat);                       \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,    \
-                                               Array values, int* stat) noexcept {                              \
-    ferry_fortran_report(saved_read(saved, index, rank, offset, {*values, nullptr}), stat);                     \
-  }                                                                                                             \
-  FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, const int* reduction, int* stat) noexcept {         \
-    ferry_fortran_report(allreduce(*values, type, ferry_reduction(*reduction)), stat);                          \
+#define FERRY_CALLS_ON(name, type)                                                                                    \
+  FERRY_EXPORT ferry_fortran_put_##name(Address to, Array values, Count elements, Array within, int* stat) noexcept { \
+    ferry_fortran_report(put(*to, {*values, within, elements}, nullptr), stat);                                       \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_get_##name(Array values, Count elements, Address from, Array within,                     \
+                                        int* stat) noexcept {                                                         \
+    ferry_fortran_report(get({*values, within, elements}, *from, nullptr), stat);                                     \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, Count elements, const void* scale,           \
+                                               Array within, int* stat) noexcept {                                    \
+    ferry_fortran_report(accumulate(*to, {*values, within, elements}, type, scale, nullptr), stat);                   \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_start_put_##name(Address to, Array values, ferry_request* request, Array within,         \
+                                              int* stat) noexcept {                                                   \
+    ferry_fortran_report(put(*to, {*values, within}, request), stat);                                                 \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_start_get_##name(Array values, Address from, ferry_request* request, Array within,       \
+                                              int* stat) noexcept {                                                   \
+    ferry_fortran_report(get({*values, within}, *from, request), stat);                                               \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_start_accumulate_##name(Address to, Array values, ferry_request* request,                \
+                                                     const void* scale, Array within, int* stat) noexcept {           \
+    ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, request), stat);                             \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,          \
+                                               Array values, Count elements, int* stat) noexcept {                    \
+    ferry_fortran_report(saved_read(saved, index, rank, offset, {*values, nullptr, elements}), stat);                 \
+  }                                                                                                                   \
+  FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, Count elements, const int* reduction,                     \
+                                              int* stat) noexcept {                                                   \
+    ferry_fortran_report(allreduce(*values, elements, type, ferry_reduction(*reduction)), stat);                      \
   }
 
 FERRY_CALLS_ON(int32, FERRY_INT32)

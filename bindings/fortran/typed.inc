@@ -12,41 +12,47 @@
 
   ! These are in sections.cpp.
   interface
-    subroutine c_section_put(to, values, within, stat) bind(c, name='ferry_fortran_put_'//TYPE_NAME)
+    subroutine c_section_put(to, values, elements, within, stat) bind(c, name='ferry_fortran_put_'//TYPE_NAME)
       import
       type(ferry_address), intent(in) :: to
       ELEMENT, intent(in) :: values(..)
+      integer(c_int64_t), value :: elements
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_get(values, from, within, stat) bind(c, name='ferry_fortran_get_'//TYPE_NAME)
+    subroutine c_section_get(values, elements, from, within, stat) bind(c, name='ferry_fortran_get_'//TYPE_NAME)
       import
       ELEMENT, intent(inout) :: values(..)
+      integer(c_int64_t), value :: elements
       type(ferry_address), intent(in) :: from
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_accumulate(to, values, scale, within, stat) &
+    subroutine c_section_accumulate(to, values, elements, scale, within, stat) &
         bind(c, name='ferry_fortran_accumulate_'//TYPE_NAME)
       import
       type(ferry_address), intent(in) :: to
       ELEMENT, intent(in) :: values(..)
+      integer(c_int64_t), value :: elements
       ELEMENT, intent(in), optional :: scale
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_saved_read(saved, index, rank, offset, values, stat) &
+    subroutine c_section_saved_read(saved, index, rank, offset, values, elements, stat) &
         bind(c, name='ferry_fortran_saved_read_'//TYPE_NAME)
       import
       type(c_ptr), value :: saved
       integer(c_int), value :: index, rank
       integer(c_size_t), value :: offset
       ELEMENT, intent(inout) :: values(..)
+      integer(c_int64_t), value :: elements
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_allreduce(values, reduction, stat) bind(c, name='ferry_fortran_allreduce_'//TYPE_NAME)
+    subroutine c_section_allreduce(values, elements, reduction, stat) &
+        bind(c, name='ferry_fortran_allreduce_'//TYPE_NAME)
       import
       ELEMENT, intent(inout) :: values(..)
+      integer(c_int64_t), value :: elements
       integer(c_int), intent(in) :: reduction
       integer(c_int), intent(out), optional :: stat
     end subroutine
@@ -128,12 +134,13 @@ contains
 
   ! These four finish with the array before they return, so the compiler is welcome to pass them a packed copy.
   ! gfortran 12 then gets two kinds of section right that it does not for bind(c): see journal/fortran-sections.md.
+  ! But on this way, only size() still shows that a(0:*) is of assumed size.
   subroutine typed_put(to, values, within, stat)
     type(ferry_address), intent(in) :: to
     ELEMENT, intent(in) :: values(..)
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_put(to, values, within, stat)
+    call c_section_put(to, values, size(values, kind=c_int64_t), within, stat)
   end subroutine
 
   subroutine typed_get(values, from, within, stat)
@@ -141,7 +148,7 @@ contains
     type(ferry_address), intent(in) :: from
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_get(values, from, within, stat)
+    call c_section_get(values, size(values, kind=c_int64_t), from, within, stat)
   end subroutine
 
   subroutine typed_accumulate(to, values, scale, within, stat)
@@ -150,14 +157,14 @@ contains
     ELEMENT, intent(in), optional :: scale
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_accumulate(to, values, scale, within, stat)
+    call c_section_accumulate(to, values, size(values, kind=c_int64_t), scale, within, stat)
   end subroutine
 
   subroutine typed_allreduce(values, reduction, stat)
     ELEMENT, intent(inout) :: values(..)
     integer, intent(in) :: reduction
     integer, intent(out), optional :: stat
-    call c_section_allreduce(values, reduction, stat)
+    call c_section_allreduce(values, size(values, kind=c_int64_t), reduction, stat)
   end subroutine
 
   subroutine typed_saved_read(saved, position, rank, offset, values, stat)
@@ -166,7 +173,7 @@ contains
     integer(c_size_t), intent(in) :: offset
     ELEMENT, intent(inout) :: values(..)
     integer, intent(out), optional :: stat
-    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, stat)
+    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, size(values, kind=c_int64_t), stat)
   end subroutine
 
   ! Sets `count` elements to `element`, which also says what type they have.

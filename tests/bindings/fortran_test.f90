@@ -198,12 +198,36 @@ contains
     call ferry_get(flat(:3), there)
     call expect(all(flat(:3) == [17, 31, 23]), 'a vector subscript, and an expression')
     call assumed_size(flat)
+    call assumed_size_from(0, flat)
+    call assumed_size_from(-3, flat)
+    call assumed_size_from(5, flat)
+    call empty_sections(flat, 1)
   end subroutine
 
   subroutine assumed_size(values)
     integer :: values(*), stat
     call ferry_put(there, values, stat=stat)
     call expect(stat == FERRY_ERR_ARGUMENT, 'an array of unknown size')
+  end subroutine
+
+  subroutine assumed_size_from(first, values)
+    integer :: first, values(2, first:*), stat(4)
+    call ferry_put(there, values, stat=stat(1))
+    call ferry_get(values, there, stat=stat(2))
+    call ferry_accumulate(there, values, stat=stat(3))
+    call ferry_allreduce(values, FERRY_SUM, stat(4))
+    call expect(all(stat == FERRY_ERR_ARGUMENT), 'an array of unknown size, with a lower bound')
+  end subroutine
+
+  ! gfortran gives these negative extents.
+  subroutine empty_sections(values, last)
+    integer :: values(8, 8), last
+    values = 5
+    call ferry_put(there, values(3:last, :), within=[8, 8])
+    call ferry_accumulate(there, values(:, 4:last))
+    call ferry_get(values(8:last, 1), there)
+    call ferry_get(values(:3, 2), there)
+    call expect(all(values(:, 1) == 5) .and. all(values(:3, 2) == [17, 31, 23]), 'empty sections')
   end subroutine
 
   ! Each call on local(a:b:c, d:e:f), which may be empty, against what an assignment does.
