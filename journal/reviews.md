@@ -466,6 +466,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
 | A copy that is being made, afresh | The same code after those fixes, with the heap and the decoder; three changes to the simulator; what holds if messages are in order only within a shard | Two losses, behind one excuse of the simulator | **Yes: two losses** of fenced data by one crash. No wrong answer |
+| Saves, short writes, allocation, bindings | `lib/saves`, Python's saves, arithmetic and indexing, Fortran's sections, the short path for writes, parallel allocation, and a refused get's change of holder | Two races in saves, three faults in Fortran, and one in Python | **Yes: two losses of a confirmed save,** and wrong answers without an error in Fortran and Python |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -619,8 +620,7 @@ are as strict: each refusal that went is of something that now works and is test
 - A machine that is warned while another is paused may say that it cannot hand over its memory, and then do so.
 - A launcher answers one observer at a time, so idle connections to its port can hold up `ferry status`.
 - The log's handshake does not name the address called, so a stranger at a dead keeper's port could pass it on to another launcher.
-- Saves: one expelled first rank commits late while a second, and the present one, are both clearing up. Each of those might discard the
-  save that the other keeps, leaving none until the present attempt commits.
+- Saves: two expelled ranks and the present one might discard each other's saves. [A later review](#saves-short-writes-allocation-and-the-bindings) reproduced and mended that.
 - A restore may take another thread's `FERRY_ERR_LOST` for its own, and fail. It gives no wrong data.
 
 ### Flow control and lent replies
@@ -646,3 +646,28 @@ These stay, all found by reading.
 - A refusal counts as a quick answer, so a busy holder looks like a good first choice.
 - A page that was cut out lives on while a socket has it, and nothing counts it. Nor are the kept checksums counted, which take 24 bytes for 16 KiB.
 - Freeing a segment copies its lent pages back before it drops them.
+
+### Saves, short writes, allocation and the bindings
+
+Both losses need two first ranks that are expelled in turn during one save and wake later, and a third attempt that does not finish.
+`SavesOfSleepers` has both, with real processes.
+
+- **A late discard took a save.** One rank found attempt 2 unfinished, and slept. Its owner woke and committed it, so the present rank
+  kept it and discarded save 1. Then the sleeper discarded 2, and none was left. Now only a rank that has seen a higher save may discard a saved one.
+- **A number came round again.** One rank chose number 2, and slept. Another used it, and slept before its commit, and a third discarded it.
+  The first then made the folder anew, and the second committed it, empty. It hid save 1, which the next attempt would have discarded.
+  Now a folder gets its proof only if it is the highest once it has been made.
+- **Fortran moved nothing and gave `FERRY_OK`,** in a blocking call on an array of assumed size such as `a(0:*)`. With `a(-3:*)` it
+  took three elements. These are refused now, and the empty `a(5:2)` no longer is. [The details](fortran-sections.md).
+- **Not mended:** a request for `q(2:3)`, where `q` is an associate name for `atoms%charge`, goes to the wrong address. It is the fault of
+  gfortran 12 that was known for pointers, and the module's first page now names both.
+- **Python took a `np.matrix` or a masked array for a plain one.** `a * matrix` multiplied elements, and a mask was dropped. Both raise now.
+  Not mended: `np.add.at(a[0], ...)` changes only the copy, since NumPy 1.24 ignores there that it is read-only.
+
+Nothing was found in these:
+
+- **Short writes.** Three threads a rank made 11 million calls on one node and on two: puts, fills, and scaled, strided and overlapping sums,
+  on both kinds of memory, and each get matched a private copy bit for bit. Deferred writes, seals, phases, pools and deaths were only read.
+- **Allocation.** Jobs of one and two nodes filled their memory under seven values of `ulimit -v`, from 200 MiB on, and ended well. The
+  limit of real memory was only read: pages that are being taken count twice, so a node may refuse up to 4 MiB for each core too early.
+- **The change of holder,** by reading. A get asks at most three times, and never has two requests open at one node.
