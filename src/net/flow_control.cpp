@@ -25,7 +25,7 @@ FlowLimits FlowLimits::of(const View& view, NodeId self) {
   const std::size_t lanes = std::max(view.rules().lanes, 1u);
   const std::size_t senders = std::max<std::size_t>(view.layout().nodes() - here, 1);
   return {.least_sending = std::max(8 * MiB / (here * lanes), 1 * MiB),
-          .most_sending = std::max(8 * MiB / lanes, 1 * MiB),
+          .most_sending = 32 * MiB / lanes,
           .receiving = 8 * MiB / lanes,
           .allowance = 32 * MiB / lanes / senders,
           .patience = view.rules().lease / 4};
