@@ -17,7 +17,7 @@ void LastCopies::on_change(ShardId shard, const View& before) {
     const std::optional<Copy> served = copy_on(was.primary, shard, before);
     std::erase_if(copies, [&](const Copy& copy) { return !served || copy.applied != served->applied; });
   }
-  if (is_in_demand(shard)) copies.clear();
+  if (is_in_demand(shard, before)) copies.clear();
   if (was.state == PlacementState::copying)
     for (Copy& copy : copies)
       if (copy.agent->node != was.primary) copy.partners.emplace_back(was.mirror, before.node(was.mirror).incarnation);
@@ -46,8 +46,8 @@ std::optional<LastCopies::Copy> LastCopies::copy_on(NodeId node, ShardId shard, 
 }
 
 // After a failure even a get may have to show that a failed rank's write is missing, which an old copy could undo.
-bool LastCopies::is_in_demand(ShardId shard) const {
-  const bool gets_count = around_.store.view().failures() > 0;
+bool LastCopies::is_in_demand(ShardId shard, const View& before) const {
+  const bool gets_count = before.failures() > 0;  // The failure that loses a shard does not excuse that.
   for (const Machine& machine : around_.machines) {
     const NodeMemory& memory = machine.agents.front()->memory;
     for (std::uint32_t local_rank = 0; local_rank < memory.shape().local_ranks; ++local_rank)
