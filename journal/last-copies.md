@@ -22,8 +22,8 @@ But two copies of one log are equal if neither has an unacknowledged write. So t
 copied. If either has such a write the window remains. That write is about to be sent again, which would end the copy anyway.
 
 **What went wrong.** "Is rejoining" was first "the mirror is the dormant holder". A merge that ends changes the dormant holder in the
-middle of an epoch, and two simulator seeds in 45,000 then hung. Copies that were merged now never rejoin. One flag at first stood for
-that and for two harmless reasons to serve nothing during a repair. The simulator's audit of last copies then found that a
+middle of an epoch, and two simulator seeds in 45,000 then hung. It is now decided when the epoch begins. One flag at first stood for
+a merge and for two harmless reasons to serve nothing during a repair. The simulator's audit of last copies then found that a
 pause of 1.1 leases still had an equal copy forgotten.
 `model/dormant.pml` has the rules, in 341 states, and fails without each of six safeguards.
 

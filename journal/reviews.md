@@ -467,6 +467,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
 | A copy that is being made, afresh | The same code after those fixes, with the heap and the decoder; three changes to the simulator; what holds if messages are in order only within a shard | Two losses, behind one excuse of the simulator | **Yes: two losses** of fenced data by one crash. No wrong answer |
 | Saves, short writes, allocation, bindings | `lib/saves`, Python's saves, arithmetic and indexing, Fortran's sections, the short path for writes, parallel allocation, and a refused get's change of holder | Two races in saves, three faults in Fortran, and one in Python | **Yes: two losses of a confirmed save,** and wrong answers without an error in Fortran and Python |
+| A copy that is being made, a third time | The two cases that were left, `core/view`, failover, merges, `lane/holding`, and six changes to tests. 2,000 random stories of pauses, gets and one crash, and 8,000 with cuts and writes too | Both cases were losses, and another excuse of the simulator was too wide | **Yes: those two losses.** No other, and no wrong answer |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -498,8 +499,8 @@ no rank fails. The two silent copies can be merged into a whole one, and the mod
   unwritten memory gets its new mirror only once that is known.
   The first fix failed one seed, in which a second shard took the freed room beside its own old copy. So a merge under way is waited for.
 
-Two narrower cases stay, and [the model](../docs/model.md#room-for-mirrors) now states them. A merged copy that serves still forgets
-the old primary's at a get. And a merged copy is still overwritten in place if no other node has room.
+Two narrower cases were left to the next review, below. A merged copy that served forgot the old primary's at a get. And a merged copy
+was overwritten in place if no other node had room.
 
 | Changed test | Verdict |
 |---|---|
@@ -515,6 +516,39 @@ Nothing was found in these:
   with real blocks, and the copies came out equal. It had odd sizes, all six types, packed sums and puts, fills, claims whose cells were absent,
   and old copies. It ran `LogChunk::skipped`, which only weighs a chunk, but nothing checks that weight.
 - **Order.** A log, a stream and a refetch each stay within one shard, and their replies may overtake each other.
+
+### A copy that is being made, a third time
+
+Both cases lost fenced data by pauses and one crash, with nothing written and no rank failed. They were not rare among such faults. A new
+scenario pauses nodes of a nearly full job at random, and crashes a node as soon as it holds an only copy. It lost a shard in 692 of
+2,000 stories, and now in none (`NoPausesLetOneCrashLoseMemoryThatIsOnlyRead`). [The model](../docs/model.md#room-for-mirrors) no longer allows either.
+
+- **A get from a merged copy forgot the old primary's.** The first holder is paused, then the second while it repairs, and the first again
+  after the merge, or else its room is taken. The merged copy counted as ahead even if the merge had brought nothing. Now it does only if a
+  write came that it lacked (`AGetFromAMergedCopyCostsNoCopyIfNoWriteWasUnderWay`, which failed under all 20 seeds).
+- **A merged copy was given up for room.** The first holder is paused, then the new mirror, and the first again after the merge. The primary
+  crashes while that copy is overwritten. Now it rejoins with nothing copied, like any other old copy that is equal
+  (`AMergedCopyIsNotGivenUpForRoom`, 11 of 20). Its blocks may hold stores of an access, which are in no tail, so the merge's last entry says
+  whether there can be any (`AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual`).
+
+We first kept the merged copy until some node had room beside it, which is less code. That lost nothing either. But in 60 of the 2,000 stories
+a shard then stayed without a mirror for good, which the simulator's audit forbids. `model/dormant.pml` has no merges.
+
+**What stays,** as the model says. Where no node has room for a new mirror, a write gives up the paused node's copy, and so does a get after
+a rank has failed. One crash can then lose that memory.
+
+| Changed test | Verdict |
+|---|---|
+| The excuses of `last_copies` | The narrowing was right. But the crash that lost a shard counted as the failure that lets a get give up a copy, which hid 328 of the 692 losses. Now only an earlier one counts |
+| `EveryIdleThreadOfAnAgent…` | Sound. A lane that never got its short slice back would still fail it |
+| Repayments in the fuzzer of ranks' own connections | Sound. It demands of them what it does of gets |
+| Scenarios in four processes | Sound. Each runs once, and a failure or a signal in any process fails the test |
+| The plant `move_without_draining` | Sound. It must skip both waits to plant that bug |
+| `take_away` | Stricter, since two leavers are now cut off from each other too. They are no longer of different kinds |
+| The rule `leave` | It no longer excuses other faults. But for a machine that exits by itself, the time now counts from its launcher's exit and not its agent's. And nothing bounds the time from the status to a collective's report but `progress` |
+
+`AMergedCopyAnswersNoGetWhileTheOldPrimarysCopyCounts` demanded the first loss, since its merge brought nothing. In
+`AMergedCopyShowsNoWriteThatTheOldPrimarysCopyLacks` it brings a write.
 
 ### Pools
 

@@ -148,6 +148,8 @@ struct LogDigest {
 struct LogEnd {
   static constexpr const char* kName = "log_end";
   LogPosition at;
+  Flag has_stores;  // In a merge: the blocks may hold what ranks stored in an access, and no log has.
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

@@ -1,4 +1,6 @@
 // Who keeps a copy of a shard: after a pause in a full job, after a death in an access, and during a move.
+#include <numeric>
+
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -41,7 +43,8 @@ class Holders : public Scenario {
     pass(kLease / 4);
   }
   // n0 is paused, and n1 copies the shard of r0 to n2 as slowly. No other node has room for it.
-  void begin_slow_repair(Duration pause) {
+  void begin_slow_repair(
+      Duration pause, const std::function<void()>& just_before = [] {}) {
     start({.node_of = {0, 1, 2, 3, 4},
            .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
            .limits = {.repair_window = 1, .image_bytes = 8},
@@ -50,8 +53,19 @@ class Holders : public Scenario {
     complete(r3, accumulate);
     complete(r3, fence);
     pass(kLease / 4);
+    just_before();
     job->pause(n0, pause);
     await([&] { return placement(r0).state == PlacementState::copying; });
+  }
+  // The merge frees the room on n0, and this keeps anybody from using it.
+  void pause_n0_after_the_merge() {
+    when([&](const Event& event) { return event.kind == EventKind::merged && event.rank == r0; },
+         [&] { job->pause(n0, 8 * kLease); });
+  }
+  void let_the_merged_copy_serve_alone() {
+    job->pause(n1, 12 * kLease);
+    pause_n0_after_the_merge();
+    await([&] { return placement(r0).primary == n2 && placement(r0).dormant; });
   }
   void expect_service_for(Duration duration) {
     for (const Time end = job->world.now() + duration; job->world.now() < end;) {
@@ -102,15 +116,59 @@ TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
-// The merge may have brought a write that n1 has never had.
-TEST_P(Holders, AMergedCopyAnswersNoGetWhileTheOldPrimarysCopyCounts) {
-  begin_slow_repair(4 * kLease);
-  job->pause(n1, kLong);
-  when([&](const Event& event) { return event.kind == EventKind::merged && event.rank == r0; },
-       [&] { job->pause(n0, 8 * kLease); });
-  await([&] { return placement(r0).primary == n2 && placement(r0).dormant; });
+// The merge brings a sum that n1 has never had, and its origin cannot send it again.
+TEST_P(Holders, AMergedCopyShowsNoWriteThatTheOldPrimarysCopyLacks) {
+  begin_slow_repair(4 * kLease, [&] {
+    job->cut(n0, n1, 2 * kLease);
+    issue(r0, accumulate);
+    pass(kLease / 16);
+  });
+  let_the_merged_copy_serve_alone();
+  EXPECT_EQ(placement(r0).previous, n1);
   complete(r3, get);
   EXPECT_NE(placement(r0).previous, n1);
+}
+
+TEST_P(Holders, AGetFromAMergedCopyCostsNoCopyIfNoWriteWasUnderWay) {
+  begin_slow_repair(4 * kLease);
+  let_the_merged_copy_serve_alone();
+  complete(r3, get);
+  job->crash(n2, true);
+  pass(10 * kLease);
+  complete(r3, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// Its node has no room for a new copy beside it. The crash comes as soon as it no longer counts.
+TEST_P(Holders, AMergedCopyIsNotGivenUpForRoom) {
+  begin_slow_repair(12 * kLease);
+  job->pause(n2, 7 * kLease);
+  await([&] { return placement(r0).dormant; });
+  pause_n0_after_the_merge();
+  when([&](const Event&) { return placement(r0).previous == kNoNode; }, [&] { job->crash(n1, true); });
+  EXPECT_TRUE(job->run_until([&] { return !job->view().is_live(n1); }));
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// The merge brings a store of r0 that n1 lacks. Its access is still open, or the put that ends it cannot reach n1.
+TEST_P(Holders, AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual) {
+  begin_slow_repair(kLease, [&] {
+    issue(r0, Order::access);
+    run_to(r0, Point::stored);
+    job->cut(n0, n1, kLong);
+  });
+  auto& allowance = job->agent(n2).memory.header().allowance;
+  const std::uint64_t room = allowance.get();
+  allowance.set(0);  // So n2 cannot make a new copy beside the merged one.
+  pass(kLease / 4);
+  if (seed() % 2 == 0) job->process(r0).resume();
+  job->pause(n2, 7 * kLease);
+  pause_n0_after_the_merge();
+  when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
+       [] { ADD_FAILURE() << "unequal copies were rejoined"; });
+  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
+  allowance.set(allowance.get() + room);
+  job->process(r0).resume();
 }
 
 // The two silent nodes return in either order. The crash comes as soon as their copies no longer count.
@@ -121,6 +179,45 @@ TEST_P(Holders, CopiesThatCanBeMergedAreKeptUntilThereIsANewMirror) {
   when([&](const Event&) { return placement(r0).previous == kNoNode; }, [&] { job->crash(n1, true); });
   EXPECT_TRUE(job->run_until([&] { return !job->view().is_live(n1); }));
   EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// Nodes are paused at random, often just as they get a role, while ranks read. The one crash comes as soon as a shard
+// has no other copy on record, or else at the end.
+TEST_P(Holders, NoPausesLetOneCrashLoseMemoryThatIsOnlyRead) {
+  Random random(seed());
+  std::vector<std::uint64_t> memory(3 + random.below(3));
+  std::vector<std::uint32_t> node_of(memory.size());
+  std::iota(node_of.begin(), node_of.end(), 0);
+  for (std::uint64_t& bytes : memory) bytes = random.one_of({2, 2, 3, 4}) * kPageBytes;
+  start({.node_of = node_of,
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 80 * kLease},
+         .limits = {.repair_window = 1, .image_bytes = 8},
+         .latency = 1ms,
+         .memory = memory});
+  for (std::uint32_t rank : node_of) complete(r1, accumulate, Rank{rank});
+  complete(r1, fence);
+  pass(kLease / 4);
+
+  const auto any = [&] { return std::uint32_t(random.below(node_of.size())); };
+  const auto pause = [&](NodeId node) { job->pause(node, kLease + random.up_to(7 * kLease)); };
+  NodeId exposed = kNoNode;
+  std::vector<NodeId> aimed_at;
+  job->on_placement = [&](const Placement& shard) {
+    if (shard.mirror == kNoNode && shard.previous == kNoNode) exposed = shard.primary;
+    if (shard.state == PlacementState::copying) aimed_at = {shard.primary, shard.mirror};
+  };
+  pause(NodeId{any()});
+  for (int step = 0; step < 400 && exposed == kNoNode; ++step) {
+    pass(kLease / 10);
+    if (!aimed_at.empty() && random.one_in(2)) pause(aimed_at[random.below(2)]);
+    aimed_at.clear();
+    if (random.one_in(30)) pause(NodeId{any()});
+    if (const Rank reader{any()}; random.one_in(4) && is_idle(reader)) issue(reader, get, Rank{any()});
+  }
+  job->on_placement = [](const Placement&) {};
+  job->crash(exposed != kNoNode ? exposed : NodeId{any()}, true);
+  pass(kLong);
+  for (std::uint32_t rank : node_of) EXPECT_NE(placement(Rank{rank}).state, PlacementState::lost);
 }
 
 // Its rank goes on reading, and the model objects if it misses the put.

@@ -210,7 +210,7 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   const Placement shard = view_.placement(shard_of(rank, false));
-  // A dormant copy is the first choice if it can rejoin. A merged one may have to make room, so it is the last.
+  // A dormant copy is the first choice. But a merged one is the last, since a failed rejoin would give it up.
   const bool is_back = shard.dormant && shard.previous != self_ && !liveness_.is_silent(shard.previous, now);
   const NodeId old = is_back && shard.partial == kNoNode ? shard.previous : kNoNode;
   if (old != kNoNode && !shard.apart) return old;

@@ -51,7 +51,7 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
     begin_epoch(own);
   else if (primary_)
     primary_->on_view();
-  if (new_transfer) begin_transfer();
+  if (new_transfer) begin_transfer(own);
   if (placement.call > (new_epoch ? 0 : old.call) && (placement.mirror == self || placement.invited == self))
     context_.outbox.propose(
         {.kind = EventKind::ready, .rank = owner_of(shard_), .epoch = placement.epoch, .status = placement.call});
@@ -60,21 +60,23 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
   if (placement_.led_by(context_.self))
     primary_ = std::make_unique<Primary>(context_, shard_, placement_, *replica_, tail_, own());
-  if (placement_.mirror == context_.self && !placement_.is_rejoining()) {
+  if (placement_.mirror == context_.self && !placement_.rejoining) {
     Replica& copy = placement_.state == PlacementState::serving ? *replica_ : begin_fresh_copy();
     mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, copy);
   }
 }
 
-void Holding::begin_transfer() {
+void Holding::begin_transfer(const std::function<Stream&()>& own) {
   const std::uint32_t name = placement_.transfer();
   if (placement_.invited == context_.self)
     transferee_ = follow(placement_.primary, name, Mirror::Role::third_copy, begin_fresh_copy());
   if (placement_.partial == context_.self)
     transferee_ = follow(placement_.previous, name, Mirror::Role::merger, *replica_);
-  if (placement_.partial != kNoNode && placement_.previous == context_.self)
-    merge_ = std::make_unique<Transfer>(context_, shard_, name, placement_.partial, *replica_, Repair::To::partial_copy,
-                                        tail_);
+  if (placement_.partial == kNoNode || placement_.previous != context_.self) return;
+  merge_ = std::make_unique<Transfer>(context_, shard_, name, placement_.partial, *replica_, Repair::To::partial_copy,
+                                      tail_);
+  if (has_stores()) merge_->repair.note_stores();
+  own_ = &own();
 }
 
 std::unique_ptr<Mirror> Holding::follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica) {
@@ -116,9 +118,9 @@ Mirror* Holding::follower_of(NodeId from, std::uint32_t epoch) const {
 
 bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) {
   const std::uint32_t epoch = position_of(entry).epoch;
-  if (placement_.is_rejoining() && is_from_primary(from, epoch)) {
+  if (placement_.rejoining && is_from_primary(from, epoch)) {
     // The primary sends an entry only if its copy has nothing that this one lacks.
-    const bool has_more = !tail_.empty() || replica_->has_writer() || replica_->is_damaged();
+    const bool has_more = !tail_.empty() || replica_->has_merged_write() || has_stores();
     propose(has_more ? EventKind::forget : EventKind::rejoin, epoch);
     return true;
   }
@@ -192,6 +194,8 @@ bool Holding::poll() {
   if (primary_) return primary_->poll();
   if (mirror_) mirror_->acknowledge();
   if (transferee_) transferee_->acknowledge();
+  // The put that ends an access is handed over before the hold goes, so it has reached the stream by now.
+  if (merge_ && own_->puts_finished() < own_->puts_begun()) merge_->repair.note_stores();
   if (merge_) merge_->repair.advance();
   if (!replica_) return false;
   replica_->drop_finished_shadows();

@@ -45,7 +45,8 @@ class Holding {
 
  private:
   void begin_epoch(const std::function<Stream&()>& own);
-  void begin_transfer();
+  void begin_transfer(const std::function<Stream&()>& own);
+  bool has_stores() const { return replica_->has_writer() || replica_->is_damaged(); }
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   Replica& begin_fresh_copy();
   Mirror* follower_of(NodeId from, std::uint32_t epoch) const;
@@ -68,6 +69,7 @@ class Holding {
   std::unique_ptr<Mirror> mirror_;
   std::unique_ptr<Transfer> merge_;  // These two last for a transfer: as the previous holder, and as its receiver.
   std::unique_ptr<Mirror> transferee_;
+  const Stream* own_ = nullptr;  // Set with merge_.
 };
 
 }  // namespace ferry

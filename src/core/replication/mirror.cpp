@@ -14,7 +14,7 @@ Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeI
       role_(role),
       replica_(replica),
       state_(role == Role::merger ? State::filling : State::following) {
-  if (role == Role::merger) replica.partial().begin_merge(), replica.set_merged(true);
+  if (role == Role::merger) replica.partial().begin_merge();
 }
 
 Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
@@ -79,6 +79,7 @@ bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
 // whole blocks as well. Otherwise it happens in those now.
 void Mirror::merge(const wire::LogTail& write, Bytes payload) {
   if (write.sequence != replica_.filter()[write.origin].applied + 1) return;
+  replica_.set_merged_write(true);
   replica_.record(write.origin, write.sequence, write.acked, replica_.execute(write.action, payload, write.result));
 }
 
@@ -103,9 +104,10 @@ bool Mirror::apply(const wire::LogDigest& digest, Bytes) {
   return true;
 }
 
-bool Mirror::apply(const wire::LogEnd&, Bytes) {
+bool Mirror::apply(const wire::LogEnd& end, Bytes) {
   if (state_ != State::filling || (role_ == Role::merger && !finish_merge()) || !replica_.absent().empty())
     return false;
+  if (end.has_stores) replica_.set_merged_write(true);
   replica_.finish_filling();
   state_ = State::following;
   return true;

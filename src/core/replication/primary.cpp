@@ -63,8 +63,8 @@ bool Primary::poll() {
 
 void Primary::start() {
   state_ = State::waiting;
-  if (placement_.is_rejoining()) {
-    tail_.empty() ? log_.append(wire::LogJoin{}) : forget_dormant_copy();
+  if (placement_.rejoining) {
+    may_be_ahead() ? forget_dormant_copy() : log_.append(wire::LogJoin{});
   } else if (placement_.is_being_repaired() && is_logged()) {
     const bool has_partner = placement_.previous != kNoNode && !placement_.frozen;
     repair_.emplace(context_, shard_, replica_, log_,
@@ -77,7 +77,7 @@ void Primary::on_view() {
   placement_ = context_.view->placement(shard_);
   if (placement_.state == PlacementState::serving) repair_.reset();
   if (state_ == State::waiting && placement_.serves()) serve();
-  if (state_ == State::serving && !placement_.dormant) tail_.clear(), replica_.set_merged(false);
+  if (state_ == State::serving && !placement_.dormant) tail_.clear(), replica_.set_merged_write(false);
   if (must_withhold()) gate_.opening = 0;
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
@@ -127,8 +127,7 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 bool Primary::must_withhold() const {
   const bool may_return = placement_.serves() && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  const bool may_be_ahead = placement_.dormant && (replica_.was_merged() || !tail_.empty());
-  return replica_.is_damaged() || (may_return && may_reappear) || may_be_ahead;
+  return replica_.is_damaged() || (may_return && may_reappear) || (placement_.dormant && may_be_ahead());
 }
 
 void Primary::forget_dormant_copy() {

@@ -65,6 +65,7 @@ class Primary {
   void stop();
   void mark_cut_off();
   void propose(EventKind kind, std::uint32_t epoch, std::int32_t status = 0);
+  bool may_be_ahead() const { return !tail_.empty() || replica_.has_merged_write(); }  // Of the previous holder.
   bool must_withhold() const;
   void forget_dormant_copy();
   void mend();

@@ -91,7 +91,7 @@ void Repair::sweep() {
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
   if (!unsent_.empty()) return;
-  send(wire::LogEnd{});
+  send(end_);
   stage_ = Stage::sent;
 }
 

@@ -42,6 +42,7 @@ class Repair {
   void advance();
   // The receiver has applied the entry, and has `listed` it in its acknowledgement or not.
   void on_logged(const wire::LogEntry& entry, bool listed);
+  void note_stores() { end_.has_stores = true; }
   bool is_complete() const { return stage_ == Stage::whole; }
 
   // If so, a write may be carried out only once its unsent_blocks have been sent.
@@ -82,6 +83,7 @@ class Repair {
   Stage stage_ = Stage::joining;
   std::size_t in_flight_ = 0;  // The cost of the entries that are not acknowledged.
 
+  wire::LogEnd end_;
   const Tail* const tail_;  // Null if none is sent.
   std::size_t tail_sent_ = 0;
   BlockSet unsent_;  // As far as is known here, the receiver lacks these blocks. It has all others.

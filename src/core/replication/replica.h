@@ -71,9 +71,9 @@ class Replica {
   [[nodiscard]] bool fill(const wire::LogChunk& chunk, Bytes bytes);
   [[nodiscard]] bool keep_if_equal(const ByteRange& range, const wire::Digest& digest);
   void finish_filling();
-  // A merge may bring writes that the primary lacks, and that are in no tail of this copy.
-  bool was_merged() const { return was_merged_; }
-  void set_merged(bool merged) { was_merged_ = merged; }
+  // A merge has brought a write that the old primary may lack, and that is in no tail of this copy.
+  bool has_merged_write() const { return has_merged_write_; }
+  void set_merged_write(bool has) { has_merged_write_ = has; }
   // For a copy that has been given up, and that no rank is inside.
   std::unique_ptr<Leftovers> dismantle();
 
@@ -141,7 +141,7 @@ class Replica {
   Room earmarked_;
   PartialCopy partial_;
   BlockSet unpopulated_;  // The huge pages whose backed ranges may have no memory yet, since they have absent blocks.
-  bool has_old_bytes_ = false, was_merged_ = false;
+  bool has_old_bytes_ = false, has_merged_write_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_{heap_, gate_};

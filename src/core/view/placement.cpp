@@ -19,7 +19,7 @@ void Placement::lose_mirror() {
     apart = true;
   }
   if (!dormant) previous = successor();
-  frozen = false;
+  frozen = rejoining = false;
   mirror = invited = kNoNode;
   call = 0;
   state = PlacementState::repairing;
@@ -42,6 +42,7 @@ void Placement::forget_dormant_copy() {
 void Placement::set_mirror(NodeId node) {
   mirror = node;
   frozen = node != kNoNode && (apart || node == previous);
+  rejoining = dormant && node == previous && partial == kNoNode;
   if (node != kNoNode) return;
   state = PlacementState::serving;
   dormant = previous != kNoNode;

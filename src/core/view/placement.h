@@ -35,14 +35,17 @@ struct Placement {
   NodeId previous = kNoNode;  // Keeps its copy until a new mirror is whole.
   NodeId partial = kNoNode;   // The copying to it broke off, and `previous` is sending it the rest.
   NodeId invited = kNoNode;   // While serving: the primary is making a third copy there, which is to replace one.
-  // A partial copy has come between the primary's and the previous holder's. Their tails no longer tell whether
-  // they are equal.
+  // A partial copy has come between the primary's and the previous holder's. Their tails no longer tell how they
+  // differ.
   bool apart = false;
   // This repair skips `copying`, and nothing is served until it ends: the copies are apart, or `previous` is itself the
   // new mirror, or the job wants it so.
   bool frozen = false;
   // The primary may be answering gets without a lease from any mirror, so `previous` must wait for it to fail.
   bool dormant = false;
+  // That copy is the new mirror. Nothing is copied or served in such an epoch, which ends with `rejoin` if the two are
+  // equal, or else with `forget`.
+  bool rejoining = false;
   // The primary's latest call before a move, and whether the mirror and the invited node have answered it.
   std::int32_t call = 0;
   bool mirror_is_ready = false, invited_is_ready = false;
@@ -53,8 +56,6 @@ struct Placement {
     if (state == PlacementState::serving) return mirror;
     return dormant && state != PlacementState::orphaned ? kNoNode : previous;
   }
-  // Nothing is copied or served in such an epoch. It ends with `rejoin` if the two copies are equal, or else `forget`.
-  bool is_rejoining() const { return dormant && !apart && mirror == previous; }
   bool may_take_over(NodeId node) const {
     return successor() == node && state != PlacementState::copying && partial == kNoNode;
   }

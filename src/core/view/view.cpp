@@ -159,7 +159,7 @@ bool View::move_shard(const Event& event) {
       shard.forget_dormant_copy();
       return true;
     case EventKind::rejoin:
-      if (!shard.is_rejoining() || shard.mirror != author) return false;
+      if (!shard.rejoining || shard.mirror != author) return false;
       shard.serve_on(shard.primary, author);
       return true;
     case EventKind::invite:
@@ -195,9 +195,6 @@ bool View::move_shard(const Event& event) {
       if (shard.mirror != author) return false;
       if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
       shard.lose_mirror();
-      // It has no room for a new copy beside the old one, so that must go if the shard is ever to have a mirror.
-      // But a merge that has yet to end will free that room.
-      if (shard.dormant && shard.previous == author && shard.partial == kNoNode) shard.forget_dormant_copy();
       return true;
     default:
       return false;
@@ -210,7 +207,7 @@ bool View::end_transfer(const Event& event) {
   if (event.epoch != shard.transfer()) return false;
   if (shard.partial != kNoNode) {
     if (event.kind != EventKind::merged || (author != shard.partial && author != shard.previous)) return false;
-    // The old copy goes now, so its node is worth asking again, before the merged one is given up for lack of room.
+    // The old copy goes now, so its node is worth asking again, before the merged one is risked in a rejoin.
     if (shard.dormant && author != shard.previous) nodes_[raw(shard.previous)].too_large = kNeverDeclined;
     shard.previous = author;
     shard.partial = kNoNode;
