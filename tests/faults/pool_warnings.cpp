@@ -1,4 +1,6 @@
 // A pool must warn of an inexact sum, even if the only rank that was told of it has failed.
+#include <thread>
+
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -162,6 +164,36 @@ TEST(InexactPool, WarnsOfAMergedSum) {
   job.on_all([=] {
     while (next()) run();
     EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_INEXACT);
+  });
+}
+
+// Rank 1 sleeps through the pool's last round and then dies, so it never tells its shard to forget the pool.
+TEST(InexactPool, DoesNotWarnTheNextPool) {
+  Job job({3, 1, {"FERRY_PHASE_NODES=100"}});
+  const ferry_address to{begin(job), 1, 0};
+  job.on(1, [=] { leave_the_range_and_return(to); });
+  job.on_all([] { EXPECT_FALSE(next()); });
+  const auto end = [] { return int64_t{patiently([] { return ferry_tasks_end(pool); })}; };
+  const auto let_it_wait = [] { std::this_thread::sleep_for(std::chrono::milliseconds(300)); };
+  job.start(0, end), job.start(2, end), let_it_wait();
+  job.pause_rank(0);
+  job.start(1, end), let_it_wait();
+  job.pause_rank(1);
+  job.resume(0), let_it_wait();
+  job.crash_rank(1);
+  job.finish(0), job.finish(2);
+
+  job.on_all([=] {
+    patiently(ferry_barrier);
+    EXPECT_OK(ferry_tasks_begin(1, &to.segment, 1, &pool));
+  });
+  job.on(0, [] {
+    EXPECT_TRUE(next());
+    EXPECT_OK(ferry_tasks_give_back(pool));
+  });
+  job.on_all([=] {
+    while (next()) add(to, 1);
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
   });
 }
 

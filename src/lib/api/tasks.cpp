@@ -18,12 +18,21 @@ Status find_outputs(Client& client, const ferry_segment* handles, int count, std
   return FERRY_OK;
 }
 
+// A rank may have failed before it could make its shard forget the last pool, whose inexact sum would warn this one.
+Status forget_earlier_pools(Client& client, Rounds& rounds) {
+  const Action drop{.verb = Verb::drop, .flags = Action::receipts};
+  for (int rank = 0; rank < ferry_size(); ++rank)
+    if (ferry_rank_failed(rank)) client.rma.routes.via_agent.send_control(shard_of(Rank(rank), false), drop, {});
+  return rounds.fence();
+}
+
 // A host that fails during the allocation has no part, and the next survivor takes its place.
 Status create_counter(Client& client, Rounds& rounds, Pool::Plan& plan) {
   const bool unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored);
   for (;;) {
     plan.host = first_survivor(client.attachment, rounds.failures());
     const std::uint64_t bytes = plan.host == client.attachment.rank() ? Ledger::bytes_for(ferry_size()) : 0;
+    if (const Status status = bytes > 0 ? forget_earlier_pools(client, rounds) : FERRY_OK) return status;
     if (const Status status = create_hidden(client, rounds, unmirrored, bytes, plan.hidden)) return status;
     if (plan.hidden->sizes.of(plan.host) > 0) return FERRY_OK;
     if (const Status status = destroy(client, rounds, *plan.hidden)) return status;

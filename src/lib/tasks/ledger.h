@@ -26,8 +26,7 @@ class Ledger {
   static Status check_room(const Attachment& attachment, std::uint64_t cells);
   Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host);
 
-  // How receipts name a task. A shard may still have tallies of an earlier pool, if the rank that was to drop them
-  // died.
+  // How receipts name a task, so that none is taken for one of an earlier pool.
   Receipt name_of(std::uint32_t cell, std::uint64_t task) const {
     return {.task = scramble(raw(host_.segment->id.load())) + task, .cell = cell};
   }

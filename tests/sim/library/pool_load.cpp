@@ -5,6 +5,8 @@
 namespace ferry::sim {
 namespace {
 
+constexpr std::uint64_t kFirstSeedWithOverflows = 1'000'000;
+
 // One job in five has a large pool. Most of those have few ranks, so that some tasks are left when a long one ends.
 bool has_large_pool(std::uint64_t seed) { return Random(seed + 1).one_in(5); }
 bool has_few_ranks(std::uint64_t seed) { return Random(seed + 1).one_in(8); }
@@ -31,7 +33,8 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
   Random random(seed + 3);
   const int pools = has_large_pool(seed) ? 1 : random.between(1, 3);
   for (int pool = 0; pool < pools; ++pool) {
-    const PoolScript script(random, cluster.processes.size(), length / pools, has_large_pool(seed));
+    PoolScript script(random, cluster.processes.size(), length / pools, has_large_pool(seed));
+    if (seed >= kFirstSeedWithOverflows && !random.one_in(4)) script.add_overflow(random, length / pools);
     const std::vector<std::uint32_t> never(script.tasks.size());
     pools_.push_back({.script = script, .begun = never, .given_back = never});
   }
@@ -59,16 +62,18 @@ PoolLoad::~PoolLoad() {
 void PoolLoad::audit(RankSet survivors) const {
   for (const PoolRecord& pool : pools_) {
     std::set<ferry_status> statuses;
+    std::set<bool> warned;
     std::set<std::int64_t> claimed;
     int ranks = 0;
     for (const auto& [rank, ending] : pool.endings) {
       if (!(survivors & set_of(rank))) continue;
       ++ranks;
       statuses.insert(ending.status);
+      warned.insert(ending.is_inexact);
       if (ending.claimed) claimed.insert(*ending.claimed);
     }
     const bool agree = statuses.size() <= 1 && claimed.size() <= 1 && (ranks == 0 || ranks == std::popcount(survivors));
-    cluster_.world.require(agree, "the survivors disagree about the end of a pool");
+    cluster_.world.require(agree && warned.size() <= 1, "the survivors disagree about the end of a pool");
   }
 }
 

@@ -40,6 +40,13 @@ PoolScript::PoolScript(Random& random, std::uint32_t ranks, Duration length, boo
   }
 }
 
+void PoolScript::add_overflow(Random& random, Duration length) {
+  if (tasks.empty()) return;
+  outputs[0].options.sums = FERRY_SUMS_EXACT;
+  outputs[0].type = FERRY_DOUBLE;
+  overflow = {random.below(tasks.size()), random.below(threads.size()), random.up_to(length)};
+}
+
 bool PoolScript::has_unmirrored_output() const {
   return std::ranges::any_of(outputs, [](const Output& output) { return output.options.unmirrored != 0; });
 }

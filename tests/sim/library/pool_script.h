@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "ferry.h"
 #include "sim/config.h"
@@ -29,8 +30,18 @@ struct PoolScript {
     Duration thinking;  // Before it.
   };
 
+  // A task that begins by taking a word of the first output out of the exact range, and back. No other task touches
+  // that word, which follows the row, so nothing else can give the warning.
+  struct Overflow {
+    std::int64_t task;
+    std::uint32_t target;
+    Duration thinking;  // After it, so that its rank may fail meanwhile.
+  };
+
   // The pool should take about `length`. A large one has hundreds of tasks, of which a few are very long.
   PoolScript(Random& random, std::uint32_t ranks, Duration length, bool is_large);
+
+  void add_overflow(Random& random, Duration length);
 
   bool has_unmirrored_output() const;
   // What the first so many tasks add to that rank's row, by column.
@@ -38,6 +49,7 @@ struct PoolScript {
 
   std::vector<Output> outputs;
   std::vector<std::vector<Term>> tasks;
+  std::optional<Overflow> overflow;
   std::vector<std::uint32_t> threads;  // By rank.
   // One task in so many is given back, or makes its thread leave the loop, or makes its rank stop.
   std::uint32_t give_back_odds, leaving_odds, stop_odds;

@@ -28,8 +28,8 @@ ferry_status PoolUser::call(const char* name, Call body, Retry retry) {
   if (status != FERRY_OK && !threads_.is_run_over()) world_.trace("rank {} gets {}", rank_, ferry_last_error());
   world_.require(is_out() || has_cause(status), "rank {} got {}", rank_, status == FERRY_OK ? "" : ferry_last_error());
   expelled_ |= status == FERRY_ERR_EXPELLED;
-  const bool is_done =
-      status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNPROTECTED || status == FERRY_ERR_RANKS_FAILED;
+  last_status_ = status;
+  const bool is_done = status >= FERRY_ERR_TIMEOUT && status <= FERRY_ERR_RANKS_FAILED;
   return is_done ? FERRY_OK : status;
 }
 
@@ -46,6 +46,8 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_TIMEOUT:
     case FERRY_ERR_UNPROTECTED:
       return true;
+    case FERRY_ERR_INEXACT:
+      return script_.overflow && record_.begun[script_.overflow->task] > 0;
     case FERRY_ERR_RANKS_FAILED:
       return view.failures() > 0;
     case FERRY_ERR_NO_MEMORY:
@@ -81,7 +83,7 @@ bool PoolUser::may_leave_tasks_undone() const {
 bool PoolUser::run() {
   for (const PoolScript::Output& output : script_.outputs) {
     ferry_segment segment;
-    const std::size_t bytes = output.start + sizeof(PoolScript::Row);
+    const std::size_t bytes = output.start + sizeof(PoolScript::Row) + (script_.overflow ? sizeof(double) : 0);
     if (call("ferry_alloc", [&] { return ferry_alloc(bytes, &output.options, &segment); }) != FERRY_OK) break;
     outputs_.push_back(segment);
   }
@@ -104,6 +106,7 @@ void PoolUser::run_pool() {
   ferry_tasks_report report{.size = sizeof report};
   if (stayed_ && ferry_tasks_progress(pool_, &report) == FERRY_OK) ending.claimed = report.claimed;
   ending.status = call("ferry_tasks_end", [this] { return ferry_tasks_end(pool_); });
+  ending.is_inexact = last_status_ == FERRY_ERR_INEXACT;
   if (is_out() || expelled_) return;
   record_.endings[process_.rank] = ending;
   check_ending(ending);
@@ -144,6 +147,7 @@ void PoolUser::work() {
 
 // Makes its first so many accumulates. Returns false if one is refused for lack of memory, and the task must end.
 bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
+  if (script_.overflow && script_.overflow->task == task && !overflow()) return false;
   for (const PoolScript::Term& term : std::span(script_.tasks[task]).first(terms)) {
     // The job's time limits are for getting nowhere, and do not run while a task moves on.
     world_.note_thinking(term.thinking + 4 * (cluster_.config.latency + cluster_.config.reaction));
@@ -154,6 +158,22 @@ bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
     world_.require(status != FERRY_ERR_TASK || is_out(), "task {} is said to differ from its last run", task);
     if (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_EXPELLED) return false;
   }
+  return true;
+}
+
+// However these terms are merged or diverted, some sum of them is out of range.
+bool PoolUser::overflow() {
+  const auto& [task, target, thinking] = *script_.overflow;
+  if (!has_part(0, target)) return true;
+  const ferry_address to{outputs_[0], int(target), script_.outputs[0].start + sizeof(PoolScript::Row)};
+  for (const double term : {0.0, 0x1p54, 0x1p54, -0x1p55}) {
+    world_.note_thinking(4 * (cluster_.config.latency + cluster_.config.reaction));
+    const auto add = [&] { return ferry_accumulate(to, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr); };
+    const ferry_status status = call("ferry_accumulate", add, Retry::after_refusal);
+    if (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_EXPELLED) return false;
+  }
+  world_.note_thinking(thinking + 4 * (cluster_.config.latency + cluster_.config.reaction));
+  threads_.sleep(thinking);
   return true;
 }
 
@@ -191,6 +211,8 @@ void PoolUser::check_ending(const PoolRecord::Ending& ending) {
                  "a pool that nobody stopped ended after {} of {} tasks", handed_out, script_.tasks.size());
   world_.require(ending.claimed.value_or(handed_out) == handed_out, "{} tasks were handed out, but the report says {}",
                  handed_out, ending.claimed.value_or(0));
+  if (const auto& overflow = script_.overflow; overflow && overflow->task < handed_out && has_part(0, overflow->target))
+    world_.require(ending.is_inexact, "task {} left the exact range, and the end gave no warning", overflow->task);
 }
 
 // Whatever became of the pool, no term may count twice. If it ended well, none may be missing.

@@ -11,7 +11,8 @@ namespace ferry::sim {
 // What all ranks have done with one pool, and what each was told at its end.
 struct PoolRecord {
   struct Ending {
-    ferry_status status;                  // Without warnings.
+    ferry_status status;  // Without warnings.
+    bool is_inexact;
     std::optional<std::int64_t> claimed;  // If the rank stayed until it was given -1.
   };
 
@@ -35,6 +36,7 @@ class PoolUser {
   void run_pool();
   void work();
   bool run_task(std::int64_t task, std::size_t terms);
+  bool overflow();
   ferry_status add(std::int64_t task, const PoolScript::Term& term);
 
   void check_ending(const PoolRecord::Ending& ending);
@@ -60,6 +62,7 @@ class PoolUser {
   ferry_tasks pool_{};
   bool stayed_ = false;  // Some thread has been given -1.
   bool expelled_ = false;
+  ferry_status last_status_ = FERRY_OK;
 };
 
 }  // namespace ferry::sim
