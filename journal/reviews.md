@@ -462,6 +462,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
 | Pools, afresh | The same, the fold, tallies in repairs and merges, and four changes to tests | Two lost warnings, and a hang | **Yes: a wrong sum without its warning,** in two ways. No task counted twice or not at all, and no loss |
 | Pools, a third time | The same; the inexact flag in repairs, moves, merges and reused gates; deferred and blocked writes; the short path; Python's loop; five changes to tests | A lost warning | **Yes: a wrong sum without its warning,** after a pause and two crashes. No task counted twice or not at all, and no loss |
+| Pools, a fourth time | The same; every way in which the inexact flag travels, the fold, deferred writes, undoing on one node, claims of distant cells. The simulator's pools now leave the exact range | A needless warning, and a blind spot of the simulator | One wrong status. No wrong sum, no lost warning, and no loss that the model does not state |
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 | Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
@@ -618,6 +619,28 @@ Repairs and moves were sound: they bar the gate before they read the flag, and r
 | `default_lanes` | It follows a new rule, is as exact, and has one more case |
 | `RanksThatOutnumberTheCoresNeverPoll` is deleted | Its rule is gone, and the new one has two tests. No test now bounds what crowded ranks spend on polling |
 | The links' fuzzer asks another machine's peer for order only within a shard | Right, as flow control promises no more, and it now notices a request that sticks. But that check also caught duplicates, which it no longer would among that peer's unordered messages |
+
+### Pools, a fourth time
+
+- **One pool's inexact sum warned the next,** if a rank had died between the last round and its drop, and the next pool repeated a task.
+  The sums were right. Now the counter's host first makes the shards of failed ranks forget (`InexactPool.DoesNotWarnTheNextPool`).
+- **A repeat with another local stride does get `FERRY_ERR_TASK`,** if the remote rows are adjacent and only one run's local rows are.
+  The sums are then not claimed to be complete. Cutting both alike would cost dense rectangles their merging, so the model now says
+  that local strides are part of a shape.
+- **The simulator did not count a get of receipts as a read.** At `--pools` seed 1,024,050 a node crashed while another was cut off. A repeat
+  then asked for a shard's receipts, which gave up its dormant copy, and a second crash lost the shard before it had a new mirror. The model
+  states that for any read after a failure, and this one must show that a write is missing. `LastCopies` passed over it because it names no segment.
+
+From seed 1,000,000 on, three pools in four have a task that takes a word out of the range and back. The end must then warn all
+survivors, and no other pool may. Lower seeds draw what they drew before. We took out three of the warning's carriers in turn.
+
+| Without | Falls at seed |
+|---|--:|
+| The flag in a gathered tally | 1,000,008 |
+| The flag in a repair | 1,000,008 |
+| The record beside the counter | 1,000,231 |
+
+With all in place, 24,000 seeds lost no warning and gave none without cause. `window_without_fence` now falls at seed 4,428, of the 5,000 that are tried.
 
 ### Warnings and leaving
 

@@ -126,6 +126,7 @@ as cores, so its rates say little. The code is hardly shorter: what the sweep an
 - `ferry-sim --pools` runs the shipped library, with threads, under all the simulator's faults. It catches a repair without tallies
   and a window that moves without a fence ([at which seeds](simulator.md#the-shipped-library-with-threads)). It missed parts that are diverted beyond the window in 5,000 seeds,
   since its calls are small. `tests/behaviour/pools.cpp` catches that.
+- From seed 1,000,000 on, its pools also leave the exact range, and must warn ([what that catches](reviews.md#pools-a-fourth-time)).
 - `model/pool.pml` holds in 384,901 states, and fails without any one of six safeguards. It has tallies, but no window.
 - `tests/faults/pools.cpp` kills real ranks inside a local accumulate, in a repeated run, during the fold and at random.
 

@@ -52,8 +52,8 @@ bool LastCopies::is_in_demand(ShardId shard, const View& before) const {
     const NodeMemory& memory = machine.agents.front()->memory;
     for (std::uint32_t local_rank = 0; local_rank < memory.shape().local_ranks; ++local_rank)
       for (const Op& op : std::span(memory.ops(local_rank), memory.shape().ops_per_rank))
-        if (op.shard == shard && op.action.segment != SegmentId{} && !op.is_done() &&
-            (gets_count || op.action.verb != Verb::get))
+        if (op.shard == shard && (op.action.segment != SegmentId{} || op.action.has(Action::receipts)) &&
+            !op.is_done() && (gets_count || op.action.verb != Verb::get))
           return true;
   }
   return false;
