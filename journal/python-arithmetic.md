@@ -45,7 +45,7 @@ programs, factors made to fit, and a crash that may fence first, it finds all fi
 
 ## Against Dask
 
-The goal was to beat Dask's `@` on the same cores. **ferry beats Dask's workers, but not the threads of one process,** which move
+The goal was to beat Dask's `@` on the same cores. **ferry narrowly beats Dask's workers, but not the threads of one process,** which move
 nothing and keep one copy. All figures are for doubles, with OpenBLAS 0.3.21 and Dask 2022.12, on 8 of the 32 cores of a virtual EPYC
 that was shared with builds and simulations. ferry had 4 nodes of 2 ranks, and Dask 4 workers of 2 threads, or 8 threads.
 
@@ -54,8 +54,13 @@ that was shared with builds and simulations. ferry had 4 nodes of 2 ranks, and D
 | M, K, N | Load | ferry, seconds | Dask's workers | Dask's threads |
 |---|---|---|---|---|
 | 2048 each | 73 to 50 | 0.11, 0.10, **0.13** | **0.19**, 0.16, 0.18 | 0.08, **0.17**, 0.12 |
+| again | 66 to 64 | 0.22, **0.28**, 0.19 | 0.24, **0.36**, 0.23 | **0.15**, 0.12, 0.11 |
 | 4096 each | 50 to 33 | 0.65, **0.80**, 0.74 | **0.94**, 0.75, 0.85 | 0.58, **0.77**, 0.56 |
+| again | 61 to 42 | **1.08**, 0.89, 0.96 | **1.17**, 0.95, 1.05 | 0.67, **0.74**, 0.67 |
 | 3001, 5003, 2503 | 114 to 60 | **0.87**, 0.56, 0.65 | **0.91**, 0.64, 0.80 | 0.38, **0.48**, 0.42 |
+| again | 63 to 66 | 0.69, 0.77, **0.79** | 0.74, 0.86, **0.94** | 0.31, **0.59**, 0.44 |
+
+ferry's median is below the workers' in all six rows, but in five by only 8 to 19%, which is less than runs differ among themselves.
 
 The first version had lost to both: 1.41, 1.53 and 1.07 s for 4096, against 0.79, 1.33 and 0.82 for the workers, at a load of 40 to 51.
 That was another hour's crowd, and the code explains only a part of the difference. Here both versions take turns in one job,
