@@ -24,8 +24,8 @@ SHORT_RUNS = {
         ["reset_connections", "pause_agent", "pause_rank", "pause_node", "kill_rank", "kill_node", "kill_agent"],
         ["pause_in_phase", "kill_in_phase", "pause_in_phase", "kill_in_phase"],
         ["wake_holder_late", "pause_under_open_access", "kill_process_group"],
-        ["crash_after_tight_pause"],
-        ["drain_and_undo", "crash_other_holder", "trouble_in_pool", "trouble_in_save"],
+        ["crash_after_tight_pause", "crash_in_still_pause"],
+        ["drain_and_undo", "crash_other_holder", "trouble_in_pool", "trouble_in_save", "kill_in_access"],
     ],
     "machines": [
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
