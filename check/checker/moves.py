@@ -22,6 +22,9 @@ def check_leaving(history: History):
     for note in history.notes["given_up"]:
         if note["t"] - note["from"] > history.settings.lease + 2 * SLACK:
             yield Violation("leave", "the others waited for a machine that held nothing", (note,))
+    for note in history.notes["departed"]:
+        if note["code"] != 143:
+            yield Violation("exit-code", "a launcher that had left after a warning did not exit with 143", (note,))
 
 
 def check_returns(history: History):

@@ -80,3 +80,9 @@ class SlowNodes(Story):
     def test_a_very_slow_one_is(self):
         self.note("should_shed", 5, did=False)
         self.breaks("shed")
+
+    def test_a_launcher_that_has_left_says_so(self):
+        self.note("departed", 1, machine=1, code=143)
+        self.breaks()
+        self.note("departed", 2, machine=2, code=0)
+        self.breaks("exit-code")

@@ -54,6 +54,9 @@ def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) 
     n.expect(f"machines {machines} to leave", have_left)
     with n.fault("leave", "destroy", nodes=nodes, emptied=True, t=last_seen) as struck:
         struck()
+    for machine in machines:
+        if set(n.cluster.nodes_on(machine)) <= set(nodes):
+            n.log(note="departed", machine=machine, code=n.cluster.launchers[machine].returncode)
     _await_expulsion(n, nodes)
 
 
