@@ -38,6 +38,19 @@ TEST_P(SealedGet, WaitsForNoLeaseWhicheverHolderFallsSilent) {
   }
 }
 
+// A node has failed, so a copy must know that it has no late write of that node. One that has just moved does too.
+TEST_P(SealedGet, WaitsForNoLeaseIfTheMirrorFallsSilentAsTheShardComesHome) {
+  start({.node_of = {0, 1, 2, 3, 4}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
+  job->crash(NodeId{4}, true);
+  all(seal);
+  job->pause(n0, 3 * kLease);
+  await_move();
+  await_return();
+  job->pause(placement(r0).mirror, 3 * kLease);
+  pass(kLease / 16);
+  EXPECT_LT(time_to_fetch(r3), kLease / 3);
+}
+
 TEST_P(SealedGet, GoesBackToABusyHolderIfTheOtherIsSilent) {
   start_four();
   complete(r2, accumulate);

@@ -192,7 +192,11 @@ bool Primary::may_quiesce() {
   if (own_.puts_finished() < *move_.puts_due) return false;
   if (!has_third_copy()) return true;
   // Nobody has waited for that copy so far, so it may be far behind, or out of reach.
-  if (!move_.third_due) move_.third_due = third_copy_->log.end();
+  if (!move_.third_due) {
+    // Without the mark it could answer no sealed get until its own mirror had been heard from.
+    third_copy_->log.append(wire::LogCutOff{.failures = replica_.cut_off()});
+    move_.third_due = third_copy_->log.end();
+  }
   const bool has_caught_up = third_copy_->log.durable() >= *move_.third_due || planted(Bug::move_without_draining);
   return placement_.invited_is_ready && has_caught_up;
 }
