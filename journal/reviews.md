@@ -462,7 +462,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Pools | `lib/tasks`, receipts and tallies, merging in a stream, partial sums, the marks of one node, Python's loop, Fortran's calls, and the changed tests | A hang, and an end that missed a lost output | One wrong status. No wrong sum, and no loss |
 | Pools, afresh | The same, the fold, tallies in repairs and merges, and four changes to tests | Two lost warnings, and a hang | **Yes: a wrong sum without its warning,** in two ways. No task counted twice or not at all, and no loss |
 | Pools, a third time | The same; the inexact flag in repairs, moves, merges and reused gates; deferred and blocked writes; the short path; Python's loop; five changes to tests | A lost warning | **Yes: a wrong sum without its warning,** after a pause and two crashes. No task counted twice or not at all, and no loss |
-| Pools, a fourth time | The same; every way in which the inexact flag travels, the fold, deferred writes, undoing on one node, claims of distant cells. The simulator's pools now leave the exact range | A needless warning, and a blind spot of the simulator | One wrong status. No wrong sum, no lost warning, and no loss that the model does not state |
+| Pools, a fourth time | The same; every way in which the inexact flag travels, the fold, deferred writes, undoing on one node, claims of distant cells. The simulator's pools now leave the exact range | A hang, a needless warning, and a blind spot of the simulator | One wrong status. No wrong sum, no lost warning, and no loss that the model does not state |
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 | Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
@@ -622,6 +622,10 @@ Repairs and moves were sound: they bar the gate before they read the flag, and r
 
 ### Pools, a fourth time
 
+- **A repeat could wait for its receipts for ever.** When its gets timed out, it abandoned them and asked every shard again. On a congested
+  link the old ones, which are still retried, crowded out the new. At `--pools` seed 1,034,565, 106 were waiting for
+  one shard after 3 s without a fault. Now the same gets are resumed (`Pool.ARepeatThatTimesOutDoesNotAskForItsReceiptsAgain`). The fix
+  changes that seed's story, so its passing proves nothing. Our first fix made it pass too, by a wait that did not cover abandoned gets.
 - **One pool's inexact sum warned the next,** if a rank had died between the last round and its drop, and the next pool repeated a task.
   The sums were right. Now the counter's host first makes the shards of failed ranks forget (`InexactPool.DoesNotWarnTheNextPool`).
 - **A repeat with another local stride does get `FERRY_ERR_TASK`,** if the remote rows are adjacent and only one run's local rows are.
@@ -640,7 +644,8 @@ survivors, and no other pool may. Lower seeds draw what they drew before. We too
 | The flag in a repair | 1,000,008 |
 | The record beside the counter | 1,000,231 |
 
-With all in place, 24,000 seeds lost no warning and gave none without cause. `window_without_fence` now falls at seed 4,428, of the 5,000 that are tried.
+With all in place, 24,000 seeds lost no warning and gave none without cause. `window_without_fence` fell at seed 4,428, and after the last fix at 2,247.
+The other seeds named here are from before that fix.
 
 ### Warnings and leaving
 

@@ -470,6 +470,30 @@ TEST(Pool, AClaimThatTimesOutSkipsNoTask) {
   EXPECT_EQ(repeats(10), 0);
 }
 
+// A rank that has given back five tasks runs the oldest again, and asks every shard for its receipts.
+TEST(Pool, ARepeatThatTimesOutDoesNotAskForItsReceiptsAgain) {
+  Job job({3, 1, {"FERRY_TIMEOUT=200ms", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
+  const ferry_segment output = job.allocate(kPart);
+  job.on_all([=] { begin(output, 10); });
+  const auto take_and_give_back = [] {
+    EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+    EXPECT_OK(ferry_tasks_give_back(pool));
+  };
+  for (int i = 0; i < 5; ++i) job.on(0, take_and_give_back);
+  const uint64_t before = job.counter(2, &ferry_counters::requests_served);
+  job.pause_agent(2);
+  for (int i = 0; i < 3; ++i) job.on(0, [] { EXPECT_STATUS(ferry_tasks_next(pool, &task), FERRY_ERR_UNREACHABLE); });
+  job.resume(2);
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
+  EXPECT_EQ(job.counter(2, &ferry_counters::requests_served) - before, 1);
+  job.on(0, [] { EXPECT_OK(ferry_tasks_give_back(pool)); });
+  job.on_all([=] {
+    work(output);
+    EXPECT_OK(end());
+    audit(output, 10);
+  });
+}
+
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They keep freed memory.
 size_t private_bytes_of(pid_t process) {
   std::ifstream status("/proc/" + std::to_string(process) + "/status");

@@ -62,17 +62,22 @@ Status Ledger::read(Table& table) {
 
 // A part that went to a partial sum has its receipt there, so any shard may hold some. One that is lost has neither
 // receipts nor the terms that they stood for, and the end of the pool reports that.
-Status Ledger::gather(const Receipt& name, Counted& counted) {
+// Gets that time out are resumed. If more joined them at every try, they could crowd each other out for ever.
+Status Ledger::gather(const Receipt& name, Gathering& gathering, Pending& pending) {
   constexpr std::uint32_t kShardsAtOnce = 128;
-  for (std::uint32_t first = 0; first < attachment_.ranks(); first += kShardsAtOnce) {
-    std::vector<TaskTally> tallies(std::min(kShardsAtOnce, attachment_.ranks() - first));
-    const RequestId request = rma_.requests.open();
+  auto& [first, tallies, counted] = gathering;
+  for (; first < attachment_.ranks(); first += kShardsAtOnce) {
     Status status = FERRY_OK;
-    for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i)
-      status = rma_.routes.via_agent.send_for_tally(shard_of(Rank{first + i}, false), name, tallies[i], request);
-    if (status == FERRY_OK) status = rma_.requests.wait(request, Timeout::usual(attachment_));
-    rma_.requests.abandon(request);
+    if (pending.request == RequestId::none) {
+      tallies.assign(std::min(kShardsAtOnce, attachment_.ranks() - first), {});
+      pending.request = rma_.requests.open();
+      for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i)
+        status =
+            rma_.routes.via_agent.send_for_tally(shard_of(Rank{first + i}, false), name, tallies[i], pending.request);
+    }
+    if (status == FERRY_OK) status = rma_.requests.wait(pending.request, Timeout::usual(attachment_));
     if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "a task's receipts cannot be read yet");
+    rma_.requests.abandon(std::exchange(pending.request, {}));
     if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
     for (std::uint32_t i = 0; i < tallies.size(); ++i) counted.add(Rank{first + i}, tallies[i]);
   }

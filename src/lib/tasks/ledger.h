@@ -10,10 +10,15 @@ namespace ferry {
 
 class Ledger {
  public:
-  // An atomic that has timed out is kept here, to be resumed rather than repeated. It must not move meanwhile.
+  // A request that has timed out is kept here, to be resumed rather than repeated. It must not move meanwhile.
   struct Pending {
     RequestId request{};
     std::int64_t old = 0;
+  };
+  struct Gathering {
+    std::uint32_t first = 0;  // The rank whose tally will be tallies[0]. Those of lower ranks are in `counted`.
+    std::vector<TaskTally> tallies;
+    Counted counted;
   };
   struct Table {
     std::uint64_t counter = 0;
@@ -40,7 +45,7 @@ class Ledger {
   Status record_inexact_sum();  // It applies before this rank's next claim or store.
   Status read(Table& table);
   // Only once nothing more can arrive from the task's earlier runs.
-  Status gather(const Receipt& name, Counted& counted);
+  Status gather(const Receipt& name, Gathering& gathering, Pending& pending);
 
  private:
   static std::uint64_t extra_cells(std::uint32_t ranks) { return std::min<std::uint64_t>(1024 * ranks, 65536); }

@@ -141,13 +141,13 @@ Status Pool::claim(Worker& me) {
 // If this rank gave the task back, some of its writes may still be on their way.
 Status Pool::gather(Worker& me) {
   if (const Status status = rma_.flusher.settle()) return status;
-  Counted counted;
-  if (const Status status = ledger_.gather(ledger_.name_of(me.held.cell, me.held.value.task()), counted)) return status;
-  if (counted.is_inexact()) {
+  const Receipt name = ledger_.name_of(me.held.cell, me.held.value.task());
+  if (const Status status = ledger_.gather(name, me.receipts, me.pending)) return status;
+  if (me.receipts.counted.is_inexact()) {
     const std::lock_guard lock(mutex_);
     inexact_ = true;
   }
-  start_attempt(me, std::move(counted));
+  start_attempt(me, std::move(me.receipts.counted));
   ++me.held.value.repeats;
   me.step = Worker::adopting;
   return FERRY_OK;

@@ -65,6 +65,7 @@ class Pool {
     HeldTask held{};
     std::optional<Attempt> attempt;
     Ledger::Pending pending;
+    Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
   };
 
