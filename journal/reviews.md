@@ -645,7 +645,11 @@ survivors, and no other pool may. Lower seeds draw what they drew before. We too
 | The record beside the counter | 1,000,231 |
 
 With all in place, 24,000 seeds lost no warning and gave none without cause. `window_without_fence` fell at seed 4,428, and after the last fix at 2,247.
-The other seeds named here are from before that fix.
+The other seeds named above are from before that fix.
+
+Some 13,000 seeds after it gave two failures. At 1,043,074 the new audit was too narrow: `FERRY_ERR_TASK` and then failed ranks outranked a warning
+until the next pool's allocation, as `ferry.h` allows. It now excuses that after a pool that ended with an error. **Seed 1,039,147 still fails:**
+a lane that received many chunks of two repairs at once took 2.2 million units of work in one turn, where 2 million are allowed. We did not pursue it.
 
 ### Warnings and leaving
 

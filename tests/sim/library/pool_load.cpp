@@ -36,7 +36,8 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
     PoolScript script(random, cluster.processes.size(), length / pools, has_large_pool(seed));
     if (seed >= kFirstSeedWithOverflows && !random.one_in(4)) script.add_overflow(random, length / pools);
     const std::vector<std::uint32_t> never(script.tasks.size());
-    pools_.push_back({.script = script, .begun = never, .given_back = never});
+    pools_.push_back(
+        {.script = script, .begun = never, .given_back = never, .previous = pool > 0 ? &pools_.back() : nullptr});
   }
   const std::vector<std::string> settings{
       random.one_of({"FERRY_TIMEOUT=10ms", "FERRY_TIMEOUT=100ms", "FERRY_TIMEOUT=10s"}),

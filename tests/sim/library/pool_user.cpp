@@ -14,6 +14,18 @@ double from_word(std::int64_t word, ferry_type type) {
   return type == FERRY_DOUBLE ? std::bit_cast<double>(word) : double(word);
 }
 
+bool has_overflowed(const PoolRecord& pool) {
+  return pool.script.overflow && pool.begun[pool.script.overflow->task] > 0;
+}
+
+// If an error outranked the warning at a pool's end, ferry.h says that it comes later.
+bool may_warn_of_overflow(const PoolRecord& pool) {
+  const auto was_an_error = [](const auto& ending) { return ending.second.status != FERRY_OK; };
+  for (const PoolRecord* earlier = pool.previous; earlier != nullptr; earlier = earlier->previous)
+    if (has_overflowed(*earlier) && std::ranges::any_of(earlier->endings, was_an_error)) return true;
+  return has_overflowed(pool);
+}
+
 }  // namespace
 
 // ---- Calls, and their statuses ----
@@ -47,7 +59,7 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_UNPROTECTED:
       return true;
     case FERRY_ERR_INEXACT:
-      return script_.overflow && record_.begun[script_.overflow->task] > 0;
+      return may_warn_of_overflow(record_);
     case FERRY_ERR_RANKS_FAILED:
       return view.failures() > 0;
     case FERRY_ERR_NO_MEMORY:
