@@ -39,6 +39,15 @@ The longest turn was 1.5 million in 35,000 mixed seeds of the rebuilt repair, an
 The seed with that longest turn had a lane take thousands of log entries at once, which had piled up behind a fault. A simulated lane
 takes all that has arrived, so such a backlog could one day pass the bound with no loop in the core to blame.
 
+`--pools` seed 1,039,147 then did pass it, with 2.2 million, and a loop was to blame. A lane took the windows of two repairs, 2 MiB in all,
+and each chunk cost a unit for every byte, where a copy should cost one for 16. GCC 12 turns `std::ranges::copy` from constant bytes
+into a loop, and not into `memmove`. A release build vectorises that loop, but the metered copy cannot. With `memcpy` the seed's
+longest turn is 0.33 million, and `sim.work` holds a chunk to its due. We did not measure real repairs again.
+
+We first guessed that the simulator should stop at the transport's 512 KiB for each connection and turn. That would have hidden the loop, and
+the budget does not bound this work anyway: a chunk of zeros has no payload, and a packed one may have little. What bounds it is each repair's
+window, times the repairs that reach one lane. So the simulator stays stricter than the transport.
+
 It does not count the inside of the arithmetic, of checksums or of hashes, and under the sanitizers it counts no blocks. Shards reach
 only 5 MiB, so it finds work that grows faster than its input, and would miss a single pass over a whole shard.
 

@@ -89,7 +89,7 @@ void Lender::replace(std::byte* page) {
   const std::vector<std::byte> bytes(page, page + context_.limits.lending.page_bytes);
   discard_pages(page, bytes.size());
   (void)reserve_pages(page, bytes.size());  // For speed. The copy below would fault the pages in.
-  std::ranges::copy(bytes, page);
+  std::memcpy(page, bytes.data(), bytes.size());
 }
 
 }  // namespace ferry

@@ -68,7 +68,7 @@ void PartialCopy::fill(const ByteRange& blocks, Bytes bytes, std::byte* base) {
   const MutableBytes target(base + blocks.begin, base + blocks.end);
   FERRY_CHECK(absent_.contains(blocks.segment, blocks.begin) && (bytes.empty() || bytes.size() == target.size()));
   if (!bytes.empty())
-    std::ranges::copy(bytes, target.begin());
+    std::memcpy(target.data(), bytes.data(), bytes.size());  // In GCC 12, std::ranges::copy is a loop over bytes.
   else if (!is_all_zero(target))
     std::ranges::fill(target, std::byte{0});
   const auto end = cells_.lower_bound({blocks.segment, blocks.end});
