@@ -95,6 +95,32 @@ TEST_P(Holders, APausedNodesCopyNeverServesAgainOnceAWriteWasConfirmedWithoutIt)
   EXPECT_EQ(placement(r0).state, PlacementState::lost);
 }
 
+// n3 sleeps through the time in which n1 serves alone, and wakes while the copy on n0 is being made anew.
+TEST_P(Holders, ANodeThatMissedTheLossOfACopyStillWarnsUntilThereIsAMirror) {
+  const NodeId n3{3};
+  start({.node_of = {0, 1, 2, 3, 4, 5},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+         .limits = {.repair_window = 1, .image_bytes = 8},
+         .latency = 1ms,
+         .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 4 * kPageBytes}});
+  job->pause(n3, kLong);
+  pass(6 * kLease);  // Its copies are replaced, which takes all spare room.
+  job->pause(n0, 5 * kLease);
+  complete(r1, put);
+  await([&] { return placement(r0).state == PlacementState::copying; });
+  job->store.heal();
+  for (AgentThread* thread : job->agent(n3).threads()) thread->resume();
+  job->process(r3).resume();
+  complete(r3, put);
+  ASSERT_EQ(placement(r0).state, PlacementState::copying);
+  ASSERT_EQ(placement(r0).previous, kNoNode);
+  // A flush goes by both. Only the put's own status outlasts a crash of n1.
+  const NodeMemory& memory = job->agent(n3).memory;
+  EXPECT_TRUE(memory.entry(r0).unprotected);
+  EXPECT_TRUE(std::ranges::any_of(std::span(memory.ops(0), kOpsPerRank),
+                                  [](const Op& op) { return op.result.status == FERRY_ERR_UNPROTECTED; }));
+}
+
 TEST_P(Holders, AnUnchangedCopyStaysWholeWhileItBecomesTheMirrorAgain) {
   start_full();
   const NodeId alone = pause_a_holder(5 * kLease);

@@ -169,10 +169,7 @@ void Conductor::publish_view() {
       entry.epoch[unmirrored].store(view_.placement(shard_of(Rank{rank}, unmirrored)).epoch, std::memory_order_relaxed);
     entry.lost[false].store(shard.state == PlacementState::lost, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
-    // What was written without a mirror has none until a repair has ended.
-    const bool unprotected = shard.state == PlacementState::serving
-                                 ? shard.mirror == kNoNode && view_.layout().nodes() > 1
-                                 : shard.is_being_repaired() && entry.unprotected;
+    const bool unprotected = shard.is_unprotected() && view_.layout().nodes() > 1;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     any_unprotected |= unprotected;
     at_risk += shard.is_being_repaired() || shard.state == PlacementState::orphaned;

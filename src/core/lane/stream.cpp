@@ -235,8 +235,7 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
   if (!is_current(from, durable.epoch)) return;
   heard_ = true;
   if (durable.sequence <= acked_ || durable.sequence > numbered_) return;
-  const bool unprotected =
-      placement_.mirror == kNoNode && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
+  const bool unprotected = placement_.is_unprotected() && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   while (acked_ < durable.sequence) {
     ++acked_;
     FERRY_CHECK(!writes_.empty() && writes_.front().sequence == acked_);

@@ -19,6 +19,7 @@ void Placement::lose_mirror() {
     apart = true;
   }
   if (!dormant) previous = successor();
+  was_alone = is_unprotected();
   frozen = rejoining = false;
   mirror = invited = kNoNode;
   call = 0;
@@ -36,7 +37,7 @@ void Placement::promote_successor() {
 }
 
 void Placement::forget_dormant_copy() {
-  *this = {.epoch = epoch + 1, .state = state, .primary = primary, .transfers = transfers};
+  *this = {.epoch = epoch + 1, .state = state, .primary = primary, .was_alone = true, .transfers = transfers};
 }
 
 void Placement::set_mirror(NodeId node) {
@@ -51,7 +52,7 @@ void Placement::set_mirror(NodeId node) {
 bool Placement::lose_holder(NodeId node) {
   const bool was_primary = led_by(node), was_mirror = mirror == node;
   if (was_primary || was_mirror) lose_mirror();
-  if (was_primary) state = PlacementState::orphaned;
+  if (was_primary) state = PlacementState::orphaned, was_alone = false;
   if (invited == node) invited = kNoNode;
   // Neither is of any use without the other.
   if (previous == node || partial == node) previous = partial = kNoNode, dormant = apart = false;

@@ -46,6 +46,7 @@ struct Placement {
   // That copy is the new mirror. Nothing is copied or served in such an epoch, which ends with `rejoin` if the two are
   // equal, or else with `forget`.
   bool rejoining = false;
+  bool was_alone = false;  // This repair began without a mirror, and the primary has not failed since.
   // The primary's latest call before a move, and whether the mirror and the invited node have answered it.
   std::int32_t call = 0;
   bool mirror_is_ready = false, invited_is_ready = false;
@@ -64,6 +65,7 @@ struct Placement {
   NodeId standby() const { return may_take_over(successor()) && previous != mirror ? successor() : kNoNode; }
   bool serves() const { return state == PlacementState::serving || state == PlacementState::copying; }
   bool is_being_repaired() const { return state == PlacementState::repairing || state == PlacementState::copying; }
+  bool is_unprotected() const { return state == PlacementState::serving ? mirror == kNoNode : was_alone; }
   bool led_by(NodeId node) const { return primary == node && (serves() || state == PlacementState::repairing); }
   // Whether the shard could be the worse for the loss of that node's copy.
   bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node || partial == node; }
