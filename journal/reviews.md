@@ -469,6 +469,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | A copy that is being made, afresh | The same code after those fixes, with the heap and the decoder; three changes to the simulator; what holds if messages are in order only within a shard | Two losses, behind one excuse of the simulator | **Yes: two losses** of fenced data by one crash. No wrong answer |
 | Saves, short writes, allocation, bindings | `lib/saves`, Python's saves, arithmetic and indexing, Fortran's sections, the short path for writes, parallel allocation, and a refused get's change of holder | Two races in saves, three faults in Fortran, and one in Python | **Yes: two losses of a confirmed save,** and wrong answers without an error in Fortran and Python |
 | A copy that is being made, a third time | The two cases that were left, `core/view`, failover, merges, `lane/holding`, and six changes to tests. 2,000 random stories of pauses, gets and one crash, and 8,000 with cuts and writes too | Both cases were losses, and another excuse of the simulator was too wide | **Yes: those two losses.** No other, and no wrong answer |
+| A copy that is being made, a fourth time | `core/view`, failover, merges and rejoins, `lane/holding`, the way of `FERRY_ERR_UNPROTECTED` to a fence, and two changes to tests. 4,800 random stories of pauses, cuts, writes and accesses, with both copies compared at each rejoin | A missing warning | One wrong status. No wrong data, no unequal rejoin, and no loss that the model does not state |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -550,6 +551,19 @@ a rank has failed. One crash can then lose that memory.
 
 `AMergedCopyAnswersNoGetWhileTheOldPrimarysCopyCounts` demanded the first loss, since its merge brought nothing. In
 `AMergedCopyShowsNoWriteThatTheOldPrimarysCopyLacks` it brings a write.
+
+### A copy that is being made, a fourth time
+
+**A fence gave `FERRY_OK` for memory that had one copy.** A write had given up a paused node's copy, and a new mirror was not yet whole.
+Each node remembered for itself that the shard had been served alone, so one that had slept through that time did not know. Now the view
+says so (`ANodeThatMissedTheLossOfACopyStillWarnsUntilThereIsAMirror`, which failed under all 20 seeds). A write in such a repair also
+carries the warning itself, since the view no longer has it once the primary has crashed.
+
+The stories had 11,065 rejoins, 1,060 of them after a merge. Sequence numbers and segments were always equal. Bytes differed only while
+the primary had an access open or to be undone, or a holder had a put under way. The stories had no pools, so tallies were only read,
+as were saved results and cut-offs. That comparison was not kept as a test.
+
+Both changes to tests are sound. The excuse in `last_copies` only got narrower, and `AMergedCopyShowsNoWrite…` fails if a merged write is not noted.
 
 ### Pools
 
