@@ -751,3 +751,5 @@ Nothing was found in these:
 - **Allocation.** Jobs of one and two nodes filled their memory under seven values of `ulimit -v`, from 200 MiB on, and ended well. The
   limit of real memory was only read: pages that are being taken count twice, so a node may refuse up to 4 MiB for each core too early.
 - **The change of holder,** by reading. A get asks at most three times, and never has two requests open at one node.
+- **`scripts/nwchem`** ran from an empty folder. Its build took 19.5 minutes with 8 jobs on a crowded machine, and 50 processor-minutes.
+  On 4 nodes of 2 ranks, all five inputs were right to 4e-11 hartree on ferry, also through 1,682 to 26,619 resets each.
