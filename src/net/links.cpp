@@ -112,7 +112,7 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
     const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
     setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
     limit_back_off(socket);
-    send_unpaced(socket);
+    if (view_->are_apart(node, self_.node)) send_unpaced(socket);  // Within a machine nothing is lost.
     poller_.add(socket.get(), connection->handler);
   }
   connection->socket = std::move(socket);
