@@ -18,16 +18,17 @@ bool is_bulk_request(const Message& header) { return is_bulk(header) && !header.
 }  // namespace
 
 // A budget is some tens of milliseconds of a slow link, and many round trips of a fast one. Nodes that share a link
-// begin with equal parts of it. journal/flow-control.md has what smaller limits cost.
+// begin with equal parts of it. The other limits are not divided among lanes, since only a fast link needs several.
+// journal/flow-control.md has what smaller limits cost.
 FlowLimits FlowLimits::of(const View& view, NodeId self) {
   std::size_t here = 0;
   for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) here += !view.are_apart(NodeId{node}, self);
   const std::size_t lanes = std::max(view.rules().lanes, 1u);
   const std::size_t senders = std::max<std::size_t>(view.layout().nodes() - here, 1);
   return {.least_sending = std::max(8 * MiB / (here * lanes), 1 * MiB),
-          .most_sending = 32 * MiB / lanes,
-          .receiving = 8 * MiB / lanes,
-          .allowance = 32 * MiB / lanes / senders,
+          .most_sending = 32 * MiB,
+          .receiving = 8 * MiB,
+          .allowance = 32 * MiB / senders,
           .patience = view.rules().lease / 4};
 }
 
