@@ -36,8 +36,7 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
     PoolScript script(random, cluster.processes.size(), length / pools, has_large_pool(seed));
     if (seed >= kFirstSeedWithOverflows && !random.one_in(4)) script.add_overflow(random, length / pools);
     const std::vector<std::uint32_t> never(script.tasks.size());
-    pools_.push_back(
-        {.script = script, .begun = never, .given_back = never, .previous = pool > 0 ? &pools_.back() : nullptr});
+    pools_.push_back({.script = script, .begun = never, .given_back = never});
   }
   const std::vector<std::string> settings{
       random.one_of({"FERRY_TIMEOUT=10ms", "FERRY_TIMEOUT=100ms", "FERRY_TIMEOUT=10s"}),
@@ -46,8 +45,9 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
       random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}), "FERRY_SPIN=0"};
   for (Process& process : cluster.processes)
     ranks_.emplace_back(cluster.agent(cluster.view().layout().home(process.rank)), process, settings, [this, &process] {
+      bool is_owed_warning = false;
       for (PoolRecord& pool : pools_)
-        if (!PoolUser(cluster_, process, ranks_[raw(process.rank)], pool).run()) return;
+        if (!PoolUser(cluster_, process, ranks_[raw(process.rank)], pool, is_owed_warning).run()) return;
     });
   cluster.on_audit = [this](RankSet survivors) { audit(survivors); };
 }

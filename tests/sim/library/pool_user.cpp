@@ -18,14 +18,6 @@ bool has_overflowed(const PoolRecord& pool) {
   return pool.script.overflow && pool.begun[pool.script.overflow->task] > 0;
 }
 
-// If an error outranked the warning at a pool's end, ferry.h says that it comes later.
-bool may_warn_of_overflow(const PoolRecord& pool) {
-  const auto was_an_error = [](const auto& ending) { return ending.second.status != FERRY_OK; };
-  for (const PoolRecord* earlier = pool.previous; earlier != nullptr; earlier = earlier->previous)
-    if (has_overflowed(*earlier) && std::ranges::any_of(earlier->endings, was_an_error)) return true;
-  return has_overflowed(pool);
-}
-
 }  // namespace
 
 // ---- Calls, and their statuses ----
@@ -45,6 +37,15 @@ ferry_status PoolUser::call(const char* name, Call body, Retry retry) {
   return is_done ? FERRY_OK : status;
 }
 
+// If an error outranked a warning at a pool's end, ferry.h says that the next collective gives it, unless it is
+// outranked there too.
+template <class Call>
+ferry_status PoolUser::collective(const char* name, Call body) {
+  const ferry_status status = call(name, body);
+  if (status == FERRY_OK && last_status_ != FERRY_ERR_RANKS_FAILED) is_owed_warning_ = false;
+  return status;
+}
+
 bool PoolUser::has_cause(ferry_status status) const {
   const View& view = cluster_.view();
   const auto has_lost_memory = [&](const Process& owner) {
@@ -59,7 +60,7 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_UNPROTECTED:
       return true;
     case FERRY_ERR_INEXACT:
-      return may_warn_of_overflow(record_);
+      return has_overflowed(record_) || is_owed_warning_;
     case FERRY_ERR_RANKS_FAILED:
       return view.failures() > 0;
     case FERRY_ERR_NO_MEMORY:
@@ -96,12 +97,12 @@ bool PoolUser::run() {
   for (const PoolScript::Output& output : script_.outputs) {
     ferry_segment segment;
     const std::size_t bytes = output.start + sizeof(PoolScript::Row) + (script_.overflow ? sizeof(double) : 0);
-    if (call("ferry_alloc", [&] { return ferry_alloc(bytes, &output.options, &segment); }) != FERRY_OK) break;
+    if (collective("ferry_alloc", [&] { return ferry_alloc(bytes, &output.options, &segment); }) != FERRY_OK) break;
     outputs_.push_back(segment);
   }
   if (outputs_.size() == script_.outputs.size()) run_pool();
-  for (const ferry_segment output : outputs_) call("ferry_free", [&] { return ferry_free(output); });
-  call("ferry_barrier", ferry_barrier);
+  for (const ferry_segment output : outputs_) collective("ferry_free", [&] { return ferry_free(output); });
+  collective("ferry_barrier", ferry_barrier);
   return !expelled_;
 }
 
@@ -109,7 +110,7 @@ void PoolUser::run_pool() {
   const auto begin = [this] {
     return ferry_tasks_begin(script_.tasks.size(), outputs_.data(), outputs_.size(), &pool_);
   };
-  call("ferry_tasks_begin", begin);
+  collective("ferry_tasks_begin", begin);
   if (pool_.id == 0) return;
   threads_.run_together(std::vector<std::function<void()>>(script_.threads[rank_], [this] { work(); }));
   if (!stayed_) record_.left |= set_of(process_.rank);
@@ -117,8 +118,9 @@ void PoolUser::run_pool() {
   PoolRecord::Ending ending;
   ferry_tasks_report report{.size = sizeof report};
   if (stayed_ && ferry_tasks_progress(pool_, &report) == FERRY_OK) ending.claimed = report.claimed;
-  ending.status = call("ferry_tasks_end", [this] { return ferry_tasks_end(pool_); });
+  ending.status = collective("ferry_tasks_end", [this] { return ferry_tasks_end(pool_); });
   ending.is_inexact = last_status_ == FERRY_ERR_INEXACT;
+  is_owed_warning_ |= ending.status != FERRY_OK && has_overflowed(record_);
   if (is_out() || expelled_) return;
   record_.endings[process_.rank] = ending;
   check_ending(ending);

@@ -20,13 +20,17 @@ struct PoolRecord {
   std::vector<std::uint32_t> begun, given_back;  // How often, by task.
   RankSet stopped = 0, left = 0;                 // Left: all its threads quit the loop before they were given -1.
   std::map<Rank, Ending> endings;
-  const PoolRecord* previous = nullptr;
 };
 
 class PoolUser {
  public:
-  PoolUser(Cluster& cluster, Process& process, Threads& threads, PoolRecord& record)
-      : cluster_(cluster), world_(cluster.world), process_(process), threads_(threads), record_(record) {}
+  PoolUser(Cluster& cluster, Process& process, Threads& threads, PoolRecord& record, bool& is_owed_warning)
+      : cluster_(cluster),
+        world_(cluster.world),
+        process_(process),
+        threads_(threads),
+        record_(record),
+        is_owed_warning_(is_owed_warning) {}
 
   // From allocating the outputs to freeing them. Returns whether the rank is still in the job.
   bool run();
@@ -47,6 +51,8 @@ class PoolUser {
 
   template <class Call>
   ferry_status call(const char* name, Call body, Retry retry = Retry::after_any_timeout);
+  template <class Call>
+  ferry_status collective(const char* name, Call body);
   bool has_cause(ferry_status status) const;
   bool is_out() const;
   bool has_part(std::uint32_t output, std::uint32_t target) const;
@@ -56,6 +62,7 @@ class PoolUser {
   Process& process_;
   Threads& threads_;
   PoolRecord& record_;
+  bool& is_owed_warning_;  // Of an inexact sum, perhaps in an earlier pool.
   const PoolScript& script_ = record_.script;
   const std::uint32_t rank_ = raw(process_.rank);
 
