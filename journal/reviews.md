@@ -662,8 +662,17 @@ With all in place, 24,000 seeds lost no warning and gave none without cause. `wi
 The other seeds named above are from before that fix.
 
 Some 13,000 seeds after it gave two failures. At 1,043,074 the new audit was too narrow: `FERRY_ERR_TASK` and then failed ranks outranked a warning
-until the next pool's allocation, as `ferry.h` allows. It now excuses that after a pool that ended with an error. **Seed 1,039,147 still fails:**
-a lane that received many chunks of two repairs at once took 2.2 million units of work in one turn, where 2 million are allowed. We did not pursue it.
+until the next pool's allocation, as `ferry.h` allows. It now excuses that after a pool that ended with an error. At 1,039,147
+a lane that received many chunks of two repairs at once took 2.2 million units of work in one turn, where 2 million are allowed.
+It [copied them byte by byte](mixed-loads.md#counting-work), which is mended.
+
+A separate review then read three changes to tests.
+
+| Change | Verdict |
+|---|---|
+| `LastCopies` counts a get of receipts as a read | Right: a primary withholds it like any get, and it counts only after an earlier failure. The change also covers the drop of receipts with which a pool begins on a failed rank's shard. That is a write, so it is right too. The model named neither, and now does |
+| A late `FERRY_ERR_INEXACT` is excused after a pool that ended with an error | Justified by `ferry.h`, but **too wide.** It excused any number of warnings, from any call of any later pool, and so could hide the needless warning above. Now a rank's excuse ends with its first collective that gives neither an error nor failed ranks. Seed 1,043,074 and the 12,000 around it pass. The audit still does not demand that the late warning comes |
+| The stories of lent replies say that the mirror's link is not full | Right: a mirror with a full link may refuse a get, and then nothing is lent. No assertion changed, and the set-up still fails unless a reply is lent. With the copy of a lent page taken out, both stories that write to it fail in 20 runs of 20 |
 
 ### Warnings and leaving
 
