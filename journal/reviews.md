@@ -470,6 +470,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves, short writes, allocation, bindings | `lib/saves`, Python's saves, arithmetic and indexing, Fortran's sections, the short path for writes, parallel allocation, and a refused get's change of holder | Two races in saves, three faults in Fortran, and one in Python | **Yes: two losses of a confirmed save,** and wrong answers without an error in Fortran and Python |
 | A copy that is being made, a third time | The two cases that were left, `core/view`, failover, merges, `lane/holding`, and six changes to tests. 2,000 random stories of pauses, gets and one crash, and 8,000 with cuts and writes too | Both cases were losses, and another excuse of the simulator was too wide | **Yes: those two losses.** No other, and no wrong answer |
 | A copy that is being made, a fourth time | `core/view`, failover, merges and rejoins, `lane/holding`, the way of `FERRY_ERR_UNPROTECTED` to a fence, and two changes to tests. 4,800 random stories of pauses, cuts, writes and accesses, with both copies compared at each rejoin | A missing warning | One wrong status. No wrong data, no unequal rejoin, and no loss that the model does not state |
+| A copy that is being made, a fifth time | `core/view`, failover and moves, `lane/holding`, primary, mirror, repair and merge, accesses, and the last fix. 10,500 new simulator seeds | A shard that stays unprotected although all nodes are back | No. Its warning is true |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -564,6 +565,18 @@ the primary had an access open or to be undone, or a holder had a put under way.
 as were saved results and cut-offs. That comparison was not kept as a test.
 
 Both changes to tests are sound. The excuse in `last_copies` only got narrower, and `AMergedCopyShowsNoWrite…` fails if a merged write is not noted.
+
+### A copy that is being made, a fifth time
+
+**Not mended: a large shard can stay unprotected after all nodes are back.** Five full nodes hold parts of 2, 1, 1, 1 and 3 pages, each
+mirrored on the next. Node 1 is paused, and a write gives up its copy of part 0. Node 4 is paused too, so when node 1 returns, part 3 may
+get its new mirror there first. Part 0 then fits nowhere. It would, if that mirror went back to node 4. But `Moves::is_room_needed` keeps
+every node's room for a shard with one copy, even one that is too large for it.
+
+In the simulator, with node 0 held up for half a lease so that it loses the race, part 0 still had no mirror 200 leases later, under
+all 20 seeds. Without that rule it had one under all 20. The bytes were right, and the warning stayed on. The rule should count only shards
+that the node can take. The campaigns cannot find this, since a segment's parts all have one size there, and the audit expects no move
+while a shard is served alone. The story needed a change to the rig, and was not kept as a test.
 
 ### Pools
 
