@@ -578,6 +578,9 @@ all 20 seeds. Without that rule it had one under all 20. The bytes were right, a
 that the node can take. The campaigns cannot find this, since a segment's parts all have one size there, and the audit expects no move
 while a shard is served alone. The story needed a change to the rig, and was not kept as a test.
 
+The narrower excuse for a late `FERRY_ERR_INEXACT` in the simulator's pools is sound, judged by reading. Whatever it excuses was excused
+before, and it ends just where `Rounds::conclude` stops passing the warning on.
+
 ### Pools
 
 - **Threads hung when the counter was lost.** One got `FERRY_ERR_LOST` from `ferry_tasks_next` and left its loop, and another of its
