@@ -48,7 +48,7 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
     machines, nodes, ranks = dice.choice([(4, 1, 2), (4, 1, 2), (5, 1, 2), (4, 1, 3), (3, 2, 2), (6, 1, 1)])
     crowded = mode == "machines" and not script and seed % 9 == 0  # Only then must large writes ask for grants.
     if crowded:
-        machines, nodes, ranks = 10, 1, 1
+        machines, nodes, ranks = 16, 1, 1
     lease = dice.choice([0.5, 1.0])
     return Shape(
         machines=machines if mode == "machines" else 0,
@@ -64,7 +64,7 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         direct_gets=seed % 2 == 1,
         phase_nodes=8 if seed % 7 == 0 else 2,  # With 8, no job here keeps partial sums.
         cache=dice.random() < 0.7,
-        lanes=max(dice.choice([0, 1, 2]), 8 * crowded),
+        lanes=dice.choice([1] if crowded else [0, 1, 2]),
         long_accesses="pause_under_open_access" in script or (not script and seed % 5 < 2),
         wrapped=wrapped,
         fullness=dice.choice([0.8, 0.9, 0.95]) if tight else 0,
