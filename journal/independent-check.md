@@ -376,6 +376,91 @@ fails without that. From that row on, jobs that are 95% full run pools again.
 The other excuses follow from the model. `sealed-prompt` still judges only the first lease of a silence, and an expulsion that
 comes too early in a long silence still passes.
 
+## The third round
+
+A separate review, which had written none of ferry, read the documents again and extended the check. It read the implementation only
+to diagnose violations, and to see whether the check reaches flow control.
+
+**New in the check.** A full job fences and then only reads, while a node is paused and another crashes. Ranks are killed in a direct
+access, and `open-access` demands that their stores are undone. Saves have two segments and a state, and are read from disk too. Some
+tasks make hundreds of accumulates, threads exit with a task, and a launcher that has left must give 143.
+
+**Three excuses were wider than the model.** A rank that failed later could see any outcome of a collective; now two nodes must have
+crashed in it. A long silence excused an expulsion at any time. And sealed memory could be read for ever after its loss, where a cache
+explains that only until the unsealing.
+
+**The check's jobs had not reached grants.** In a build that counted them, a job of the usual size had 8,742 messages held back and no
+grant. One of ten machines had 971, but only 3 once the allowance had been raised. One of 16 machines had 386, and that is now the
+size of one job in nine.
+
+**The rule `mixed` is sound.** It only adds calls and demands, and gives its gets the same time as the other gets. It caught 7 of the
+planted bugs below. But it claimed every verb and shape, and had no fills or vectors; now it has. Only a strip's writer reads it.
+
+Four jobs ran at a time, or three beside a planted bug, at a load of 20 to 180. Each seed ran once. All but five jobs ran on emulated
+machines. A restart, a drain and its undoing each count as a fault. The check grew during the first series.
+
+| Series | Library | Seeds | Faults | Calls | Jobs with violations |
+|---|---|---|--:|--:|---|
+| First | Nine commits, from "Test that a small write within a node overtakes no earlier one" to "Leave TCP's congestion control alone within a machine, where cubic cost a crowded job more CPU" | 3001-3141 | 2,714 | 57.0 million | **5** of 141 |
+| Last | "Give each lane the whole allowance and budgets, since an eighth of them held back large puts on fast links", after which only tests and documents changed | 3142-3174, with 9018 in place of one | 642 | 13.7 million | **1** of 33 |
+
+No run showed wrong data, a needless loss or a needless failure. No rule was loosened.
+
+- **Failed ranks were reported twice** (`failed-set`, 3032). A save gave `FERRY_ERR_LOST` and showed two failed ranks, and the next
+  collective gave `FERRY_ERR_RANKS_FAILED` with nobody new. The warning had been kept as it is for a refused call. Fixed, with
+  `Saves.OfLostMemoryReportTheFailedRanksOnce`.
+- **Sealed gets waited for a lease** (`sealed-prompt`, 3082). A shard was going home when its old primary was paused. A third copy
+  did not know which failures it was good for until its own mirror had answered, so it refused them. The simulator reproduced that in
+  6 of 20 stories. Fixed, with `SealedGet.WaitsForNoLeaseIfTheMirrorFallsSilentAsTheShardComesHome`.
+- **An expelled rank was told of a loss instead** (`agreement`, 3139), which only the narrower rule could see. A restore had failed, and
+  the rank's node was paused and expelled in the round that frees the segment. `restore` in `lib/api/saves.cpp` drops that round's status,
+  so the rank got `FERRY_ERR_LOST` and an old set of failed ranks. Its next call gave `FERRY_ERR_EXPELLED`. A stop placed there by hand
+  reproduces it. **It was not fixed when the last series ran.** A refused allocation drops a status in the same way.
+- **`shed` asks for more than `observing.md`** (3163, in the last series). The slowed node had just been restarted, and was the primary of
+  nothing for the whole fault, so it had no mirrors that could lag. The job went on at a steady pace. The rule is unchanged.
+- **`deadline` asks for more than the model** (3025 and 3121). An atomic on unmirrored memory behind a stuck lane took 9.7 and 9.6 s,
+  with a timeout of 6 s. The records show that it first waited for its rank's writes to that target's mirrored memory, which a failover
+  completed after 5.0 and 3.6 s. That is progress, and the rest took 4.8 and 6.1 s. The rule is unchanged, so it can raise this alarm again.
+
+**The faults of the first series:** 415 pause_node, 388 restart, 144 reset_connections, 91 pause_agent, 80 kill_rank, 77 warn_machines,
+72 still_pause, 68 pause_in_turn, 65 kill_node, 64 drain, 60 pause_in_phase, 60 leave, 55 crash_other_holder, 55 undo_drain,
+51 crash_in_still_pause, 46 isolate_machine, 46 kill_in_phase, 43 reset_one_of_two, 39 pause_under_open_access, 39 cut_one_way,
+37 cut_one_of_two, 34 crash_in_pool, 27 leave_two_nodes, 26 moves_under_task, 25 kill_in_access, 23 cut_from_peers, 23 pause_rank,
+22 pause_in_pool, 22 block_tcp, 21 crash_after_tight_pause, 20 lose_etcd_member, 19 pause_in_repair, 19 crash_in_leaving,
+18 damage_bytes, 18 crash_in_repair, 17 pause_in_return, 17 pause_at_unseal, 17 lose_large_packets, 16 cut_one_link, 16 block_udp,
+15 stick_lane, 15 pause_only_copy, 14 pause_ranks_across_failover, 13 kill_during_pause, 13 pause_in_leaving, 11 kill_machine,
+11 hush_rank, 11 kill_process_group, 11 pause_in_save, 10 lose_etcd, 10 wake_holder_late, 10 split_in_halves, 10 fill_link,
+10 take_away, 9 never_wake_holder, 9 crash_in_undo, 9 crash_around_holder, 8 crash_once_safe, 8 crash_last_but_one, 8 crash_in_return,
+8 crash_in_save, 8 kill_agent, 7 cut_from_some, 7 kill_during_cut, 7 crash_after_warning, 7 expel_last_but_one, 6 crash_drained,
+6 crash_after_access, 6 crash_in_drain, 5 part_last_two, 5 exhaust_descriptors, 4 crash_after_drained, 4 pause_after_access,
+3 expel_by_pause, 3 pause_in_drain, 3 kill_without_etcd, 3 pause_machine, 3 hush_ranks, 2 pause_in_undo, 2 expel_by_sticking_lane,
+2 expel_by_exhausting_descriptors, 2 expel_by_losing_large_packets, 1 expel_by_cut.
+
+**Of the last:** 86 restart, 79 pause_node, 29 reset_connections, 27 drain, 25 pause_agent, 24 warn_machines, 20 pause_in_turn,
+19 leave, 19 still_pause, 18 undo_drain, 18 kill_rank, 17 leave_two_nodes, 16 isolate_machine, 14 crash_in_still_pause,
+10 pause_in_phase, 10 crash_other_holder, 10 damage_bytes, 9 kill_in_phase, 7 cut_one_of_two, 7 kill_in_access, 7 reset_one_of_two,
+7 lose_large_packets, 6 moves_under_task, 6 kill_node, 6 crash_in_leaving, 6 pause_under_open_access, 6 pause_in_leaving,
+5 cut_one_way, 5 crash_once_safe, 5 cut_one_link, 5 crash_in_pool, 5 cut_from_some, 5 kill_during_cut, 4 crash_in_undo,
+4 pause_at_unseal, 4 cut_from_peers, 4 lose_etcd_member, 4 pause_in_repair, 4 crash_in_save, 4 crash_in_repair, 4 wake_holder_late,
+4 block_udp, 4 pause_ranks_across_failover, 3 block_tcp, 3 pause_only_copy, 3 pause_in_drain, 3 kill_during_pause, 3 pause_in_undo,
+3 pause_in_save, 3 take_away, 3 crash_after_access, 3 fill_link, 2 crash_in_return, 2 crash_after_tight_pause, 2 crash_in_drain,
+2 pause_in_pool, 2 crash_last_but_one, 2 pause_rank, 2 hush_rank, 2 kill_process_group, 2 expel_by_cut, 2 never_wake_holder,
+2 stick_lane, 2 crash_after_warning, 2 exhaust_descriptors, 2 kill_agent, 1 pause_machine, 1 split_in_halves, 1 pause_in_return,
+1 kill_machine, 1 lose_etcd, 1 kill_without_etcd, 1 pause_after_access, 1 crash_drained, 1 crash_after_drained.
+
+**Planted bugs,** in one job each, at "Let the fuzzer of ranks' own connections expect the repayments that now arrive there".
+
+| Bug | Caught by |
+|---|---|
+| `no_duplicate_filter`, `repair_without_filter`, `write_before_copy`, `join_without_tail`, `merge_without_tail`, `merge_overwrites_newer_bytes`, `stale_bytes_kept` | `exactly-once`, `mixed`, and mostly others |
+| `flush_without_mirror`, `no_direct_lease_check`, `takeover_without_merge` | `flushed`, and mostly others |
+| `repair_without_receipts` | `task-once` |
+| `move_without_draining` | only a hang (`progress`), and no wrong data |
+| `window_without_fence`, `write_into_lent_page`, `claim_without_mirror` | **not caught;** `scripts/check plants` leaves them to the simulator |
+
+Two of the new parts were tried on wrong code as well. The library from before this round lost memory in the full job that only reads
+(`needless-loss`), and one that never undoes a dead rank's stores broke `open-access` after two of three deaths.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
