@@ -1,14 +1,12 @@
 #include "lib/partial_sums/slots.h"
 
 #include <map>
-#include <thread>
 
 namespace ferry {
 namespace {
 
 constexpr std::uint64_t kFewestSets = 64;
 constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
-constexpr Duration kLookAgainAfter = 2ms, kLongestWait = 500ms;  // For a slot that another rank is taking.
 
 }  // namespace
 
@@ -54,7 +52,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_.id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
-    const Status status = await_slot(set, key);
+    const Status status = look_or_take(set, key);
     timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
     if (timed_out) stalled_ = true;
   }
@@ -91,19 +89,8 @@ bool PartialSums::is_full(std::uint32_t set) const {
   return std::ranges::none_of(known_[set], [](const auto& word) { return word == 0; });
 }
 
-// A phase begins with all ranks adding into the hottest blocks at once. If all but the taker sent theirs home meanwhile,
-// that one node would hold up every fence for seconds. But a taker may have died, so only one wait is ever in vain.
-Status PartialSums::await_slot(std::uint32_t set, SlotKey key) {
-  for (const Instant end = Clock::now() + kLongestWait;; std::this_thread::sleep_for(kLookAgainAfter)) {
-    bool is_being_taken = false;
-    const Status status = look_or_take(set, key, is_being_taken);
-    if (status != FERRY_OK || !is_being_taken || known_way(set, key) || has_waited_in_vain_) return status;
-    if (Clock::now() >= end) has_waited_in_vain_ = true;
-  }
-}
-
 // Whatever goes wrong here, the block simply goes on without a slot.
-Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken) {
+Status PartialSums::look_or_take(std::uint32_t set, SlotKey key) {
   const std::unique_lock only_thread(taking_, std::try_to_lock);
   const SetPlace place = place_of(scratch_, plan_.hosts, set);
   SetKeys keys;
@@ -113,10 +100,8 @@ Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_
   for (std::uint32_t way = 0; way < kWays; ++way)
     if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
   for (std::uint32_t way = 0; way < kWays; ++way) {
-    const bool is_free = keys[way].state == SlotKey::free;
-    if (!is_free && (keys[way].address() != key.address() || keys[way].type != key.type)) continue;
-    is_being_taken = true;
-    if (!is_free) break;
+    if (keys[way].state != SlotKey::free && keys[way].address() == key.address() && keys[way].type == key.type) break;
+    if (keys[way].state != SlotKey::free) continue;
     bool won = false;
     if (const Status status = take(place, way, key, won); !won) return status;
     if (const Status status = prepare(place, way, key)) return status;

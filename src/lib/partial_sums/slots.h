@@ -41,8 +41,7 @@ class PartialSums {
   bool is_hot(std::uint64_t hash) const;
   std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
   bool is_full(std::uint32_t set) const;
-  Status await_slot(std::uint32_t set, SlotKey key);
-  Status look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken);
+  Status look_or_take(std::uint32_t set, SlotKey key);
   Status take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
@@ -52,7 +51,7 @@ class PartialSums {
   Segment& scratch_;
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
   std::mutex taking_;
-  std::atomic<bool> used_ = false, has_waited_in_vain_ = false;
+  std::atomic<bool> used_ = false;
   std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.
 };
 
