@@ -76,8 +76,8 @@ Status restore(Client& client, Rounds& rounds, const Saved& saved, std::size_t i
   if (const Status status = create(client, client.world, rounds, kind, bytes, segment)) return status;
   const Status status = restore_segment(client.attachment, client.rma, rounds, saved, index, *segment);
   if (status == FERRY_OK) handle = expose(client, *segment);
-  if (status != FERRY_OK && status != FERRY_ERR_EXPELLED) destroy(client, rounds, *segment);
-  return status;
+  if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
+  return destroy(client, rounds, *segment) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : status;
 }
 
 // The collective that opens a save, and goes on with use(rounds, save).
