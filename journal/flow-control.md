@@ -17,7 +17,7 @@ on each, with 8 MiB of each array per rank, for 8 s. Every run verified. Equal r
 3. **A node's mirrors lay on two machines,** so one slow machine held up half of all that it wrote.
 
 Each remedy was then switched off by itself. The switches are in the commit "Bound what lanes have in the network, and let a busy
-holder leave a get to the other, with switches for measuring each part", and the next one removes them.
+holder leave a get to the other, with switches for measuring each part" (`d6134e3`), and the next one removes them.
 
 | Packed | Longest stall, s | p99 of a fence, ms | Fill, s | TCP timeouts a machine |
 |---|--:|--:|--:|--:|
@@ -54,7 +54,7 @@ We began as Homa does: a small budget for the whole machine, and a grant for nea
 With four nodes a machine, an allowance so small that every write needed a grant took the rate from 8,530 to 7,850.
 A grant costs a round trip, which on a full link is 50 ms, and two more packets where packets are what the link is short of. And the
 losses were in the *sender's* queue. So the sender's budget does the daily work, and grants are the backstop that makes the bound hold
-when many write to one node. The allowance is 32 MiB for a node, shared among all that may send to it, which at 256 nodes is one or two blocks each.
+when many write to one node. The allowance is 32 MiB for a lane, shared among all that may send to it, which at 256 nodes is one or two blocks each.
 
 ## How much the sender may have under way
 
@@ -66,7 +66,7 @@ when many write to one node. The allowance is 32 MiB for a node, shared among al
 
 The last two rows are hardly apart. We chose the one that lets a node use the whole link when its neighbours are quiet.
 A budget that the nodes of a machine really share would need memory that their agents share, and was not built.
-So the receiver's bounds are for each node, and a machine with several has that many times as much.
+So the receiver's bounds are for each lane, and a machine with several has that many times as much.
 
 With one node a machine and one link capped at half speed, budgets of 2 and 3 MiB were no better than 8 (7,670 to 8,210 operations/s
 against 8,140), and filled the input in 10 s and not 7.

@@ -1,6 +1,6 @@
 # 4,096 ranks on one machine
 
-`bench/scale/one-machine` made the figures in docs/scaling.md, on 32 cores that other work kept busy. The two runs of
+`bench/scale/one-machine` made [these figures](second-round-at-scale.md#4096-ranks-on-one-machine), on 32 cores that other work kept busy. The two runs of
 1,000 nodes were made again after the first fix below; the others are from just before it.
 
 ## Starting was taken for silence
