@@ -72,3 +72,13 @@ With a window of 16 MiB in place of 4, one run of 16 × 2 left after 14 s and no
   for it for ever. Three tests of leases showed that. The launcher now also finds ranks by their environment.
 - That Slurm ends a job once it has marked the batch host as down. Slurm 22.05 with `--no-kill` leaves it running.
 - That a script could probe `srun`'s own port to learn whether the batch host lives. `srun` prints an error for each such call.
+
+## On real machines: the goal is missed
+
+Sixteen machines of 8 cores ran Halcyon with 128 MiB a rank and an etcd of their own. Four neighbours were warned together, and destroyed 29 s later.
+The job verified, and nobody waited `FERRY_EXPEL`. But the four had not finished leaving: there were 18 failovers, and a survivor stalled for 5.2 s,
+where the goal is 1.5. That was one run, and no remedy was tried. With both holders of a shard among the four, it could have lost data.
+
+By arithmetic, each leaver has 8 GiB of copies, of which 4 must go over its own link of about 350 MB/s, beside the job's traffic.
+The suspects are that nothing slows the job down meanwhile, that a write waits in its connection behind another shard's 4 MiB, and that a
+receiving lane takes cold pages on one thread.
