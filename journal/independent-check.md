@@ -402,7 +402,8 @@ machines. A restart, a drain and its undoing each count as a fault. The check gr
 | Series | Library | Seeds | Faults | Calls | Jobs with violations |
 |---|---|---|--:|--:|---|
 | First | Nine commits, from "Test that a small write within a node overtakes no earlier one" to "Leave TCP's congestion control alone within a machine, where cubic cost a crowded job more CPU" | 3001-3141 | 2,714 | 57.0 million | **5** of 141 |
-| Last | "Give each lane the whole allowance and budgets, since an eighth of them held back large puts on fast links", after which only tests and documents changed | 3142-3174, with 9018 in place of one | 642 | 13.7 million | **1** of 33 |
+| Last | "Give each lane the whole allowance and budgets, since an eighth of them held back large puts on fast links" | 3142-3174, with 9018 in place of one | 642 | 13.7 million | **1** of 33 |
+| Once more, briefly | "Tell a rank that it was expelled while a failed restore cleaned up", with faults aimed at a save and a phase first | 3175-3178 | 40 | 1.3 million | 0 of 4 |
 
 No run showed wrong data, a needless loss or a needless failure. No rule was loosened.
 
@@ -413,9 +414,9 @@ No run showed wrong data, a needless loss or a needless failure. No rule was loo
   did not know which failures it was good for until its own mirror had answered, so it refused them. The simulator reproduced that in
   6 of 20 stories. Fixed, with `SealedGet.WaitsForNoLeaseIfTheMirrorFallsSilentAsTheShardComesHome`.
 - **An expelled rank was told of a loss instead** (`agreement`, 3139), which only the narrower rule could see. A restore had failed, and
-  the rank's node was paused and expelled in the round that frees the segment. `restore` in `lib/api/saves.cpp` drops that round's status,
+  the rank's node was paused and expelled in the round that frees the segment. `restore` in `lib/api/saves.cpp` dropped that round's status,
   so the rank got `FERRY_ERR_LOST` and an old set of failed ranks. Its next call gave `FERRY_ERR_EXPELLED`. A stop placed there by hand
-  reproduces it. **It was not fixed when the last series ran.** A refused allocation drops a status in the same way.
+  reproduces it. It was fixed after the last series, and has no lasting test. A refused allocation still drops a status in the same way.
 - **`shed` asks for more than `observing.md`** (3163, in the last series). The slowed node had just been restarted, and was the primary of
   nothing for the whole fault, so it had no mirrors that could lag. The job went on at a steady pace. The rule is unchanged.
 - **`deadline` asks for more than the model** (3025 and 3121). An atomic on unmirrored memory behind a stuck lane took 9.7 and 9.6 s,
