@@ -50,6 +50,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [loans](loans.md) | Who owns a buffer that was lent to the network |
 | [lending-replies](lending-replies.md) | Lending sealed replies again, from the one copy that a single thread writes |
 | [small-and-large](small-and-large.md) | A short path for writes within a node, the slices of threads that poll, and why large puts keep their bounce copy |
+| [against-peers](against-peers.md) | Each goal for fewer copies, with its figure, and a regression that measuring them found |
 | [transfer-shapes](transfer-shapes.md) | Every size against the peers: an alignment that slows copies, and lent replies, which were withdrawn |
 | [packing](packing.md) | Sending exact sums at the width that they need, and fills |
 | [checksums](checksums.md) | Detecting damage in transit |
