@@ -462,6 +462,10 @@ No run showed wrong data, a needless loss or a needless failure. No rule was loo
 Two of the new parts were tried on wrong code as well. The library from before this round lost memory in the full job that only reads
 (`needless-loss`), and one that never undoes a dead rank's stores broke `open-access` after two of three deaths.
 
+**Once more on the final code,** run by an author of it: 259 faults from seeds 64 and 5000 on, and 6.5 million calls, with no wrong data.
+One job broke `shed` (seed 5011): a node that had just been denied file descriptors was called slow, and gave up its shards, though no link had
+been touched. Probably its speed test could open no connections. That costs a needless move, and is not mended.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
