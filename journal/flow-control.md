@@ -80,6 +80,13 @@ statistics, so it works at any size. With 16 nodes it gains nothing, since there
 Two lanes send more and smaller packets than one. With one node a machine, one lane made 9,320, 9,680, 10,030 and 9,700 operations/s,
 where two made 9,020 and 9,450; with `--full-precision` they were level. A full node now gets a lane for six cores, and not for four.
 
+## Cubic everywhere lost
+
+We first gave every connection between machines cubic, and all the series ran so. Then the test of a link that loses 10% of its packets failed:
+cubic crawls there, and the node was not always found slow within 12 s. With many copies of that test at once, cubic passed 11 of 14, and 12 of 14 when fewer
+lost packets made a verdict. With the machine's default, BBR, 20 of 20 passed. Flow control alone had been enough to keep BBR from crawling, in the one run above,
+so the default is back, and only repairs switch. A machine whose default is cubic still has this weakness.
+
 ## What else we saw
 
 - **These machines hand free memory back to their host,** within seconds. The next job then takes 5 to 25 s to allocate, and for about

@@ -56,5 +56,5 @@ shed its roles, and it should. Trials pass flow control and are sent again after
 
 - Under MPI, nodes with different host names count as machines, so flow control also ran in the comparison on one machine. Its limits were at first divided among eight lanes there.
   They are now for each lane, which changes nothing above, where every node had one.
-- On loopback, cubic cost a crowded Halcyon about 8% more CPU than BBR, so connections within a machine keep the default.
+- On loopback, cubic cost a crowded Halcyon about 8% more CPU than BBR, and it crawled on a lossy link. So all connections [keep the default again](flow-control.md#cubic-everywhere-lost), which was not measured on 64 machines.
 - With 256 nodes on 16 machines the agents take 1.9 cores, against 1.3. They serve more, and wake each millisecond while data waits.

@@ -35,9 +35,9 @@ void limit_back_off(const Fd& socket) {
   setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
 }
 
-// BBR paces a connection by the small share of the link that it has had so far, and after a burst of losses by far
-// less. It takes seconds to find out that the job is waiting for it. Flow control keeps the queues short, so all that
-// is left for TCP is to send at once. Every user may choose the last of these.
+// BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
+// whole job has stopped to wait for it. Control by loss fills the link at once. It is only for repairs, since it crawls
+// on a link that loses packets.
 void send_unpaced(const Fd& socket) {
   for (const std::string_view name : {"cubic", "reno"})
     if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
@@ -112,7 +112,6 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
     const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
     setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
     limit_back_off(socket);
-    if (view_->are_apart(node, self_.node)) send_unpaced(socket);  // Within a machine nothing is lost.
     poller_.add(socket.get(), connection->handler);
   }
   connection->socket = std::move(socket);
@@ -158,6 +157,8 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   }
   Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
+
+  if (handling.begins_bulk) send_unpaced(connection->socket);
 
   const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value());
   if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))

@@ -18,6 +18,8 @@ struct Handling {
   bool is_reply = false;
   // Urgent: it waits behind nothing. In return it may be lost, duplicated or overtaken without notice.
   bool is_datagram = false;
+  // A bulk transfer follows it, for which the job may be waiting.
+  bool begins_bulk = false;
   // It tries or measures the path itself, so flow control lets it pass.
   bool is_probe = false;
   // The payload is sent straight from a segment, into which a rank with an open access may be storing.

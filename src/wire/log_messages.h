@@ -53,7 +53,7 @@ struct LogBegin {
   LogPosition at;
   std::uint64_t copy_bytes = 0;  // The room that the whole copy takes.
 
-  Handling handling() const { return {.in_order_for = at.shard, .max_payload = kMaxListPayload}; }
+  Handling handling() const { return {.in_order_for = at.shard, .begins_bulk = true, .max_payload = kMaxListPayload}; }
   bool is_valid(Bytes payload) const {
     if (!is_list_of<TableRow>(payload)) return false;
     for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(TableRow)) {
