@@ -49,7 +49,7 @@ that we ran passed. Left out were `cache_test`, which takes too long, and `tests
 
 ## Older systems
 
-`base/newer_linux.h` has all that ferry uses of kernels after 4.18. The tests force the fallbacks with a seccomp filter that
+`base/sys/newer_linux.h` has all that ferry uses of kernels after 4.18. The tests force the fallbacks with a seccomp filter that
 refuses every later system call and advice, so it also covers calls that are added in future. That showed one fallback to be missing:
 without pidfds, a rank that forked and then died was never missed, and the job hung. The agent now looks for its process.
 

@@ -64,7 +64,7 @@ that would keep an agent polling at 1,000 requests/s too.
 
 - **Ranks and lanes share cores by yielding**. A waiting rank's core thus does a lane's work, and no lane
   depends on a rank. Where lanes are few and busy, patient ranks gained nothing, so there the old rule stays.
-- **The agent asks for short slices** (`base/time_slice.h`), so that it displaces a computing rank when it wakes. That counts
+- **The agent asks for short slices** (`base/sys/time_slice.h`), so that it displaces a computing rank when it wakes. That counts
   only when tasks are long.
 - **Within one machine each rank that has a core gets a lane,** up to eight (`core/view/lane_count.h`). On real links
   [fewer lanes are better](real-machines.md), so their number is unchanged there, and so are the connections of a large job.

@@ -15,7 +15,7 @@ group as the proof. `timeout 60 ./program` makes a group of its own, and such a 
 | A pipe that every rank holds | A daemon that closes its descriptors drops the pipe, and keeps the mapping |
 | **A lock on the memory file itself** | Chosen: a descriptor and a mapping both keep it, so it is held exactly while the memory can be read |
 
-The library needed no change (`memory/node/witness.h`). From killing a plain node to the end of a fence on its memory took
+The library needed no change (`memory/node/liveness_lock.h`). From killing a plain node to the end of a fence on its memory took
 5.1 ms (3.0 to 5.7), and 4.1 ms (2.7 to 8.8) before: medians of 15 alternating runs, three nodes on four cores of a busy
 machine. The launcher now closes the file last, so it does that on a thread of its own.
 
@@ -29,7 +29,7 @@ wait out `FERRY_EXPEL`, which is six minutes under libarmci.
 A short timer was the obvious cure, and one was there already: an agent without ranks left once the store had been
 silent for two leases. It was a bug. Pausing node 0 for that long lost memory that ranks elsewhere were still using.
 
-So an agent without ranks now needs evidence (`agent/vigil.h`). It dials, and only a reset counts: the kernel of a paused
+So an agent without ranks now needs evidence (`agent/orphan_detector.h`). It dials, and only a reset counts: the kernel of a paused
 process accepts, and a cut is silent. A firewall's `reject` gives the same `ECONNREFUSED` as a reset, so the probe looks
 for the ICMP report too. A firewall that forges resets cannot be told apart. Only node 0 probes every node, and the others
 probe the store, which keeps the probes linear in the nodes.

@@ -4,7 +4,7 @@
 A lane polled whenever its work came at short intervals, and it does there too. But nobody gains from a wake-up saved beside 2 ms.
 Whether ranks polled was looked up in [a table](full-nodes.md) of cores, ranks and lanes, which knew nothing of the network.
 
-**The rule** (`base/spinner.h`) is now the same for every thread: it polls only if it expects to wait less than a third of
+**The rule** (`base/time/spinner.h`) is now the same for every thread: it polls only if it expects to wait less than a third of
 `FERRY_SPIN`. It expects the longer of its own recent waits and two round trips to the node's farthest partner.
 
 ## Which round trip

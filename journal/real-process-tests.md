@@ -13,7 +13,7 @@ real processes, and the moments that matter (a rank inside a lock, a message cut
 - *Identities.* A bit for each contribution would bound the length of a run. Each gets a random 64-bit weight
   instead, so errors cancel only by a coincidence of 64-bit numbers.
 - *ThreadSanitizer* reported races between the agent's threads on ops that a rank had reused. The order between them
-  runs through another process, which it cannot see. `src/base/sanitizer.h` tells it of that edge, and of the two
+  runs through another process, which it cannot see. `src/base/debug/sanitizer.h` tells it of that edge, and of the two
   reads that a version check validates. Nothing is suppressed.
 
 **Do the tests notice?** All fault tests passed on their first run, which proves little. So remedies were taken out of

@@ -168,7 +168,7 @@ same test as the failed get's, and was not seen to fail by itself.
 - `ARMCI_Malloc_local` memory of 16 KiB to 1 MiB ends with `ARMCI_Finalize`. `armci.h` now says so.
 
 **Written twice,** and now once: a node's Unix sockets (`net/local.h`), the search of `PATH` and a process's CPU time
-(`base/programs.h`), and the frame of a collective (`lib/api/collective.h`). Every setting is in use.
+(`base/sys/programs.h`), and the frame of a collective (`lib/api/collective.h`). Every setting is in use.
 
 ## Riding replies, lending to direct gets, datagrams and failover (`32a5577..45921e2`)
 
@@ -287,7 +287,7 @@ Its reader had written none of this code. The scenarios are in `tests/sim/blame_
 | Damage to collective messages larger than a probe hung the job | 20 | The probe is as large as the message |
 | A fault that spared the usual probe passed for one between two nodes, so the healthy one could be expelled | 2, and 14 of the previous row's | After half of the 7 leases, examinations use the size that fails |
 | The others give a node with only copies twice `FERRY_EXPEL`. But if it was cut off, it gave itself up after half of that, and the copies were lost | 20 | It waits as long as they do, and expels nobody while its links heal |
-| A node that alone had lost the view store answered pings and probes, but never heard of a failure. The next collective after one hung | 20 | It counts as silent in the end (`core/conductor/strays.h`) |
+| A node that alone had lost the view store answered pings and probes, but never heard of a failure. The next collective after one hung | 20 | It counts as silent in the end (`core/liveness/store_monitor.h`) |
 | **One fault lost mirrored memory in a full job.** The new mirror declined, the deposed sick node took that for a repair that had stopped, took its shard back alone, and was expelled with it. Random seeds met this three times | 20 | It stands by through a decline for lack of room, and does not go on alone while it doubts itself |
 | An expulsion could land just after its subject had come to hold an only copy | The one run | The event states that precondition |
 | A sum that was gathering behind another rank's waited for good once that one was set aside for a stopped rank (`stalled_ranks_test.cpp`). Random seeds met this twice | 20 | Setting a write aside releases what it held up |
@@ -450,7 +450,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 
 - `libarmci`'s slabs. Every rank fences before the ranks agree to free, and zeroes its part before they can agree on the next
   array. Only arrays of the whole world use slabs, and every transfer is checked against the part that will be zeroed.
-- `base/copy.h`, with overlap either way, and strided replies that land in the caller's buffer.
+- `base/data/copy.h`, with overlap either way, and strided replies that land in the caller's buffer.
 - The window of sealed gets, and their own share of ops (`d7f15df`). With the least `FERRY_STAGING`, the sixteenth that is theirs
   alone is 64 KiB: a block of the cache, but not the largest piece.
 

@@ -5,7 +5,7 @@ it found contiguous gets of 1 MiB and more at 0.62 to 0.92 of the best peer, str
 within a node at 0.12 to 0.26.
 
 **An alignment that slows copies.** The last two drop where the destination of a long `memcpy` is 16 bytes ahead of its source
-within their pages, as a large buffer from `malloc` is. AMD's string instruction is known to be slow there. `base/copy.h` makes
+within their pages, as a large buffer from `malloc` is. AMD's string instruction is known to be slow there. `base/data/copy.h` makes
 such copies in short steps. The gets within a node rose to 0.83 to 1.41, and the strided puts to 1.2 to 1.7.
 
 **Lent replies.** The lane copied a reply, summed it, and had the kernel copy it again. On a rank's own socket it now sums the bytes
@@ -33,7 +33,7 @@ to one rank share a system call.
 
 **Lent replies were withdrawn.** [A separate review](reviews.md#lent-replies-slabs-and-sealed-gets-a-separate-review) showed that both
 claims above were false: a write can keep the checksum, and bytes can change back. Replies are again copied, summed and sent, now
-with `base/copy.h`. The last commit that lends them is `8e15ed2`.
+with `base/data/copy.h`. The last commit that lends them is `8e15ed2`.
 
 **Still behind** ([the table](../docs/performance.md)). A large put is copied into a bounce buffer so that it can be sent again, and
 checked before it is applied, which makes two copies and two sums that MPI-PR does not make. A small blocking get waits for a lane,

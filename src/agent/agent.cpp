@@ -6,7 +6,7 @@
 #include <set>
 
 #include "agent/notices.h"
-#include "memory/node/witness.h"
+#include "memory/node/liveness_lock.h"
 #include "net/descriptor_refusals.h"
 #include "store/embedded.h"
 
@@ -54,7 +54,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                  [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),
       rank_listener_(poller_, std::move(rank_listener), file.memory(), view.layout(),
                      std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
-      vigil_(name_.node, config.store, join_event().rules, conductor_.view(), *this) {
+      orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   file.memory().header().keeps_roles = !settings.shed;
   publish_agent_info(file.memory(), config.job, secret, settings.lease);
@@ -94,7 +94,7 @@ int Agent::run() {
       end_lanes(*status);
       return *status;
     }
-    const Instant look_at = conductor_.is_expelled() ? leave_at_ : vigil_.next_poll();
+    const Instant look_at = conductor_.is_expelled() ? leave_at_ : orphan_detector_.next_poll();
     const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), look_at});
     sleep_until(due, [this] { return conductor_.is_in_job() && inbox_.ops.has_ops(); });
   }
@@ -126,7 +126,7 @@ void Agent::on_events(const std::vector<Event>& events) {
 }
 
 void Agent::on_confirmed(Instant asked) {
-  vigil_.on_store_answered();
+  orphan_detector_.on_store_answered();
   conductor_.on_confirmed(asked);
 }
 
@@ -191,7 +191,7 @@ std::optional<int> Agent::exit_status(Instant now) {
   }
   if (conductor_.view().over()) return 0;
   const bool ranks_have_gone = file_.memory().header().exits == file_.memory().shape().local_ranks;
-  const bool abandoned = config_.supervised ? lifeline_.is_cut() : vigil_.has_job_ended(now, ranks_have_gone);
+  const bool abandoned = config_.supervised ? lifeline_.is_cut() : orphan_detector_.has_job_ended(now, ranks_have_gone);
   return abandoned ? std::optional(1) : std::nullopt;
 }
 
@@ -203,7 +203,7 @@ int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, 
     config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
   const View view(config.node_of);
   NodeFile file(NodeId{config.node}, view.layout(), settings);
-  if (config.supervised) lifeline.hand_over(Witness::lock(file.fd()));
+  if (config.supervised) lifeline.hand_over(LivenessLock::lock(file.fd()));
   Agent agent(config, settings, secret, view, file, lifeline, std::move(rank_listener));
   return agent.run();
 }

@@ -4,8 +4,8 @@
 #include "agent/config.h"
 #include "agent/lane_thread.h"
 #include "agent/lifeline.h"
+#include "agent/orphan_detector.h"
 #include "agent/rank_listener.h"
-#include "agent/vigil.h"
 #include "core/conductor/conductor.h"
 #include "memory/node/node_file.h"
 #include "net/acceptor.h"
@@ -51,7 +51,7 @@ class Agent final : public Worker {
   Conductor conductor_;
   Datagrams datagrams_;
   RankListener rank_listener_;
-  Vigil vigil_;
+  OrphanDetector orphan_detector_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;
   Instant leave_at_ = kNever;

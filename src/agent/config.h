@@ -3,21 +3,22 @@
 // `ferry-agent` takes no arguments. Settings come from its environment, and it inherits:
 //   descriptor 3, the lifeline: a stream socket that carries one JSON object a line.
 //       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
-//       from the agent: if it is supervised, an empty line with a descriptor for memory/node/witness.h. Otherwise
+//       from the agent: if it is supervised, an empty line with a descriptor for memory/node/liveness_lock.h. Otherwise
 //                       {"store": {"address": A, "port": P}} once it has joined, since nobody would miss it before.
 //   descriptor 4: a listening SOCK_SEQPACKET Unix socket with an abstract name, on which its ranks arrive.
 // A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.
 //
 // The agent exits with 0 when the job is over, with kExpelledStatus some time after it was expelled, and with 1 after a
-// message on stderr if it cannot run or its lifeline closes early; or, without a launcher, as agent/vigil.h says.
+// message on stderr if it cannot run or its lifeline closes early; or, without a launcher, as agent/orphan_detector.h
+// says.
 #pragma once
 
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
-#include "base/endpoint.h"
-#include "base/ids.h"
+#include "base/job/endpoint.h"
+#include "base/job/ids.h"
 #include "net/local.h"
 
 namespace ferry {

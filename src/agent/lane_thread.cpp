@@ -4,8 +4,8 @@
 
 #include <utility>
 
-#include "base/spinner.h"
-#include "base/time_slice.h"
+#include "base/sys/time_slice.h"
+#include "base/time/spinner.h"
 
 namespace ferry {
 

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "base/descriptors.h"
-#include "base/fd.h"
+#include "base/sys/descriptors.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

@@ -9,7 +9,7 @@
 #include <new>
 
 #include "agent/agent.h"
-#include "base/time_slice.h"
+#include "base/sys/time_slice.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {

@@ -5,8 +5,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include "base/descriptors.h"
-#include "base/newer_linux.h"
+#include "base/sys/descriptors.h"
+#include "base/sys/newer_linux.h"
 
 namespace ferry {
 namespace {

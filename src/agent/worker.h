@@ -6,7 +6,7 @@
 
 #include <mutex>
 
-#include "base/futex.h"
+#include "base/sys/futex.h"
 #include "core/outbox.h"
 #include "memory/node/node_memory.h"
 #include "net/transport.h"

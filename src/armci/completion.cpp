@@ -8,7 +8,7 @@
 
 #include "armci/meeting.h"
 #include "armci/waiting.h"
-#include "base/ids.h"
+#include "base/job/ids.h"
 
 namespace ferry::armci {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "base/settings.h"
+#include "base/config/settings.h"
 #include "ferry.h"
 
 // Defines PARMCI_name, in the file that defines ARMCI_name. The library itself never calls a plain name that has one.

@@ -6,7 +6,7 @@
 
 #include "armci/memory.h"
 #include "armci/waiting.h"
-#include "base/futex.h"
+#include "base/sys/futex.h"
 
 namespace ferry::armci {
 namespace {

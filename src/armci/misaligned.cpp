@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "armci/waiting.h"
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 
 namespace ferry::armci {
 namespace {

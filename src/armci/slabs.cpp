@@ -8,8 +8,8 @@
 #include "armci/meeting.h"
 #include "armci/memory.h"
 #include "armci/waiting.h"
-#include "base/ids.h"
-#include "base/range_set.h"
+#include "base/data/range_set.h"
+#include "base/job/ids.h"
 
 namespace ferry::armci {
 namespace {

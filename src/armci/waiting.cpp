@@ -7,7 +7,7 @@
 #include <string>
 #include <thread>
 
-#include "base/futex.h"
+#include "base/sys/futex.h"
 
 namespace ferry::armci {
 

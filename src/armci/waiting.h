@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "armci/job.h"
-#include "base/clock.h"
+#include "base/time/clock.h"
 
 namespace ferry::armci {
 

@@ -12,7 +12,7 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
-#include "base/fd.h"
+#include "base/sys/fd.h"
 #include "cli/commands.h"
 
 namespace ferry::cli {

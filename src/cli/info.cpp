@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "base/settings.h"
+#include "base/config/settings.h"
 #include "cli/commands.h"
 
 namespace ferry::cli {

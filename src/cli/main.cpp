@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/settings.h"
+#include "base/config/settings.h"
 #include "cli/commands.h"
 
 namespace {

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "base/other_launchers.h"
+#include "base/config/other_launchers.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
 #include "launcher/launcher.h"

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/settings.h"
+#include "base/config/settings.h"
 #include "cli/commands.h"
 #include "cli/observer.h"
 

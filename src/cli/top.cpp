@@ -3,7 +3,7 @@
 
 #include <clocale>
 
-#include "base/settings.h"
+#include "base/config/settings.h"
 #include "cli/commands.h"
 #include "cli/observer.h"
 #include "inspect/dashboard.h"

@@ -1,9 +1,10 @@
 add_library(ferry_core STATIC
   collectives/collectives.cpp collectives/contribution.cpp
-  conductor/checkup.cpp conductor/conductor.cpp conductor/failover.cpp conductor/liveness.cpp conductor/paths.cpp conductor/strays.cpp
+  conductor/conductor.cpp conductor/failover.cpp
   conductor/moves.cpp conductor/room.cpp
   conductor/shedding.cpp lane/link_meter.cpp
-  lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/trials.cpp
+  lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp
+  liveness/liveness.cpp liveness/path_monitor.cpp liveness/path_prober.cpp liveness/store_monitor.cpp liveness/watchdog.cpp
   replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
   replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
   replication/receipts.cpp replication/shadow.cpp

@@ -1,7 +1,7 @@
 // All that the protocol core can do to the world. The agent implements it with sockets, and the simulator without.
 #pragma once
 
-#include "base/packet_counts.h"
+#include "base/sys/packet_counts.h"
 #include "core/view/event.h"
 #include "memory/ops/op.h"
 #include "wire/message.h"

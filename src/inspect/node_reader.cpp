@@ -1,6 +1,6 @@
 #include "inspect/node_reader.h"
 
-#include "base/programs.h"
+#include "base/sys/programs.h"
 #include "inspect/processes.h"
 #include "memory/ops/collective_call.h"
 

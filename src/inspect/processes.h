@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/fd.h"
+#include "base/sys/fd.h"
 
 namespace ferry::inspect {
 

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <vector>
 
-#include "base/fd.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <fstream>
 
-#include "base/programs.h"
+#include "base/sys/programs.h"
 #include "launcher/process.h"
 
 namespace ferry {

@@ -12,7 +12,7 @@
 #include <sstream>
 #include <thread>
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 #include "net/secret.h"
 
 namespace ferry {

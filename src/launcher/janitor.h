@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "base/fd.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <mutex>
 
-#include "base/wakeup.h"
+#include "base/sys/wakeup.h"
 #include "inspect/inquiry.h"
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
-#include "base/settings.h"
+#include "base/config/settings.h"
+#include "base/job/ids.h"
 #include "store/etcd_client.h"
 
 namespace ferry {

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/descriptors.h"
+#include "base/sys/descriptors.h"
 
 namespace ferry {
 
@@ -43,7 +43,7 @@ pid_t Node::start_rank(Rank rank, Command command) {
 
 std::optional<Rank> Node::on_exit(pid_t pid) {
   const std::optional<Rank> rank = processes_.extract(pid).mapped().rank;
-  receive_witness();
+  receive_liveness_lock();
   if (rank)
     unsent_ += nlohmann::json{{"exited", raw(*rank)}}.dump() + '\n';
   else
@@ -73,18 +73,18 @@ void Node::signal(int number) const {
 
 bool Node::tend() {
   feed_lifeline();
-  receive_witness();
+  receive_liveness_lock();
   if (!processes_.empty()) return false;
   kill(-group_, SIGKILL);
   janitor_.remove_group(group_);
   return true;
 }
 
-void Node::receive_witness() {
-  if (witness_ || !lifeline_) return;
+void Node::receive_liveness_lock() {
+  if (liveness_lock_ || !lifeline_) return;
   std::vector<Fd> descriptors;
   receive_with_descriptors<char>(lifeline_.get(), descriptors, MSG_DONTWAIT);
-  if (!descriptors.empty()) witness_.emplace(std::move(descriptors[0]));
+  if (!descriptors.empty()) liveness_lock_.emplace(std::move(descriptors[0]));
 }
 
 void Node::feed_lifeline() {

@@ -7,7 +7,7 @@
 #include "core/view/event.h"
 #include "launcher/janitor.h"
 #include "launcher/process.h"
-#include "memory/node/witness.h"
+#include "memory/node/liveness_lock.h"
 
 namespace ferry {
 
@@ -41,7 +41,7 @@ class Node {
   // group and returns true. That proves nothing about ranks that a wrapper has put elsewhere.
   bool tend();
   // Once the agent has exited. There is none if it never came as far as making the node's memory.
-  std::optional<Witness> take_witness() { return std::exchange(witness_, std::nullopt); }
+  std::optional<LivenessLock> take_liveness_lock() { return std::exchange(liveness_lock_, std::nullopt); }
 
   std::optional<Instant> lost_at;  // When the agent died or the node was expelled.
 
@@ -51,7 +51,7 @@ class Node {
     bool stopped = false;
   };
   void feed_lifeline();
-  void receive_witness();
+  void receive_liveness_lock();
 
   const NodeId id_;
   const Incarnation incarnation_;
@@ -60,7 +60,7 @@ class Node {
   const std::string socket_name_;
   Fd listener_, lifeline_;
   std::string unsent_;  // A stopped agent does not read its lifeline.
-  std::optional<Witness> witness_;
+  std::optional<LivenessLock> liveness_lock_;
   pid_t group_;
   std::map<pid_t, Process> processes_;  // Those not yet reaped.
   std::vector<pid_t> rank_pids_;

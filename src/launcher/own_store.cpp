@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "base/programs.h"
+#include "base/sys/programs.h"
 #include "net/secret.h"
 #include "net/socket.h"
 #include "store/certificate.h"

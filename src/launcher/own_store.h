@@ -3,7 +3,7 @@
 // of them leave, the log moves to the embedded store of a machine that stays.
 #pragma once
 
-#include "base/endpoint.h"
+#include "base/job/endpoint.h"
 #include "core/view/view.h"
 #include "launcher/etcd_member.h"
 #include "launcher/launcher.h"

@@ -12,7 +12,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 #include "launcher/signals.h"
 
 namespace ferry {

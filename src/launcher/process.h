@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/fd.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <fstream>
 
-#include "base/other_launchers.h"
-#include "base/programs.h"
+#include "base/config/other_launchers.h"
+#include "base/sys/programs.h"
 #include "launcher/binding.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"

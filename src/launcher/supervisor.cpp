@@ -89,7 +89,7 @@ void Supervisor::on_rank_exit(const Node& node, Rank rank, Exit exit) {
 }
 
 void Supervisor::on_agent_exit(Node& node, Exit exit) {
-  std::optional<Witness> witness = node.take_witness();
+  std::optional<LivenessLock> lock = node.take_liveness_lock();
   if (exit.code() == 0 || is_finished()) return;
   const bool is_news = !node.lost_at && !ending_, expelled = exit.code() == kExpelledStatus;
   const std::string cause = fmt::format(
@@ -102,7 +102,7 @@ void Supervisor::on_agent_exit(Node& node, Exit exit) {
   outcome_.on_agent_death(node.id(), Clock::now());
   if (expelled && !node.rank_pids().empty()) outcome_.on_expulsion(node.id());
   store_.append(node.event(EventKind::agent_exited));
-  if (witness) remains_.push_back({node.event(EventKind::node_gone), std::move(*witness)});
+  if (lock) remains_.push_back({node.event(EventKind::node_gone), std::move(*lock)});
   if (plan_.restart_agents) restarts_[node.id()] = Clock::now() + kRestartDelay;
 }
 
@@ -190,11 +190,11 @@ void Supervisor::tend_nodes() {
   });
 }
 
-// Mirrors skip the lease on this event, so nothing but the witness may vouch for it.
+// Mirrors skip the lease on this event, so nothing but the liveness lock may vouch for it.
 void Supervisor::report_gone_nodes() {
   if (is_finished()) remains_.clear();
   remains_.remove_if([&](const Remains& remains) {
-    if (!remains.witness.is_memory_unused()) return false;
+    if (!remains.lock.is_memory_unused()) return false;
     store_.append(remains.gone);
     return true;
   });

@@ -71,7 +71,7 @@ class Supervisor {
   std::unordered_map<pid_t, Node*> owners_;
   struct Remains {  // Of a node whose agent has died, and whose memory may still be read.
     Event gone;
-    Witness witness;
+    LivenessLock lock;
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;

@@ -7,7 +7,7 @@
 #include <span>
 #include <utility>
 
-#include "base/copy.h"
+#include "base/data/copy.h"
 #include "lib/status.h"
 #include "memory/ops/action.h"
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "base/settings.h"
+#include "base/config/settings.h"
 #include "lib/node/segment.h"
 #include "memory/ops/packing.h"
 

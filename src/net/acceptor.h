@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "base/endpoint.h"
+#include "base/job/endpoint.h"
 #include "net/handshake.h"
 #include "net/poller.h"
 

@@ -6,8 +6,8 @@
 
 #include <unordered_map>
 
-#include "base/check.h"
-#include "base/clock.h"
+#include "base/debug/check.h"
+#include "base/time/clock.h"
 
 namespace ferry {
 

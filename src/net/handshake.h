@@ -3,7 +3,7 @@
 //   acceptor: a Nonce      dialler: a Hello      acceptor: a Signature of that Hello
 #pragma once
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 #include "memory/node/welcome.h"
 #include "net/secret.h"
 

@@ -4,8 +4,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include "base/check.h"
-#include "base/newer_linux.h"
+#include "base/debug/check.h"
+#include "base/sys/newer_linux.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 

@@ -4,9 +4,9 @@
 
 #include <functional>
 
-#include "base/clock.h"
-#include "base/fd.h"
-#include "base/newer_linux.h"
+#include "base/sys/fd.h"
+#include "base/sys/newer_linux.h"
+#include "base/time/clock.h"
 
 namespace ferry {
 

@@ -4,8 +4,8 @@
 // has no such listener answers with a reset.
 #pragma once
 
-#include "base/endpoint.h"
-#include "base/fd.h"
+#include "base/job/endpoint.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

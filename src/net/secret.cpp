@@ -2,7 +2,7 @@
 
 #include <sodium.h>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 namespace {

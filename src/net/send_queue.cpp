@@ -5,7 +5,7 @@
 
 #include <cerrno>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 

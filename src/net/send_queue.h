@@ -4,7 +4,7 @@
 #include <list>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 #include "memory/node/node_file.h"
 
 namespace ferry {

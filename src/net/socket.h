@@ -3,9 +3,9 @@
 
 #include <string>
 
-#include "base/bytes.h"
-#include "base/endpoint.h"
-#include "base/fd.h"
+#include "base/data/bytes.h"
+#include "base/job/endpoint.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

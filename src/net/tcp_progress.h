@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/packet_counts.h"
+#include "base/sys/packet_counts.h"
 
 namespace ferry {
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "base/packet_counts.h"
+#include "base/sys/packet_counts.h"
 #include "core/view/view.h"
 #include "memory/node/node_file.h"
 #include "net/handshake.h"

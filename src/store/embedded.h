@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "base/endpoint.h"
+#include "base/job/endpoint.h"
 #include "net/secret.h"
 #include "store/event_log.h"
 

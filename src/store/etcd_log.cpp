@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 #include "net/secret.h"
 
 namespace ferry {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <span>
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 #include "core/view/event.h"
 
 namespace ferry {

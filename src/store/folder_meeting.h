@@ -13,7 +13,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 #include "store/private_folder.h"
 
 namespace ferry {

@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/wakeup.h"
+#include "base/sys/wakeup.h"
 #include "net/socket.h"
 #include "store/embedded.h"
 #include "store/log_wire.h"

@@ -10,8 +10,8 @@
 #include <optional>
 #include <string>
 
-#include "base/checksum.h"
-#include "base/fd.h"
+#include "base/data/checksum.h"
+#include "base/sys/fd.h"
 #include "core/view/event.h"
 #include "net/secret.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "wire/frame.h"
 
 namespace ferry {

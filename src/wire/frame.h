@@ -7,8 +7,8 @@
 
 #include <vector>
 
-#include "base/checksum.h"
-#include "base/copy.h"
+#include "base/data/checksum.h"
+#include "base/data/copy.h"
 #include "wire/message.h"
 
 namespace ferry {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 #include "memory/ops/action.h"
 
 namespace ferry {

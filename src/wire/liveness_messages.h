@@ -1,8 +1,8 @@
-// Signs of life. Conductors exchange pings and pongs (core/conductor/liveness.h), and lanes exchange probes and echoes
-// (core/lane/trials.h).
+// Signs of life. Conductors exchange pings and pongs (core/liveness/liveness.h), and lanes exchange probes and echoes
+// (core/liveness/path_prober.h).
 #pragma once
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 #include "wire/handling.h"
 
 namespace ferry::wire {

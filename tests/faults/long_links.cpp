@@ -8,8 +8,8 @@
 
 #include <thread>
 
-#include "base/clock.h"
-#include "base/fd.h"
+#include "base/sys/fd.h"
+#include "base/time/clock.h"
 #include "faults/job.h"
 #include "faults/steps.h"
 

@@ -3,8 +3,8 @@
 #include <fstream>
 #include <thread>
 
-#include "base/spinner.h"
-#include "base/time_slice.h"
+#include "base/sys/time_slice.h"
+#include "base/time/spinner.h"
 #include "core/view/lane_count.h"
 #include "faults/job.h"
 #include "faults/steps.h"

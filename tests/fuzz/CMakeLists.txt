@@ -22,7 +22,7 @@ include_directories(${root}/src ${root}/include ${root}/tests)
 file(GLOB_RECURSE shipped CONFIGURE_DEPENDS ${root}/src/core/*.cpp ${root}/src/memory/*.cpp
      ${root}/src/wire/*.cpp)
 list(FILTER shipped EXCLUDE REGEX "/pages.cpp$")
-add_library(core OBJECT ${shipped} ${root}/src/base/checksum.cpp input.cpp)
+add_library(core OBJECT ${shipped} ${root}/src/base/data/checksum.cpp input.cpp)
 target_link_libraries(core PUBLIC sodium)
 add_library(victim OBJECT ../sim/pages.cpp victim.cpp)
 foreach(target wire ops events packing)

@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 namespace {

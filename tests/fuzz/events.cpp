@@ -1,6 +1,6 @@
 // What an agent reads from the event log: into a view from its first event on, and into a running agent,
 // which also gets confirmations with any time in them.
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "fuzz/victim.h"
 
 namespace ferry::fuzz {

@@ -2,7 +2,7 @@
 // Only an intact proof may let a connection through, and every dial must be answered once.
 #include <sys/socket.h>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "fuzz/caller.h"
 #include "net/acceptor.h"
 #include "net/datagrams.h"

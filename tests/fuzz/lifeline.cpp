@@ -8,8 +8,8 @@
 #include <future>
 
 #include "agent/agent.h"
-#include "base/check.h"
-#include "base/descriptors.h"
+#include "base/debug/check.h"
+#include "base/sys/descriptors.h"
 #include "fuzz/caller.h"
 #include "store/embedded.h"
 

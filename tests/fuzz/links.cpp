@@ -12,7 +12,7 @@
 #include <numeric>
 #include <set>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "fuzz/caller.h"
 
 namespace ferry::fuzz {

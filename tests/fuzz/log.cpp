@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "fuzz/caller.h"
 #include "store/embedded.h"
 #include "store/log_wire.h"

@@ -3,7 +3,7 @@
 
 #include <sys/socket.h>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "fuzz/caller.h"
 
 namespace ferry::fuzz {

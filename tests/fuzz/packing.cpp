@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "memory/ops/arithmetic.h"
 
 namespace ferry::fuzz {

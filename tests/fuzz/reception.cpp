@@ -7,8 +7,8 @@
 
 #include <filesystem>
 
-#include "base/check.h"
-#include "base/descriptors.h"
+#include "base/debug/check.h"
+#include "base/sys/descriptors.h"
 #include "fuzz/caller.h"
 
 namespace ferry::fuzz {

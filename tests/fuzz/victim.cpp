@@ -3,7 +3,7 @@
 #include <numeric>
 #include <utility>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry::fuzz {
 namespace {

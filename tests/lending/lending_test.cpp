@@ -8,8 +8,8 @@
 
 #include <fstream>
 
-#include "base/check.h"
-#include "base/checksum.h"
+#include "base/data/checksum.h"
+#include "base/debug/check.h"
 #include "core/replication/lender.h"
 #include "memory/node/receive_pool.h"
 #include "net/send_queue.h"

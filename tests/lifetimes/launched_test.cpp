@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "base/programs.h"
+#include "base/sys/programs.h"
 #include "lifetimes/scripts.h"
 
 namespace ferry::test {

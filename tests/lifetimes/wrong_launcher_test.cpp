@@ -1,5 +1,5 @@
 // Copies that cannot find each other must not pass for a job.
-#include "base/programs.h"
+#include "base/sys/programs.h"
 #include "launcher/rig.h"
 
 namespace ferry::test {

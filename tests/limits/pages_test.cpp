@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "base/fd.h"
-#include "base/newer_linux.h"
+#include "base/sys/fd.h"
+#include "base/sys/newer_linux.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {

@@ -6,7 +6,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "base/newer_linux.h"
+#include "base/sys/newer_linux.h"
 #include "net/socket.h"
 
 namespace ferry {

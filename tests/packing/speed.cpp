@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <random>
 
-#include "base/checksum.h"
+#include "base/data/checksum.h"
 #include "memory/ops/arithmetic.h"
 #include "memory/ops/packing.h"
 

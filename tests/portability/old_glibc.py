@@ -34,5 +34,5 @@ faults = [f"{binary} calls {name}" for binary in sys.argv[1:] for name, version 
           if version > OLDEST and name not in old and not CHOSEN_BY_HEADERS.fullmatch(name)]
 for source in (Path(__file__).resolve().parents[2] / "src").rglob("*"):
     if source.suffix in (".h", ".cpp") and (found := NEWER_CONSTANTS.search(source.read_text())):
-        faults.append(f"{source} uses {found[0]}; see base/newer_linux.h")
+        faults.append(f"{source} uses {found[0]}; see base/sys/newer_linux.h")
 sys.exit("\n".join(faults) or None)

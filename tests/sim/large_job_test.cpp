@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "core/conductor/liveness.h"
+#include "core/liveness/liveness.h"
 
 namespace ferry {
 namespace {

@@ -8,7 +8,7 @@
 #include <atomic>
 #include <span>
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 #include "sim/campaign.h"
 
 namespace {

@@ -14,7 +14,7 @@
 #include <deque>
 #include <map>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 #include "sim/config.h"
 #include "sim/world.h"
 

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "sim/work_meter.h"
 
 namespace ferry {

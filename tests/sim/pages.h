@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {

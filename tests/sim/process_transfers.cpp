@@ -1,5 +1,5 @@
 // A rank's puts, gets, accumulates, atomics and in-place accesses, on both paths.
-#include "base/checksum.h"
+#include "base/data/checksum.h"
 #include "lib/rma/route.h"
 #include "memory/ops/arithmetic.h"
 #include "memory/ops/packing.h"

@@ -9,8 +9,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/clock.h"
+#include "base/data/bytes.h"
+#include "base/time/clock.h"
 
 namespace ferry::sim {
 

@@ -10,7 +10,7 @@
 #include <sstream>
 #include <thread>
 
-#include "base/fd.h"
+#include "base/sys/fd.h"
 
 namespace ferry::test {
 

@@ -1,6 +1,6 @@
 #include "core/collectives/collectives.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 namespace {

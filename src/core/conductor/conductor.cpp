@@ -11,9 +11,9 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
       join_(join),
       self_(memory.shape().node),
       liveness_(memory, view_, outbox),
-      failover_(memory, view_, liveness_, paths_, checkup_, outbox),
+      failover_(memory, view_, liveness_, paths_, watchdog_, outbox),
       room_offers_(memory, heap, view_, outbox),
-      shedding_(memory, heap, view_, checkup_, outbox),
+      shedding_(memory, heap, view_, watchdog_, outbox),
       collectives_(memory, heap, view_, outbox),
       reported_(memory.shape().local_ranks) {
   outbox_.propose(join_);
@@ -56,7 +56,7 @@ void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
 
 void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
   paths_.on_ping(from, ping, outbox_.now());
-  if (!checkup_.is_unfit() && paths_.may_answer(from))
+  if (!watchdog_.is_unfit() && paths_.may_answer(from))
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
 }
 
@@ -64,7 +64,7 @@ void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
   paths_.on_pong(from, pong, now);
   shedding_.on_partner_signs(from, pong.link, now);
-  const bool is_astray = strays_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
+  const bool is_astray = store_monitor_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
 }
 
@@ -117,12 +117,12 @@ void Conductor::watch_progress(Instant now) {
   watched_at_ = now;
   for (const auto& [node, bytes] : collectives_.take_large_receivers()) paths_.on_large_message(node, bytes, now);
   paths_.poll(now, elapsed);
-  checkup_.poll(now, elapsed);
-  if (paths_.take_new_trials()) checkup_.call_roll(now);
+  watchdog_.poll(now, elapsed);
+  if (paths_.take_new_trials()) watchdog_.call_roll(now);
 
   AgentInfo& agent = memory_.header().agent;
-  agent.stuck_lane = checkup_.slowest_lane();
-  agent.ailment = !checkup_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : checkup_.ailment();
+  agent.stuck_lane = watchdog_.slowest_lane();
+  agent.ailment = !watchdog_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : watchdog_.ailment();
 }
 
 void Conductor::take_orders() {

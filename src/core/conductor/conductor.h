@@ -7,7 +7,7 @@
 #include "core/conductor/failover.h"
 #include "core/conductor/room.h"
 #include "core/conductor/shedding.h"
-#include "core/conductor/strays.h"
+#include "core/liveness/store_monitor.h"
 
 namespace ferry {
 
@@ -25,10 +25,10 @@ class Conductor {
   // The process is gone. The shell then wakes every lane.
   void on_rank_exit(std::uint32_t local_rank);
   // A connection could not be made or accepted for want of a descriptor.
-  void on_descriptor_refused() { checkup_.on_descriptor_refused(outbox_.now()); }
+  void on_descriptor_refused() { watchdog_.on_descriptor_refused(outbox_.now()); }
 
   void poll(Instant now);
-  bool take_roll_call() { return checkup_.take_roll_call(); }
+  bool take_roll_call() { return watchdog_.take_roll_call(); }
   Instant next_poll() const { return next_poll_; }
 
   const View& view() const { return view_; }
@@ -64,9 +64,9 @@ class Conductor {
   Event join_;
   const NodeId self_;
   Liveness liveness_;
-  Paths paths_{memory_, view_, liveness_};
-  Checkup checkup_{memory_, view_};
-  Strays strays_{view_, liveness_};
+  PathMonitor paths_{memory_, view_, liveness_};
+  Watchdog watchdog_{memory_, view_};
+  StoreMonitor store_monitor_{view_, liveness_};
   Failover failover_;
   RoomOffers room_offers_;
   Shedding shedding_;

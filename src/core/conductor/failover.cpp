@@ -75,7 +75,7 @@ void Failover::poll(Instant now, bool store_is_up) {
   const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
   const bool suspect = may_be_at_fault(now), trusted = hears && !suspect;
   if (suspect && liveness_.partners().size() > 1) suspect_until_ = now + kLeasesToRecover * view_.rules().lease;
-  alone_for_good_ |= checkup_.is_hopeless();
+  alone_for_good_ |= watchdog_.is_hopeless();
   if (alone_for_good_) return expel(self_, false);
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
@@ -137,7 +137,7 @@ bool Failover::may_be_at_fault(Instant now) const {
     silent += liveness_.is_silent(node, now);
     stalling += !liveness_.is_silent(node, now) && paths_.is_stalling(node);
   }
-  return checkup_.is_ailing() || (stalling > 0 && 2 * (silent + stalling) > partners.size());
+  return watchdog_.is_ailing() || (stalling > 0 && 2 * (silent + stalling) > partners.size());
 }
 
 // A node that is cut off finds its partners silent one after another, within the time between two pings. If the

@@ -6,21 +6,21 @@
 #include <set>
 #include <tuple>
 
-#include "core/conductor/checkup.h"
 #include "core/conductor/moves.h"
+#include "core/liveness/watchdog.h"
 
 namespace ferry {
 
 class Failover {
  public:
-  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, const Paths& paths, const Checkup& checkup,
-           Outbox& outbox)
+  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, const PathMonitor& paths,
+           const Watchdog& watchdog, Outbox& outbox)
       : memory_(memory),
         self_(memory.shape().node),
         view_(view),
         liveness_(liveness),
         paths_(paths),
-        checkup_(checkup),
+        watchdog_(watchdog),
         outbox_(outbox) {}
 
   void on_view();
@@ -57,8 +57,8 @@ class Failover {
   const NodeId self_;
   const View& view_;
   Liveness& liveness_;
-  const Paths& paths_;
-  const Checkup& checkup_;
+  const PathMonitor& paths_;
+  const Watchdog& watchdog_;
   Outbox& outbox_;
   std::vector<Rank> shards_;             // Those that this node leads or is successor to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.

@@ -10,7 +10,7 @@
 #include <map>
 #include <set>
 
-#include "core/conductor/liveness.h"
+#include "core/liveness/liveness.h"
 
 namespace ferry {
 

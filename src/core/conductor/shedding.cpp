@@ -114,7 +114,7 @@ void Shedding::begin_inquiry(Instant now) {
 
 void Shedding::begin_test(Instant now) {
   test_.begin(now, lease());
-  checkup_.call_roll(now);
+  watchdog_.call_roll(now);
 }
 
 void Shedding::on_ask_speed(NodeId from, Instant now) {

@@ -20,8 +20,8 @@
 #include <map>
 #include <set>
 
-#include "core/conductor/checkup.h"
 #include "core/conductor/speed_test.h"
+#include "core/liveness/watchdog.h"
 #include "core/outbox.h"
 #include "memory/node/heap.h"
 
@@ -29,8 +29,8 @@ namespace ferry {
 
 class Shedding {
  public:
-  Shedding(const NodeMemory& memory, const Heap& heap, const View& view, Checkup& checkup, Outbox& outbox)
-      : memory_(memory), self_(memory.shape().node), heap_(heap), view_(view), checkup_(checkup), outbox_(outbox) {}
+  Shedding(const NodeMemory& memory, const Heap& heap, const View& view, Watchdog& watchdog, Outbox& outbox)
+      : memory_(memory), self_(memory.shape().node), heap_(heap), view_(view), watchdog_(watchdog), outbox_(outbox) {}
 
   wire::LinkSigns signs() const { return {is_busy_, std::uint32_t(std::min<Duration>(lag_, 1h) / 1us), is_lossy()}; }
   void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) { partners_[from] = {signs, now}; }
@@ -75,7 +75,7 @@ class Shedding {
   const NodeId self_;
   const Heap& heap_;
   const View& view_;
-  Checkup& checkup_;
+  Watchdog& watchdog_;
   Outbox& outbox_;
 
   // Read four times in a lease.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 

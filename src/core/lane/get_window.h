@@ -13,7 +13,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 
 namespace ferry {
 

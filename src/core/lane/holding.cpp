@@ -1,6 +1,6 @@
 #include "core/lane/holding.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "core/replication/sealed_copy.h"
 
 namespace ferry {

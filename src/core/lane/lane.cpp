@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "core/replication/sealed_copy.h"
 
 namespace ferry {
@@ -31,7 +31,7 @@ void Lane::on_view(std::shared_ptr<const View> view) {
     }
   // Deposed primaries have handed their local writes to the streams by now.
   for (auto& [shard, stream] : streams_) stream.on_view();
-  trials_.on_view();
+  prober_.on_view();
   context_.inbox.view_version = context_.view->version();
 }
 
@@ -70,7 +70,7 @@ Lender* Lane::lender_of(ShardId shard) {
 // ---- Messages ----
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
-  trials_.answer_roll_call();  // However long the turn, a lane that gets work done is not stuck.
+  prober_.answer_roll_call();  // However long the turn, a lane that gets work done is not stuck.
   if (!context_.view->is_live(from)) return;
   payload.set_checksum(message.payload_checksum);
   message.visit([&]<class Body>(const Body& body) {
@@ -133,10 +133,10 @@ void Lane::handle(NodeId from, const wire::LogRetry& retry, Payload&) {
   });
 }
 
-void Lane::handle(NodeId from, const wire::Probe&, Payload& payload) { trials_.on_probe(from, payload.bytes()); }
+void Lane::handle(NodeId from, const wire::Probe&, Payload& payload) { prober_.on_probe(from, payload.bytes()); }
 
 void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) {
-  trials_.on_echo(from, payload.bytes());
+  prober_.on_echo(from, payload.bytes());
   link_meter_.on_echo(from, payload.bytes());
 }
 
@@ -162,7 +162,7 @@ MutableBytes Lane::landing(NodeId from, const Message& message) {
 }
 
 void Lane::on_reset(NodeId node) {
-  trials_.on_reset(node);
+  prober_.on_reset(node);
   for (auto& [shard, stream] : streams_) stream.on_reset(node);
   sealed_gets_.on_reset(node);
   for_each_log([node](ReplicationLog& log) { log.on_reset(node); });
@@ -171,7 +171,7 @@ void Lane::on_reset(NodeId node) {
 // ---- Polling ----
 
 bool Lane::poll(Instant now) {
-  trials_.answer_roll_call();
+  prober_.answer_roll_call();
   link_meter_.poll(now);
   context_.repair_pace.on_turn(now);
   on_timers(now);
@@ -179,13 +179,13 @@ bool Lane::poll(Instant now) {
   clear_exited_ranks();
   worked |= deliver_loopback();
   for (auto& [shard, holding] : holdings_) {
-    trials_.answer_roll_call();
+    prober_.answer_roll_call();
     worked |= holding.poll();
     if (holding.replica() && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica()->bytes());
   }
   worked |= deliver_loopback();
   worked |= context_.heap.sweep();
-  if (next_round_ == kNever && (awaits_peers() || trials_.any_open() || !old_copies_.empty()))
+  if (next_round_ == kNever && (awaits_peers() || prober_.any_open() || !old_copies_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;
   return worked || has_work();
 }
@@ -203,7 +203,7 @@ bool Lane::read_inbox() {
 }
 
 void Lane::submit(Op& op) {
-  trials_.answer_roll_call();
+  prober_.answer_roll_call();
   const auto work = context_.accept(op);
   if (!work || sealed_gets_.submit(*work)) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
@@ -265,7 +265,7 @@ void Lane::on_timers(Instant now) {
   for (NodeId node : silent)
     if (node != kNoNode && node != context_.self) context_.send(node, wire::Probe{});
   link_meter_.on_round(now);
-  trials_.on_round(std::bind_front(&Lane::survey, this));
+  prober_.on_round(std::bind_front(&Lane::survey, this));
 }
 
 std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(NodeId)>& before) const {

@@ -8,7 +8,7 @@
 #include "core/lane/holding.h"
 #include "core/lane/link_meter.h"
 #include "core/lane/sealed_gets.h"
-#include "core/lane/trials.h"
+#include "core/liveness/path_prober.h"
 
 namespace ferry {
 
@@ -71,7 +71,7 @@ class Lane {
 
   LaneContext context_;
   LinkMeter link_meter_{context_};
-  Trials trials_{context_};
+  PathProber prober_{context_};
   SealedGets sealed_gets_{context_, [this](const Work& get) { stream(get.shard).submit(get); }};
   std::unordered_map<ShardId, Stream> streams_;
   OldCopies old_copies_{context_};

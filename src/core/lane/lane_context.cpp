@@ -1,6 +1,6 @@
 #include "core/lane/lane_context.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "memory/ops/packing.h"
 
 namespace ferry {

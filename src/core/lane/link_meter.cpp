@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/lane/trials.h"
+#include "core/liveness/path_prober.h"
 #include "core/view/sample.h"
 
 namespace ferry {

@@ -16,7 +16,7 @@ class LinkMeter {
 
   void poll(Instant now);
   void on_echo(NodeId from, Bytes payload);
-  void on_round(Instant now);  // As in Trials.
+  void on_round(Instant now);  // As in PathProber.
 
  private:
   bool is_saturating() const { return context_.outbox.now() < saturating_until_; }

@@ -14,7 +14,7 @@
 #include <list>
 #include <unordered_map>
 
-#include "base/response_time.h"
+#include "base/time/response_time.h"
 #include "core/lane/get_window.h"
 #include "core/lane/lane_context.h"
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "base/check.h"
-#include "base/plant.h"
+#include "base/debug/check.h"
+#include "base/debug/plant.h"
 #include "memory/ops/arithmetic.h"
 
 namespace ferry {

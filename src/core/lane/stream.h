@@ -13,7 +13,7 @@
 #include <map>
 #include <vector>
 
-#include "base/backoff.h"
+#include "base/time/backoff.h"
 #include "core/lane/lane_context.h"
 
 namespace ferry {

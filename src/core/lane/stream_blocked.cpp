@@ -1,7 +1,7 @@
 // The part of Stream that deals with requests which a primary has put off.
 #include <utility>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "core/lane/stream.h"
 
 namespace ferry {

@@ -6,7 +6,7 @@
 
 #include <sodium.h>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "wire/log_messages.h"
 
 namespace ferry {

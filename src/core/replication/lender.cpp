@@ -1,7 +1,7 @@
 #include "core/replication/lender.h"
 
-#include "base/check.h"
-#include "base/checksum.h"
+#include "base/data/checksum.h"
+#include "base/debug/check.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {

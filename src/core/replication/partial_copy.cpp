@@ -1,6 +1,6 @@
 #include "core/replication/partial_copy.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "core/replication/shadow.h"
 
 namespace ferry {

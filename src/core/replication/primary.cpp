@@ -1,6 +1,6 @@
 #include "core/replication/primary.h"
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 namespace {

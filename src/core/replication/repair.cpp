@@ -1,6 +1,6 @@
 #include "core/replication/repair.h"
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 #include "core/replication/digest.h"
 
 namespace ferry {

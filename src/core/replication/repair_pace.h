@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/bytes.h"
-#include "base/clock.h"
+#include "base/data/bytes.h"
+#include "base/time/clock.h"
 
 namespace ferry {
 

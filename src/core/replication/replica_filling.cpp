@@ -1,7 +1,7 @@
 // The part of Replica that finds memory for a copy which is being made. PartialCopy knows what that copy lacks.
 #include <utility>
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 #include "core/replication/digest.h"
 #include "core/replication/replica.h"
 

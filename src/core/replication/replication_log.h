@@ -6,7 +6,7 @@
 #include <set>
 #include <utility>
 
-#include "base/backoff.h"
+#include "base/time/backoff.h"
 #include "core/replication/lag_meter.h"
 
 namespace ferry {

@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <type_traits>
 
-#include "base/clock.h"
-#include "base/endpoint.h"
-#include "base/ids.h"
+#include "base/job/endpoint.h"
+#include "base/job/ids.h"
+#include "base/time/clock.h"
 
 namespace ferry {
 

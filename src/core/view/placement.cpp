@@ -1,6 +1,6 @@
 #include "core/view/placement.h"
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 

@@ -11,7 +11,7 @@
 // record until the primary has something to show that it lacks, and serves again if the primary fails before that.
 #pragma once
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 
 namespace ferry {
 

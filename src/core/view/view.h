@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/layout.h"
+#include "base/job/layout.h"
 #include "core/view/event.h"
 #include "core/view/placement.h"
 

@@ -3,8 +3,8 @@
 
 #include <charconv>
 
-#include "base/other_launchers.h"
-#include "base/programs.h"
+#include "base/config/other_launchers.h"
+#include "base/sys/programs.h"
 #include "lib/api/collective.h"
 #include "memory/pages/process_limits.h"
 

@@ -1,7 +1,7 @@
 // The C interface: saving segments, and reading saves.
 #include <cmath>
 
-#include "base/checksum.h"
+#include "base/data/checksum.h"
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
 #include "lib/saves/restore.h"

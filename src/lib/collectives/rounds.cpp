@@ -1,6 +1,6 @@
 #include "lib/collectives/rounds.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 namespace {

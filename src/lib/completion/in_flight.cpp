@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/futex.h"
-#include "base/spinner.h"
+#include "base/sys/futex.h"
+#include "base/time/spinner.h"
 #include "lib/node/meters.h"
 
 namespace ferry {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 #include "lib/status.h"
 
 namespace ferry {

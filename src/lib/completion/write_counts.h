@@ -5,7 +5,7 @@
 #include <memory_resource>
 #include <unordered_map>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 
 namespace ferry {
 

@@ -4,8 +4,8 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
-#include "base/check.h"
-#include "base/descriptors.h"
+#include "base/debug/check.h"
+#include "base/sys/descriptors.h"
 
 namespace ferry {
 namespace {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/fd.h"
-#include "base/settings.h"
+#include "base/config/settings.h"
+#include "base/sys/fd.h"
 #include "lib/startup/bootstrap.h"
 #include "lib/status.h"
 #include "memory/node/node_memory.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "base/range_set.h"
+#include "base/data/range_set.h"
 #include "lib/node/attachment.h"
 
 namespace ferry {

@@ -1,6 +1,6 @@
 #include "lib/rma/piece_writer.h"
 
-#include "base/checksum.h"
+#include "base/data/checksum.h"
 #include "memory/ops/arithmetic.h"
 #include "memory/ops/packing.h"
 

@@ -6,8 +6,8 @@
 // that opened that route. The agent takes everything.
 #pragma once
 
-#include "base/bytes.h"
-#include "base/settings.h"
+#include "base/config/settings.h"
+#include "base/data/bytes.h"
 
 namespace ferry {
 

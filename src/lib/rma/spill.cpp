@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 namespace {

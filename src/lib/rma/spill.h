@@ -6,8 +6,8 @@
 
 #include <memory>
 
-#include "base/bytes.h"
-#include "base/fd.h"
+#include "base/data/bytes.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

@@ -3,8 +3,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "base/futex.h"
-#include "base/spinner.h"
+#include "base/sys/futex.h"
+#include "base/time/spinner.h"
 #include "wire/frame.h"
 
 namespace ferry {

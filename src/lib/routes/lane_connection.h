@@ -7,8 +7,8 @@
 
 #include <deque>
 
-#include "base/backoff.h"
-#include "base/response_time.h"
+#include "base/time/backoff.h"
+#include "base/time/response_time.h"
 #include "lib/completion/pending_op.h"
 #include "lib/node/attachment.h"
 #include "wire/decoder.h"

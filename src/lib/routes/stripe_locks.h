@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "base/spinner.h"
+#include "base/time/spinner.h"
 #include "lib/node/meters.h"
 #include "lib/node/timeout.h"
 #include "memory/shard/local_path.h"

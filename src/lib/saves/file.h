@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "base/bytes.h"
-#include "base/fd.h"
+#include "base/data/bytes.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

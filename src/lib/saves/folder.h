@@ -20,8 +20,8 @@
 #include <filesystem>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/ids.h"
+#include "base/data/bytes.h"
+#include "base/job/ids.h"
 
 namespace ferry {
 

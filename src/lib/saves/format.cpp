@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-#include "base/checksum.h"
+#include "base/data/checksum.h"
+#include "base/debug/check.h"
 #include "ferry.h"
 
 namespace ferry {

@@ -3,9 +3,9 @@
 
 #include <string>
 
-#include "base/fd.h"
-#include "base/ids.h"
-#include "base/settings.h"
+#include "base/config/settings.h"
+#include "base/job/ids.h"
+#include "base/sys/fd.h"
 #include "ferry.h"
 
 namespace ferry {

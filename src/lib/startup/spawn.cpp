@@ -11,7 +11,7 @@
 #include <stdexcept>
 #include <vector>
 
-#include "base/programs.h"
+#include "base/sys/programs.h"
 #include "net/local.h"
 
 namespace ferry {

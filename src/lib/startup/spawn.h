@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "base/fd.h"
-#include "base/settings.h"
+#include "base/config/settings.h"
+#include "base/sys/fd.h"
 
 namespace ferry {
 

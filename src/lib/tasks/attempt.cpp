@@ -1,6 +1,6 @@
 #include "lib/tasks/attempt.h"
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 namespace {

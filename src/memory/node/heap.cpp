@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "memory/pages/pages.h"
 #include "memory/pages/process_limits.h"
 

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "base/range_set.h"
+#include "base/data/range_set.h"
 #include "memory/node/node_memory.h"
 
 namespace ferry {

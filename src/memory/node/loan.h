@@ -8,7 +8,7 @@
 #include <atomic>
 #include <utility>
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 

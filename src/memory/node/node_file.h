@@ -1,8 +1,8 @@
 // Makes the node's shared memory. It has no name, so it is gone with the last process that maps it.
 #pragma once
 
-#include "base/fd.h"
-#include "base/settings.h"
+#include "base/config/settings.h"
+#include "base/sys/fd.h"
 #include "memory/node/heap.h"
 #include "memory/pages/pages.h"
 

@@ -8,8 +8,8 @@
 
 #include <atomic>
 
-#include "base/clock.h"
-#include "base/layout.h"
+#include "base/job/layout.h"
+#include "base/time/clock.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
 #include "memory/pages/window.h"
@@ -88,8 +88,8 @@ struct NodeEntry {
   std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
   std::atomic<bool> blocked;            // For observers: it answers pings, but no data moves between it and this node.
   std::atomic<bool> silent;             // For observers: it has answered no ping of this node's for a lease.
-  // A bit for each lane (core/lane/trials.h). The conductor and the lane both set the first, and only the lane clears
-  // it. The lane sets the second, and the conductor clears it.
+  // A bit for each lane (core/liveness/path_prober.h). The conductor and the lane both set the first, and only the lane
+  // clears it. The lane sets the second, and the conductor clears it.
   std::atomic<std::uint32_t> on_trial, moved;
   // Bytes of probes: the least that the conductor wants in the trial that it asks for, and the most in an open trial.
   std::atomic<std::uint32_t> wanted_probe, largest_probe;

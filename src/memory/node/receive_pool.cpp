@@ -1,6 +1,6 @@
 #include "memory/node/receive_pool.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {

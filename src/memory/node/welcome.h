@@ -3,7 +3,7 @@
 
 #include <compare>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 
 namespace ferry {
 

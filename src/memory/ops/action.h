@@ -4,8 +4,8 @@
 #include <array>
 #include <bit>
 
-#include "base/bytes.h"
-#include "base/ids.h"
+#include "base/data/bytes.h"
+#include "base/job/ids.h"
 #include "ferry.h"
 #include "memory/ops/receipt.h"
 

@@ -2,7 +2,7 @@
 // Pointers need not be aligned, and the caller's floating-point modes do not matter.
 #pragma once
 
-#include "base/copy.h"
+#include "base/data/copy.h"
 #include "memory/ops/action.h"
 #include "memory/ops/before_image.h"
 

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "base/sanitizer.h"
+#include "base/debug/sanitizer.h"
 #include "memory/ops/action.h"
 #include "memory/ops/seal.h"
 

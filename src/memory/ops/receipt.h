@@ -8,7 +8,7 @@
 
 #include <bitset>
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 
 namespace ferry {
 

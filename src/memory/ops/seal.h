@@ -10,7 +10,7 @@
 
 #include <cstdint>
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 

@@ -7,7 +7,7 @@
 
 #include <string>
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 
 namespace ferry {
 

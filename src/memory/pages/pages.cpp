@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "base/check.h"
-#include "base/newer_linux.h"
+#include "base/debug/check.h"
+#include "base/sys/newer_linux.h"
 #include "memory/node/node_memory.h"
 
 namespace ferry {

@@ -1,7 +1,7 @@
 // What ferry asks of the kernel's memory management.
 #pragma once
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 
 namespace ferry {
 

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "base/bytes.h"
+#include "base/data/bytes.h"
 
 namespace ferry {
 

@@ -4,7 +4,7 @@
 #include <cerrno>
 #include <cstdio>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry {
 namespace {

@@ -12,7 +12,7 @@
 #include <set>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/job/ids.h"
 #include "memory/pages/address_range.h"
 
 namespace ferry {

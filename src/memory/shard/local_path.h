@@ -2,7 +2,7 @@
 // killed between any two of these calls, or inside one, and the simulator does just that.
 #pragma once
 
-#include "base/plant.h"
+#include "base/debug/plant.h"
 #include "memory/node/node_memory.h"
 #include "memory/ops/arithmetic.h"
 

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <bit>
 
-#include "base/clock.h"
+#include "base/time/clock.h"
 
 namespace ferry {
 

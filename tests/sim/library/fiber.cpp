@@ -1,7 +1,7 @@
 #include "sim/library/fiber.h"
 
-#include "base/bytes.h"
-#include "base/check.h"
+#include "base/data/bytes.h"
+#include "base/debug/check.h"
 
 // AddressSanitizer must be told when the stack changes. In any other build these are null.
 extern "C" {

@@ -2,8 +2,8 @@
 // Threads answers.
 #pragma once
 
-#include "base/bytes.h"
-#include "base/clock.h"
+#include "base/data/bytes.h"
+#include "base/time/clock.h"
 #include "memory/node/welcome.h"
 
 namespace ferry::sim {

@@ -1,6 +1,6 @@
 #include "sim/library/pool_load.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry::sim {
 namespace {

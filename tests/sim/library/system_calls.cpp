@@ -13,7 +13,7 @@
 #include <cstdarg>
 #include <numeric>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "memory/node/node_memory.h"
 #include "memory/pages/pages.h"
 #include "sim/library/kernel.h"

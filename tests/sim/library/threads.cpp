@@ -1,6 +1,6 @@
 #include "sim/library/threads.h"
 
-#include "base/check.h"
+#include "base/debug/check.h"
 #include "ferry.h"
 
 namespace ferry::sim {

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "base/check.h"
+#include "base/debug/check.h"
 
 namespace ferry::sim {
 namespace {

@@ -1,0 +1,45 @@
+// With no launcher to end it, an agent must notice by itself that its job will never be over.
+//
+// Until then it serves, even if its own ranks have gone: the other nodes may need its memory, and its store. So it
+// leaves early only on evidence that a process has ended, and waits out silence for as long as the job would.
+// Node 0 leaves once no node has both ranks and an agent. The store goes with it, which tells the others.
+#pragma once
+
+#include <map>
+
+#include "core/outbox.h"
+#include "core/view/view.h"
+#include "net/probe.h"
+
+namespace ferry {
+
+class OrphanDetector {
+ public:
+  OrphanDetector(NodeId self, Endpoint store, const JobRules& rules, const View& view, Outbox& outbox)
+      : self_(self), store_(store), rules_(rules), view_(view), outbox_(outbox) {}
+
+  void on_store_answered() { store_silence_ = {}; }
+  // To be asked again by next_poll.
+  bool has_job_ended(Instant now, bool ranks_have_gone);
+  Instant next_poll() const { return probe_at_; }
+
+ private:
+  static constexpr Duration kProbeTime = 500ms;
+  static constexpr NodeId kHost{0};  // Of the store.
+
+  bool has_store_been_silent(Instant now);
+  std::map<NodeId, Endpoint> reasons_to_stay() const;
+  bool have_all_ended(const std::map<NodeId, Endpoint>& agents);
+
+  const NodeId self_;
+  const Endpoint store_;
+  const JobRules rules_;
+  const View& view_;
+  Outbox& outbox_;
+  std::map<NodeId, Probe> probes_;
+  Instant probe_at_ = kNever, looked_at_ = Clock::now();
+  Duration store_silence_{};  // Time for which this process was itself stopped does not count.
+  bool told_of_desertion_ = false;
+};
+
+}  // namespace ferry

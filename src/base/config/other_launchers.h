@@ -1,0 +1,17 @@
+// Recognises a process that mpirun or srun started as one of several.
+#pragma once
+
+#include <string_view>
+
+#include "base/config/settings.h"
+
+namespace ferry {
+
+// Whether srun itself, and no mpirun inside it, has started this process once on each of several machines.
+bool is_one_per_machine_of_srun();
+
+// For a process that is about to begin a job of its own. If it is one of several copies, the user meant them to be one
+// job, and so this throws std::invalid_argument with the `advice`, unless the settings allow separate jobs.
+void refuse_to_be_one_of_several(const Settings& settings, std::string_view advice);
+
+}  // namespace ferry

@@ -1,0 +1,168 @@
+#include "base/config/settings.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <numeric>
+#include <stdexcept>
+#include <utility>
+#include <vector>
+
+namespace ferry {
+namespace {
+
+const SettingDefinition kDefinitions[] = {
+    {"FERRY_TIMEOUT", &Settings::timeout, "10s", "1ms..1000h",
+     "How long a call waits for another node or a lock, without progress, before it returns an error."},
+    {"FERRY_LEASE", &Settings::lease, "1s", "20ms..1000h",
+     "How long a node may be silent before its mirrors take over its shards. Unless set, it is doubled where more than "
+     "four nodes share a machine's link."},
+    {"FERRY_EXPEL", &Settings::expel, "30s", "20ms..1000h",
+     "How long a node may be silent before its ranks are declared failed."},
+    {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
+     "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
+     "crashes."},
+    {"FERRY_REPAIR", &Settings::repair, "background", "background|wait",
+     "Whether memory is served while it gets a new mirror. With wait, a fence always means two whole copies."},
+    {"FERRY_SHED", &Settings::shed, "on", "",
+     "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
+    {"FERRY_LANES", &Settings::lanes, "0", "0..16",
+     "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
+    {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",
+     "Ranks send gets straight to other nodes' lanes if those nodes have at most this many ranks in all. 0 relays "
+     "all."},
+    {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",
+     "How long a rank or a lane polls before it sleeps. It sleeps at once if its usual wait, or two round trips to "
+     "other "
+     "nodes, take over a third of this."},
+    {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
+     "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
+    {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",
+     "The most that a node's cache of sealed segments may take. It grows to 1/8 of what the node exposes."},
+    {"FERRY_MEMORY", &Settings::memory, "0B", "0B..16TiB",
+     "The most that a node may hold in segments and mirrors. 0B means whatever the machine has free."},
+    {"FERRY_MERGE", &Settings::merge, "on", "",
+     "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
+    {"FERRY_PACK", &Settings::pack, "auto", "auto|on|off",
+     "Whether exact sums travel at the width that they need. auto packs where that saves more than it costs."},
+    {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
+     "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
+    {"FERRY_INTERFACE", &Settings::interface, "", "",
+     "The network interface or IPv4 address that agents use in a job on several machines."},
+    {"FERRY_PORT", &Settings::port, "0", "0..65535",
+     "The port of a machine's first agent; further agents take the next ones. 0 lets the system choose."},
+    {"FERRY_RANKS_PER_NODE", &Settings::ranks_per_node, "0", "0..4096",
+     "Under MPI, splits each machine into nodes of this many ranks. 0 makes each machine one node."},
+    {"FERRY_SEPARATE_JOBS", &Settings::separate_jobs, "off", "",
+     "Lets each copy that mpirun or srun starts be a job of its own, which is otherwise refused as a mistake."},
+    {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
+     "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
+    {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
+     "For libarmci, which cannot return errors: how long it waits for a node before it ends the job."},
+    {"FERRY_LOG", &Settings::log, "warn", "debug|info|warn|error|off", "What agents and the launcher report."},
+    {"FERRY_AGENT", &Settings::agent, "", "", "The path of ferry-agent, if it is not installed beside libferry."},
+    {"FERRY_CONNECT", &Settings::connect, "", "", "Set by the launcher: a rank's number and its agent's socket."},
+};
+
+struct Unit {
+  std::string_view name;
+  double factor;
+};
+
+std::uint64_t parse_quantity(std::string_view text, std::initializer_list<Unit> units, const char* expected) {
+  double number = 0;
+  auto [rest, error] = std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed);
+  for (const Unit& unit : units) {
+    const double value = number * unit.factor;
+    if (error == std::errc{} && std::string_view(rest, text.end()) == unit.name && value >= 0 && value < 0x1p63)
+      return static_cast<std::uint64_t>(value);
+  }
+  if (text == "0") return 0;
+  throw std::invalid_argument(std::string("expected ") + expected);
+}
+
+void parse(std::string_view text, Duration& value) { value = parse_duration(text); }
+void parse(std::string_view text, Size& value) { value = parse_size(text); }
+void parse(std::string_view text, std::string& value) { value = text; }
+void parse(std::string_view text, std::uint32_t& value) {
+  auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || rest != text.end()) throw std::invalid_argument("expected a whole number");
+}
+void parse(std::string_view text, bool& value) {
+  value = text == "on" || text == "1";
+  if (!value && text != "off" && text != "0") throw std::invalid_argument("expected on or off");
+}
+void parse(std::string_view text, Switch& value) {
+  value = text == "on" ? Switch::on : text == "off" ? Switch::off : Switch::automatic;
+}
+
+template <class Value>
+bool is_allowed(std::string_view text, const Value& value, std::string_view allowed) {
+  if (const auto dots = allowed.find(".."); dots != allowed.npos) {
+    Value low, high;
+    parse(allowed.substr(0, dots), low);
+    parse(allowed.substr(dots + 2), high);
+    return low <= value && value <= high;
+  }
+  const auto fenced = [](std::string_view word) { return '|' + std::string(word) + '|'; };
+  return allowed.empty() || (text.find('|') == text.npos && fenced(allowed).find(fenced(text)) != text.npos);
+}
+
+void assign(Settings& settings, const SettingDefinition& definition, std::string_view text) try {
+  std::visit(
+      [&](auto field) {
+        parse(text, settings.*field);
+        if (!is_allowed(text, settings.*field, definition.allowed))
+          throw std::invalid_argument("expected " + std::string(definition.allowed));
+      },
+      definition.field);
+} catch (const std::invalid_argument& error) {
+  throw std::invalid_argument(std::string(definition.name) + "=" + std::string(text) + ": " + error.what());
+}
+
+std::size_t edit_distance(std::string_view a, std::string_view b) {
+  std::vector<std::size_t> row(b.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (char letter : a) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t j = 1; j <= b.size(); ++j)
+      diagonal = std::exchange(row[j], std::min({row[j] + 1, row[j - 1] + 1, diagonal + (letter != b[j - 1])}));
+  }
+  return row.back();
+}
+
+}  // namespace
+
+std::span<const SettingDefinition> setting_definitions() { return kDefinitions; }
+
+Duration parse_duration(std::string_view text) {
+  return Duration(parse_quantity(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"min", 60e9}, {"h", 3600e9}},
+                                 "a time with a unit (us, ms, s, min or h), such as 500ms"));
+}
+
+Size parse_size(std::string_view text) {
+  return Size{parse_quantity(text, {{"B", 1}, {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}},
+                             "a size with a unit (B, KiB, MiB, GiB or TiB), such as 64MiB")};
+}
+
+Settings Settings::from_environment() { return from(environ); }
+
+Settings Settings::from(const char* const* environment) {
+  Settings settings{};
+  for (const auto& definition : kDefinitions) assign(settings, definition, definition.fallback);
+  for (; environment && *environment; ++environment) {
+    const std::string_view entry = *environment, name = entry.substr(0, entry.find('='));
+    if (!name.starts_with("FERRY_") || name == entry) continue;
+    const auto& nearest = *std::ranges::min_element(
+        kDefinitions, {}, [&](const SettingDefinition& definition) { return edit_distance(name, definition.name); });
+    if (nearest.name != name)
+      throw std::invalid_argument(std::string(name) + " is not a setting; did you mean " + std::string(nearest.name) +
+                                  "? `ferry info` lists them");
+    assign(settings, nearest, entry.substr(name.size() + 1));
+    settings.lease_was_given |= name == "FERRY_LEASE";
+  }
+  return settings;
+}
+
+}  // namespace ferry

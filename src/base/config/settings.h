@@ -1,0 +1,49 @@
+// Every FERRY_* environment variable. The one table that defines them is in settings.cpp.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/time/clock.h"
+
+namespace ferry {
+
+enum class Size : std::uint64_t {};  // Bytes, written with a unit.
+
+enum class Switch { off, on, automatic };
+
+struct Settings {
+  Duration timeout, lease, expel, spin, give_up;
+  Size staging, cache, memory;
+  std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
+  bool lease_was_given;
+  bool shed;
+  bool merge;
+  Switch pack;
+  bool separate_jobs;
+  std::string sums, repair, interface, agent, log, connect;
+
+  // Both throw std::invalid_argument with a message for the user. A FERRY_* name that is not in the table is an error.
+  static Settings from_environment();
+  static Settings from(const char* const* environment);
+};
+
+struct SettingDefinition {
+  std::string_view name;
+  std::variant<Duration Settings::*, Size Settings::*, std::uint32_t Settings::*, bool Settings::*, Switch Settings::*,
+               std::string Settings::*>
+      field;
+  std::string_view fallback;
+  std::string_view allowed;  // "low..high", or "one|of|these", or empty.
+  std::string_view meaning;
+};
+std::span<const SettingDefinition> setting_definitions();
+
+// "500ms", "64MiB". Both throw std::invalid_argument.
+Duration parse_duration(std::string_view text);
+Size parse_size(std::string_view text);
+
+}  // namespace ferry

@@ -1,0 +1,142 @@
+#include "core/liveness/liveness.h"
+
+#include <utility>
+
+namespace ferry {
+
+// What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
+// void.
+Liveness::Peer& Liveness::peer(NodeId node) {
+  const Incarnation incarnation = view_.node(node).incarnation;
+  Peer& peer = peers_.try_emplace(node, Peer{.incarnation = incarnation, .met_in = view_.version()}).first->second;
+  if (peer.incarnation != incarnation) {
+    peer = {.incarnation = incarnation, .granted_at = peer.granted_at, .met_in = view_.version()};
+    memory_.entry(node).lease = Instant{};
+  }
+  return peer;
+}
+
+void Liveness::set_partners(const std::set<NodeId>& partners, Instant now, const std::set<NodeId>& others) {
+  for (auto& [node, known] : peers_) {
+    Peer& current = peer(node);
+    const bool silent = is_silent(node, now);
+    current.watched &= view_.is_live(node) && (partners.contains(node) || others.contains(node) || silent);
+    current.partner &= current.watched && silent;
+  }
+  for (const std::set<NodeId>* nodes : {&partners, &others})
+    for (NodeId node : *nodes) {
+      if (!view_.is_live(node) || node == memory_.shape().node) continue;
+      Peer& wanted = peer(node);
+      wanted.partner |= nodes == &partners;
+      if (wanted.watched) continue;
+      wanted.watched = true;
+      wanted.heard_at = wanted.connected_at = now;
+      wanted.has_connected = false;
+      wanted.repeat_at = now + overdue_after();
+    }
+}
+
+void Liveness::poll(Instant now, std::uint64_t lanes_version) {
+  const Duration lease = view_.rules().lease;
+  // Silence counts only while we were listening.
+  const Duration absent = last_poll_ != kNever && now - last_poll_ > lease / 4 ? now - last_poll_ : Duration{};
+  // The agents of a large job learn seconds apart that it has started, and cannot answer before.
+  if (last_poll_ == kNever)
+    starting_until_ = now + std::min<Duration>(view_.layout().nodes() / 64 * lease, view_.rules().expel / 2);
+  last_poll_ = now;
+  for (auto& [node, peer] : peers_) {
+    const bool may_be_starting = now < starting_until_ && peer.steady_from == kNever;
+    peer.heard_at = may_be_starting ? now : std::min(now, peer.heard_at + absent);
+    peer.connected_at = std::min(now, peer.connected_at + absent);
+    auto& held = memory_.entry(node).lease;
+    if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
+    memory_.entry(node).silent.store(is_silent(node, now), std::memory_order_relaxed);
+    if (!peer.watched) continue;
+    if (now >= peer.ping_at) {
+      peer.ping_at = now + lease / 4;
+      ping(node, now, false);
+    }
+    // A node that only datagrams reach is of no use, and must fall silent in the end.
+    if (now >= peer.repeat_at && now - peer.heard_at < lease && now - peer.connected_at < view_.rules().expel) {
+      peer.repeat_at = now + lease / 16;
+      ping(node, now, true);
+    }
+  }
+}
+
+void Liveness::ping(NodeId node, Instant now, bool repeat) {
+  const wire::Ping ping{
+      .sent_at = now, .stalled = peer(node).stalled, .is_repeat = repeat, .wanted_probe_bytes = examining_};
+  outbox_.send(node, ping, {});
+}
+
+void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up) {
+  Peer& pinger = peer(from);
+  const Instant now = outbox_.now();
+  // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
+  // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
+  const Duration lease = view_.rules().lease;
+  const bool grant = may_grant && silence(from, now) < (ping.is_repeat ? lease / 4 : lease);
+  if (grant) pinger.granted_at = now;
+  const wire::Pong pong{.ping_sent_at = ping.sent_at,
+                        .lease_from_view = pinger.must_have_seen,
+                        .grants_lease = grant,
+                        .answers_repeat = ping.is_repeat,
+                        .follows_log = follows_log,
+                        .store_is_silent = !store_is_up,
+                        .stalled = pinger.stalled,
+                        .link = link_signs_};
+  outbox_.send(from, pong, {});
+}
+
+void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
+  Peer& ponger = peer(from);
+  const Instant now = outbox_.now(), asked = pong.ping_sent_at;
+  if (asked > now) return;
+  if (pong.answers_repeat && asked <= ponger.answered) return;  // A replay is no sign of life.
+  if (!pong.answers_repeat) ponger.connected_at = now;
+  ponger.has_connected |= !pong.answers_repeat;
+  ponger.answered = std::max(ponger.answered, asked);
+  if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
+  ponger.heard_at = now;
+  ponger.follows_log = pong.follows_log;
+  const Instant until = asked + trusted_part(view_.rules().lease);
+  if (!pong.grants_lease || until < ponger.offer_until) return;
+  ponger.offer_until = until;
+  ponger.repeat_at = std::max(ponger.repeat_at, asked + overdue_after());
+  // A restarted agent does not know what its predecessors took from us, but all that is older than its joining.
+  ponger.offer_version = std::max(pong.lease_from_view, ponger.met_in);
+}
+
+Duration Liveness::silence(NodeId node, Instant now) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.watched ? now - found->second.heard_at : Duration{};
+}
+
+bool Liveness::is_steady(NodeId node, Instant now) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.watched && found->second.follows_log &&
+         now >= found->second.steady_from && silence(node, now) < view_.rules().lease / 2;
+}
+
+bool Liveness::is_connected(NodeId node, Instant now) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.has_connected &&
+         now - found->second.connected_at < view_.rules().lease / 2;
+}
+
+std::vector<NodeId> Liveness::partners() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_)
+    if (peer.partner) nodes.push_back(node);
+  return nodes;
+}
+
+std::vector<NodeId> Liveness::watched() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_)
+    if (peer.watched) nodes.push_back(node);
+  return nodes;
+}
+
+}  // namespace ferry

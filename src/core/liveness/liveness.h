@@ -1,0 +1,80 @@
+// Pings, and the two things that they establish: who is silent, and leases.
+//
+// A lease is a promise from one node to another: "I will take no shard from you until a lease has passed since your
+// ping." One covers all shards of the pair. Its holder counts from before the ping was sent, and takes a tenth off for
+// clock drift, so it always gives up before the grantor moves.
+//
+// Pings go over a connection. While a lease is overdue they are also repeated as datagrams, since one packet lost on a
+// busy link can hold up a connection for longer than a lease.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/outbox.h"
+#include "core/view/view.h"
+#include "memory/node/node_memory.h"
+
+namespace ferry {
+
+constexpr Duration trusted_part(Duration lease) { return lease - lease / 10; }
+
+class Liveness {
+ public:
+  Liveness(const NodeMemory& memory, const View& view, Outbox& outbox)
+      : memory_(memory), view_(view), outbox_(outbox) {}
+
+  // Partners are pinged. One that falls silent stays a partner until it answers or fails.
+  // The `others` are watched in the same way, but say nothing about this node's own hearing.
+  void set_partners(const std::set<NodeId>& partners, Instant now, const std::set<NodeId>& others = {});
+  // What pings and pongs tell their receivers on behalf of PathMonitor.
+  void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
+  void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
+  void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }  // The same on behalf of Shedding.
+  // `lanes_version` is the newest view that every lane has acted on.
+  void poll(Instant now, std::uint64_t lanes_version);
+  void on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up);
+  void on_pong(NodeId from, const wire::Pong& pong);
+
+  // After a takeover, a grant is good only for a node that knows which shards it has lost.
+  void took_shard_from(NodeId node) { peer(node).must_have_seen = view_.version(); }
+  void assume_grant(NodeId node) { peer(node).granted_at = outbox_.now(); }
+  bool grant_has_lapsed(NodeId node, Instant now) { return now >= peer(node).granted_at + view_.rules().lease; }
+
+  Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
+  bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= view_.rules().lease; }
+  bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
+  bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
+  std::vector<NodeId> watched() const;
+  std::vector<NodeId> partners() const;  // Those of the watched that are, or were when they fell silent.
+
+ private:
+  struct Peer {
+    Incarnation incarnation;
+    bool watched = false, partner = false, follows_log = false;
+    std::uint32_t stalled = 0;
+    Instant heard_at, steady_from = kNever, ping_at, granted_at;
+    Instant repeat_at;
+    Instant answered;            // The time in the newest ping that it has answered.
+    Instant connected_at;        // When it last answered over the connection.
+    bool has_connected = false;  // Otherwise that is when we began to watch it.
+    std::uint64_t met_in = 0;    // A view in which this agent of the node had joined.
+    std::uint64_t must_have_seen = 0;
+    Instant offer_until;  // A lease from it, which waits for the lanes to reach offer_version.
+    std::uint64_t offer_version = 0;
+  };
+  Peer& peer(NodeId node);
+  void ping(NodeId node, Instant now, bool repeat);
+  Duration overdue_after() const { return view_.rules().lease * 3 / 8; }
+
+  NodeMemory memory_;
+  const View& view_;
+  Outbox& outbox_;
+  std::map<NodeId, Peer> peers_;
+  std::uint32_t examining_ = 0;
+  wire::LinkSigns link_signs_;
+  Instant last_poll_ = kNever;
+  Instant starting_until_;  // Until then, a partner that has never answered is not silent.
+};
+
+}  // namespace ferry

@@ -1,0 +1,113 @@
+#include "core/liveness/path_monitor.h"
+
+namespace ferry {
+
+PathMonitor::Path& PathMonitor::path(NodeId node) {
+  return paths_.try_emplace(node, Path{.incarnation = view_.node(node).incarnation}).first->second;
+}
+
+void PathMonitor::poll(Instant now, Duration elapsed) {
+  std::erase_if(paths_, [&](const auto& entry) {
+    const auto& [node, path] = entry;
+    const bool at_rest = !path.is_in_question() && now >= std::max(path.asked_at + rest(), examine_until_);
+    if (view_.is_live(node, path.incarnation) && !at_rest) return false;
+    memory_.entry(node).blocked = false;
+    liveness_.set_stalled(node, 0);
+    return true;
+  });
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+    if (memory_.entry(node).on_trial != 0 && view_.is_live(node)) path(node);
+  examine_bytes_ = 1;
+  for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
+
+  liveness_.set_examining(now < examine_until_ ? examine_bytes_ : 0);
+  mostly_blocked_ = false;
+  if (now >= examine_until_) return;
+  const std::vector<NodeId> partners = liveness_.partners();
+  for (NodeId node : partners) ask_for_trials(node, examine_bytes_, now, rest());
+  const std::size_t blocked = std::ranges::count_if(partners, [this](NodeId node) { return is_blocked(node); });
+  mostly_blocked_ = partners.size() > 1 && 2 * blocked > partners.size();
+}
+
+void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
+  const Duration lease = view_.rules().lease;
+  NodeEntry& entry = memory_.entry(node);
+  const std::uint32_t open = entry.on_trial, moved = entry.moved.exchange(0);
+  // Only an echo opens a blocked path again. Otherwise shards would come home to a node that is as sick as before.
+  const std::uint32_t still = is_blocked(node) ? open : open & ~moved;
+  const Duration counted = liveness_.is_connected(node, now) ? elapsed : Duration{};
+  for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
+    path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
+  liveness_.set_stalled(node, std::ranges::max(path.stalled) / sixteenth());
+  if (now - path.reported_at >= rest()) path.reported = {};
+  path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
+  path.passed = !is_blocked(node) && (path.passed || open == 0);
+  if (path.was_blocked && !is_blocked(node)) mending_until_ = now + rest();
+  entry.blocked = path.was_blocked = is_blocked(node);
+
+  // A large message that is stuck holds up the pings behind it, and then no time is counted.
+  const bool holds_up_pings = open != 0 && now - path.open_since >= lease / 2 && now - path.large_at < lease;
+  if (stalled_for(node) >= lease || holds_up_pings) examine_self(now);
+
+  // The fault may spare all but the largest messages. Those are dear, so they are tried only when it has lasted.
+  if (open == 0) entry.largest_probe = 0;
+  if (stalled_for(node) >= stall_limit(view_.rules()) / 2)
+    examine_bytes_ = std::max({examine_bytes_, entry.largest_probe.load(), path.reported_bytes});
+}
+
+void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
+  const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
+  if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
+  if (!ping.is_repeat && take_report(from, ping.stalled, now)) path(from).reported_bytes = wanted;
+}
+
+void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
+  if (!pong.answers_repeat) take_report(from, pong.stalled, now);
+}
+
+// Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.
+bool PathMonitor::take_report(NodeId from, std::uint32_t stalled, Instant now) {
+  if (stalled == 0 && !paths_.contains(from)) return false;
+  path(from).reported = std::min(stalled, 1024u) * sixteenth();
+  path(from).reported_at = now;
+  return true;
+}
+
+void PathMonitor::on_large_message(NodeId to, std::size_t bytes, Instant now) {
+  if (!view_.is_live(to)) return;
+  path(to).large_at = now;
+  ask_for_trials(to, std::min<std::size_t>(bytes, kMaxPayload), now, view_.rules().lease);
+}
+
+// A trial that was passed says nothing about larger messages.
+void PathMonitor::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap) {
+  Path& known = path(node);
+  NodeEntry& entry = memory_.entry(node);
+  const bool tried_lately = known.asked_at != Instant{} && now - known.asked_at < least_gap;
+  if (known.open_since != kNever || (tried_lately && bytes <= std::max(entry.wanted_probe.load(), 1u))) return;
+  entry.wanted_probe = bytes;
+  known.asked_at = known.open_since = now;
+  entry.on_trial |= 1;  // The first lane stands for all. Watchdog finds one that is stuck.
+  new_trials_ = true;
+}
+
+std::set<NodeId> PathMonitor::on_trial() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, path] : paths_)
+    if (path.is_in_question()) nodes.insert(node);
+  return nodes;
+}
+
+Duration PathMonitor::stalled_for(NodeId node) const {
+  const auto found = paths_.find(node);
+  return found == paths_.end() ? Duration{} : std::max(found->second.reported, std::ranges::max(found->second.stalled));
+}
+
+// Whoever chose this node as a mirror just now must not have to wait out a stall of its own.
+bool PathMonitor::may_answer(NodeId node) const {
+  if (!mostly_blocked_) return !is_blocked(node);
+  const auto found = paths_.find(node);
+  return found != paths_.end() && found->second.passed;
+}
+
+}  // namespace ferry

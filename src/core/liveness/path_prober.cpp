@@ -1,0 +1,113 @@
+#include "core/liveness/path_prober.h"
+
+#include <utility>
+
+namespace ferry {
+namespace {
+
+// A lease has four rounds.
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4;
+constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
+
+}  // namespace
+
+// Not zeros, which a fault that clears bits would leave intact.
+Bytes probe_filler(std::size_t bytes) {
+  static const std::vector<std::byte> all(kMaxPayload, std::byte{0xa5});
+  return Bytes(all).first(std::min(bytes, all.size()));
+}
+
+void PathProber::answer_roll_call() {
+  const std::uint32_t call = context_.memory.header().roll_call;
+  if (call == context_.inbox.answered_call.load(std::memory_order_relaxed)) return;
+  context_.inbox.answered_call = call;
+  for (NodeId node{0}; raw(node) < context_.view->layout().nodes(); node = NodeId{raw(node) + 1}) {
+    const NodeEntry& entry = context_.memory.entry(node);
+    if ((entry.on_trial & bit_) != 0 && !open_.contains(node)) open(node, entry.wanted_probe);
+  }
+}
+
+void PathProber::on_round(const Survey& survey) {
+  const std::uint64_t round = ++context_.round;
+  std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second; });
+  auto by_node = survey([&](NodeId node) {
+    const auto found = open_.find(node);
+    return found != open_.end() ? found->second.round + 1 : round - std::min(round, kLateAfter - 1);
+  });
+  for (auto& [node, trial] : open_) {
+    const std::size_t ahead = by_node[node].requests;
+    const bool answered = ahead < trial.ahead;
+    trial.ahead = ahead;
+    if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
+    std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
+    if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
+    if (trial.lost)
+      send_probe(node, trial);
+    else
+      context_.send(node, wire::Probe{});
+  }
+  for (const auto& [node, unanswered] : by_node)
+    if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, unanswered.largest);
+}
+
+// Requests that now go to another node were not answered by this one.
+void PathProber::on_view() {
+  std::vector<NodeId> failed;
+  for (auto& [node, trial] : open_) {
+    trial.ahead = 0;
+    if (!context_.view->is_live(node)) failed.push_back(node);
+  }
+  for (NodeId node : failed) close(node);
+}
+
+void PathProber::on_probe(NodeId from, Bytes payload) {
+  if (!payload.empty()) context_.send(from, wire::Echo{}, Payload(payload));
+}
+
+void PathProber::on_echo(NodeId from, Bytes payload) {
+  const auto found = open_.find(from);
+  if (found == open_.end() || payload.size() < found->second.bytes) return;
+  resting_[from] = context_.round + kRestAfterPassing;
+  close(from);
+}
+
+// The probe goes first on the new connection, ahead of all that is sent again. But a dial may fail at once,
+// so it is sent from here only once in a round, or the lane would spin.
+void PathProber::on_reset(NodeId node) {
+  const auto found = open_.find(node);
+  if (found == open_.end()) return;
+  Trial& trial = found->second;
+  trial.lost = trial.was_reset = true;
+  if (trial.resent_in == context_.round) return;
+  trial.resent_in = context_.round;
+  send_probe(node, trial);
+}
+
+void PathProber::open(NodeId node, std::size_t largest_request) {
+  if (node == context_.self || !context_.view->is_live(node)) return close(node);
+  context_.memory.entry(node).on_trial |= bit_;
+  Trial& trial = open_[node];
+  trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
+  trial.moved_bytes = context_.outbox.bytes_moved(node);
+  send_probe(node, trial);
+}
+
+bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
+  const std::uint64_t bytes = trial.was_reset ? 0 : context_.outbox.bytes_moved(node);
+  if (bytes < trial.moved_bytes + kLeastMovement) return false;
+  trial.moved_bytes = bytes;
+  return true;
+}
+
+void PathProber::send_probe(NodeId node, Trial& trial) {
+  trial.lost = false;
+  context_.send(node, wire::Probe{}, Payload(probe_filler(trial.bytes)));
+}
+
+void PathProber::close(NodeId node) {
+  open_.erase(node);
+  context_.memory.entry(node).moved |= bit_;
+  context_.memory.entry(node).on_trial &= ~bit_;
+}
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+// A lane's half of finding out whether data still moves between it and a peer. The conductor's half is path_monitor.h.
+//
+// A late answer proves nothing, since a request may be waiting for a stripe, a mirror or a lease. So the lane then
+// holds a trial: it sends a large probe, which the peer's lane echoes at once, whatever else it is waiting for. The
+// trial stays open until an echo comes. On a slow link the probe queues behind earlier requests, so two things are
+// reported as movement meanwhile: answers to those requests, and bytes on the connection until it is first reset.
+// Nothing else is, since each new connection may carry some bytes and small messages, and yet never a large one.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "core/lane/lane_context.h"
+
+namespace ferry {
+
+// A payload for a probe. It lasts for ever.
+Bytes probe_filler(std::size_t bytes);
+
+class PathProber {
+ public:
+  // For each node, the unanswered requests that were first sent to it before round `before(node)`.
+  using Survey = std::function<std::map<NodeId, Unanswered>(const std::function<std::uint64_t(NodeId)>& before)>;
+
+  explicit PathProber(LaneContext& context) : context_(context), bit_(1u << context.lane) {}
+
+  void answer_roll_call();  // And opens the trials that the conductor has asked for.
+  void on_round(const Survey& survey);
+  void on_view();
+  void on_probe(NodeId from, Bytes payload);
+  void on_echo(NodeId from, Bytes payload);
+  void on_reset(NodeId node);
+  bool any_open() const { return !open_.empty(); }
+
+ private:
+  struct Trial {
+    std::uint64_t round;    // In which it was opened.
+    std::size_t bytes;      // Of its probe.
+    std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
+    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last counted as movement.
+    std::uint64_t resent_in = 0;
+    bool lost = false, was_reset = false;
+  };
+  void open(NodeId node, std::size_t largest_request);
+  bool have_bytes_moved(NodeId node, Trial& trial);
+  void send_probe(NodeId node, Trial& trial);
+  void close(NodeId node);
+
+  LaneContext& context_;
+  const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
+  std::map<NodeId, Trial> open_;
+  std::map<NodeId, std::uint64_t> resting_;  // Nodes that have passed lately, and the round when that stops counting.
+};
+
+}  // namespace ferry

@@ -1,0 +1,29 @@
+// Finds nodes that have lost the view store while this one has not. Such a node answers pings and echoes probes, but it
+// hears of no failure and can report none, so the job would wait for it for ever. In the end it counts as silent.
+#pragma once
+
+#include "core/liveness/path_monitor.h"
+
+namespace ferry {
+
+class StoreMonitor {
+ public:
+  StoreMonitor(const View& view, const Liveness& liveness) : view_(view), liveness_(liveness) {}
+
+  // Returns whether the pong must be ignored. `store_is_up` is this node's own experience.
+  bool on_pong(NodeId from, bool lacks_store, bool store_is_up, Instant now);
+
+ private:
+  struct Stray {
+    Duration lost_for{};  // Not counting its pauses, or ours.
+    Instant heard_at;
+  };
+  // A store that some nodes cannot reach may well come back, and until something fails it is not missed.
+  Duration patience() const { return stall_limit(view_.rules()) + 2 * view_.rules().expel; }
+
+  const View& view_;
+  const Liveness& liveness_;
+  std::map<NodeId, Stray> strays_;
+};
+
+}  // namespace ferry
