@@ -109,7 +109,12 @@ Cluster::~Cluster() {
   for (const char* report : {"Sanitizer", "runtime error"}) EXPECT_EQ(output().find(report), std::string::npos);
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) std::cout << "The job's output:\n" << output();
   munmap(board, sizeof *board);
-  std::filesystem::remove_all(directory_);
+  // The janitors of the killed launchers are removing their own files, and remove_all fails if one vanishes under it.
+  await("the job's folder to go", [&] {
+    std::error_code error;
+    std::filesystem::remove_all(directory_, error);
+    return !error;
+  });
 }
 
 std::string Cluster::pid_file(int node) const {
