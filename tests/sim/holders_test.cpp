@@ -86,6 +86,33 @@ TEST_P(Holders, APausedNodesCopyServesAgainIfTheOtherWasOnlyReadBeforeItCrashed)
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+TEST_P(Holders, AGetAfterAFailureCostsNoCopy) {
+  start_full();
+  const NodeId alone = pause_a_holder(8 * kLease);
+  job->kill(Rank{raw(alone)});
+  await([&] { return job->view().failures() > 0; });
+  pass(kLease / 4);
+  issue(r2, get);
+  pass(kLease);
+  job->crash(alone, true);
+  await([&] { return is_idle(r2); });
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// The put is in both copies, but its confirmation is lost, so n2 sends it again.
+TEST_P(Holders, ARepeatOfAWriteThatBothCopiesHaveCostsNoCopy) {
+  start_full();
+  job->cut(n0, n2, 8 * kLease);
+  issue(r2, put);
+  pass(kLease / 16);
+  job->pause(n0, 8 * kLease);
+  await([&] { return is_idle(r2); });
+  ASSERT_EQ(placement(r0).primary, n1);
+  job->crash(n1, true);
+  complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
 TEST_P(Holders, APausedNodesCopyNeverServesAgainOnceAWriteWasConfirmedWithoutIt) {
   start_full();
   const NodeId alone = pause_a_holder(5 * kLease);
@@ -151,8 +178,10 @@ TEST_P(Holders, AMergedCopyShowsNoWriteThatTheOldPrimarysCopyLacks) {
   });
   let_the_merged_copy_serve_alone();
   EXPECT_EQ(placement(r0).previous, n1);
-  complete(r3, get);
-  EXPECT_NE(placement(r0).previous, n1);
+  issue(r3, get);
+  pass(kLease);
+  EXPECT_FALSE(is_idle(r3));
+  EXPECT_EQ(placement(r0).previous, n1);
 }
 
 TEST_P(Holders, AGetFromAMergedCopyCostsNoCopyIfNoWriteWasUnderWay) {
@@ -290,8 +319,10 @@ TEST_P(Holders, AGetShowsNoWriteThatADormantCopyLacks) {
   await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror == kNoNode; });
   pass(kLease);
   EXPECT_EQ(placement(r0).previous, n1);
-  complete(r0, get);
-  EXPECT_EQ(placement(r0).previous, kNoNode);
+  issue(r0, get);
+  pass(kLease);
+  EXPECT_FALSE(is_idle(r0));
+  EXPECT_EQ(placement(r0).previous, n1);
 }
 
 TEST_P(Holders, ADeathInAnAccessNeedsNoRoomAndCostsNoCopy) {

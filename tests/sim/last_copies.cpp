@@ -17,7 +17,7 @@ void LastCopies::on_change(ShardId shard, const View& before) {
     const std::optional<Copy> served = copy_on(was.primary, shard, before);
     std::erase_if(copies, [&](const Copy& copy) { return !served || copy.applied != served->applied; });
   }
-  if (is_in_demand(shard, before)) copies.clear();
+  if (is_being_written(shard)) copies.clear();
   if (was.state == PlacementState::copying)
     for (Copy& copy : copies)
       if (copy.agent->node != was.primary) copy.partners.emplace_back(was.mirror, before.node(was.mirror).incarnation);
@@ -45,15 +45,13 @@ std::optional<LastCopies::Copy> LastCopies::copy_on(NodeId node, ShardId shard, 
   return std::nullopt;
 }
 
-// After a failure even a get may have to show that a failed rank's write is missing, which an old copy could undo.
-bool LastCopies::is_in_demand(ShardId shard, const View& before) const {
-  const bool gets_count = before.failures() > 0;  // The failure that loses a shard does not excuse that.
+bool LastCopies::is_being_written(ShardId shard) const {
   for (const Machine& machine : around_.machines) {
     const NodeMemory& memory = machine.agents.front()->memory;
     for (std::uint32_t local_rank = 0; local_rank < memory.shape().local_ranks; ++local_rank)
       for (const Op& op : std::span(memory.ops(local_rank), memory.shape().ops_per_rank))
         if (op.shard == shard && (op.action.segment != SegmentId{} || op.action.has(Action::receipts)) &&
-            !op.is_done() && (gets_count || op.action.verb != Verb::get))
+            !op.is_done() && op.action.verb != Verb::get)
           return true;
   }
   return false;

@@ -24,7 +24,7 @@ class LastCopies {
   };
 
   std::optional<Copy> copy_on(NodeId node, ShardId shard, const View& view) const;
-  bool is_in_demand(ShardId shard, const View& before) const;
+  bool is_being_written(ShardId shard) const;
 
   Surroundings& around_;
   std::map<ShardId, std::vector<Copy>> copies_;

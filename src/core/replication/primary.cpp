@@ -123,11 +123,18 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 
 // Once a rank has been reported, nothing more from it may appear. But the previous holder would bring back any write of
 // it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts. Nor is
-// anybody shown a write that a dormant copy may lack.
+// anybody shown a write that a dormant copy may lack. Gets wait meanwhile: that copy may yet be the last.
 bool Primary::must_withhold() const {
   const bool may_return = placement_.serves() && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
   return replica_.is_damaged() || (may_return && may_reappear) || (placement_.dormant && may_be_ahead());
+}
+
+// A confirmation covers all of its origin's writes that this copy has.
+bool Primary::is_in_both_copies(NodeId origin, std::uint64_t sequence) const {
+  const auto is_its_own = [origin](const TailWrite& write) { return write.entry.origin == origin; };
+  return sequence <= replica_.filter()[origin].applied && !replica_.has_merged_write() &&
+         std::ranges::none_of(tail_, is_its_own);
 }
 
 void Primary::forget_dormant_copy() {
@@ -249,11 +256,14 @@ void Primary::take_local_writes(Place newest) {
 // the quota never keeps out a node that has no write in the log.
 bool Primary::admit(const Request& request) {
   if (state_ != State::serving || move_.is_quiescing) return false;
-  const bool is_write = std::holds_alternative<wire::Write>(request.message);
-  if (must_withhold() || (is_write && placement_.dormant)) {
-    if (placement_.dormant) forget_dormant_copy();
+  const auto* write = std::get_if<wire::Write>(&request.message);
+  const bool is_write = write != nullptr;
+  if (is_write && placement_.dormant) {
+    if (is_in_both_copies(request.from, write->sequence)) return true;
+    forget_dormant_copy();
     return false;
   }
+  if (must_withhold()) return false;
   if (is_write && own_.is_full()) close_local_log();
   if (log_.weight() + waiting_weight_ < context_.limits.shard_quota) return true;
   const Progress& progress = replica_.filter()[request.from];

@@ -8,7 +8,7 @@
 // and the previous holder has the rest. If the copying breaks off, the two are merged into a whole copy.
 //
 // If no new mirror can be had, the primary serves alone, and the previous holder's copy is `dormant`. It stays on
-// record until the primary has something to show that it lacks, and serves again if the primary fails before that.
+// record until a write is to be confirmed that it may lack, and serves again if the primary fails before that.
 #pragma once
 
 #include "base/job/ids.h"
