@@ -9,9 +9,10 @@
 !    of it that begins at the address.
 !  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be a variable that
 !    could be assigned to, and should be declared `asynchronous`.
-!  - Three faults of gfortran 12 remain. It cannot compile z%im as the array of a blocking call: use an associate name.
-!    After p => atoms%charge, as a pointer or an associate name, it gives a request the wrong address for p(2:3): write
-!    atoms(2:3)%charge. And the empty a(n + 2:n) looks like an array of assumed size, which is refused.
+!    gfortran passes a packed copy of components such as atoms%charge, so their request completes before it is returned.
+!  - Three faults of gfortran 12 remain. It cannot compile z%im as the array of a call: use an associate name. A pointer
+!    to components that was set in another procedure may arrive with a wrong address, so it gives FERRY_ERR_ARGUMENT:
+!    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size.
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.
 !  - A save's state is an array of bytes, and its segments count from 1, as in the array that was saved (saves.f90).
 module ferry

@@ -1,7 +1,4 @@
 // The Fortran calls that take an array, which may be any section: a(8:1:-2), atoms%charge, z%im, or a name for one.
-//
-// They are not written in Fortran because only a bind(c) procedure is sure to be told where such elements lie. To any
-// other, gfortran may pass a packed copy, which dies before a request completes.
 
 #include FERRY_FORTRAN_DESCRIPTORS
 
@@ -21,8 +18,8 @@ namespace {
 class Section {
  public:
   // Without `within`, the remote elements follow each other. With it, they begin an array of that shape.
-  // A negative number of `elements` says that the size is unknown, whatever the descriptor says.
-  Section(const CFI_cdesc_t& values, const CFI_cdesc_t* within, std::int64_t elements = 0)
+  // A negative number of `elements` refuses the array, whatever the descriptor says.
+  Section(const CFI_cdesc_t& values, const CFI_cdesc_t* within, std::int64_t elements)
       : base_(static_cast<std::byte*>(values.base_addr)) {
     valid_ = elements >= 0 && (within == nullptr || within->dim[0].extent == values.rank);
     axes_[0] = {values.elem_len, 1, 1};
@@ -156,42 +153,55 @@ ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size
 using Array = const CFI_cdesc_t*;
 using Address = const ferry_address*;
 using Count = std::int64_t;
+using Request = ferry_request*;
+
+// How the descriptor begins that gfortran, since version 8, passes to a procedure that is not bind(c).
+struct GfortranArray {
+  void* base;
+  std::ptrdiff_t offset;
+  std::size_t element_bytes;
+  int version;
+  signed char rank, type;
+  short attribute;
+  std::ptrdiff_t span;  // The bytes that a stride of 1 stands for.
+  std::ptrdiff_t first_stride, first_lower_bound;
+};
 
 }  // namespace
 
+// The next two are for arrays.F90. gfortran 12 finds the start of p(2:3) as if the span were an element's size, and
+// nothing shows whether this is such a section or all of p.
+extern "C" int ferry_fortran_points_to_components_(const GfortranArray* values) {
+  return values->rank > 0 && std::size_t(values->span) != values->element_bytes;
+}
+
+// gfortran numbers the elements of a packed copy from 0, and those of the caller's own array from 1.
+extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
+  return values->rank > 0 && values->first_lower_bound != 1;
+}
+
 // What typed.inc declares, for one type. An optional argument that is absent is null.
 #define FERRY_EXPORT extern "C" [[gnu::visibility("default")]] void
-#define FERRY_CALLS_ON(name, type)                                                                                    \
-  FERRY_EXPORT ferry_fortran_put_##name(Address to, Array values, Count elements, Array within, int* stat) noexcept { \
-    ferry_fortran_report(put(*to, {*values, within, elements}, nullptr), stat);                                       \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_get_##name(Array values, Count elements, Address from, Array within,                     \
-                                        int* stat) noexcept {                                                         \
-    ferry_fortran_report(get({*values, within, elements}, *from, nullptr), stat);                                     \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, Count elements, const void* scale,           \
-                                               Array within, int* stat) noexcept {                                    \
-    ferry_fortran_report(accumulate(*to, {*values, within, elements}, type, scale, nullptr), stat);                   \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_start_put_##name(Address to, Array values, ferry_request* request, Array within,         \
-                                              int* stat) noexcept {                                                   \
-    ferry_fortran_report(put(*to, {*values, within}, request), stat);                                                 \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_start_get_##name(Array values, Address from, ferry_request* request, Array within,       \
-                                              int* stat) noexcept {                                                   \
-    ferry_fortran_report(get({*values, within}, *from, request), stat);                                               \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_start_accumulate_##name(Address to, Array values, ferry_request* request,                \
-                                                     const void* scale, Array within, int* stat) noexcept {           \
-    ferry_fortran_report(accumulate(*to, {*values, within}, type, scale, request), stat);                             \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,          \
-                                               Array values, Count elements, int* stat) noexcept {                    \
-    ferry_fortran_report(saved_read(saved, index, rank, offset, {*values, nullptr, elements}), stat);                 \
-  }                                                                                                                   \
-  FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, Count elements, const int* reduction,                     \
-                                              int* stat) noexcept {                                                   \
-    ferry_fortran_report(allreduce(*values, elements, type, ferry_reduction(*reduction)), stat);                      \
+#define FERRY_CALLS_ON(name, type)                                                                                 \
+  FERRY_EXPORT ferry_fortran_put_##name(Address to, Array values, Count elements, Request request, Array within,   \
+                                        int* stat) noexcept {                                                      \
+    ferry_fortran_report(put(*to, {*values, within, elements}, request), stat);                                    \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_get_##name(Array values, Count elements, Address from, Request request, Array within, \
+                                        int* stat) noexcept {                                                      \
+    ferry_fortran_report(get({*values, within, elements}, *from, request), stat);                                  \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, Count elements, Request request,          \
+                                               const void* scale, Array within, int* stat) noexcept {              \
+    ferry_fortran_report(accumulate(*to, {*values, within, elements}, type, scale, request), stat);                \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,       \
+                                               Array values, Count elements, int* stat) noexcept {                 \
+    ferry_fortran_report(saved_read(saved, index, rank, offset, {*values, nullptr, elements}), stat);              \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, Count elements, const int* reduction,                  \
+                                              int* stat) noexcept {                                                \
+    ferry_fortran_report(allreduce(*values, elements, type, ferry_reduction(*reduction)), stat);                   \
   }
 
 FERRY_CALLS_ON(int32, FERRY_INT32)

@@ -1,4 +1,5 @@
 ! The calls on arrays of ELEMENT. Each inclusion adds one procedure to every generic name.
+  use ferry_arrays
   use ferry_core
   use ferry_saves, only: ferry_saved, handle_of
   implicit none
@@ -12,28 +13,32 @@
 
   ! These are in sections.cpp.
   interface
-    subroutine c_section_put(to, values, elements, within, stat) bind(c, name='ferry_fortran_put_'//TYPE_NAME)
+    subroutine c_section_put(to, values, elements, request, within, stat) bind(c, name='ferry_fortran_put_'//TYPE_NAME)
       import
       type(ferry_address), intent(in) :: to
-      ELEMENT, intent(in) :: values(..)
+      ELEMENT, intent(in), target, asynchronous :: values(..)
       integer(c_int64_t), value :: elements
+      type(c_ptr), value :: request
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_get(values, elements, from, within, stat) bind(c, name='ferry_fortran_get_'//TYPE_NAME)
+    subroutine c_section_get(values, elements, from, request, within, stat) &
+        bind(c, name='ferry_fortran_get_'//TYPE_NAME)
       import
-      ELEMENT, intent(inout) :: values(..)
+      ELEMENT, intent(inout), target, asynchronous :: values(..)
       integer(c_int64_t), value :: elements
       type(ferry_address), intent(in) :: from
+      type(c_ptr), value :: request
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_accumulate(to, values, elements, scale, within, stat) &
+    subroutine c_section_accumulate(to, values, elements, request, scale, within, stat) &
         bind(c, name='ferry_fortran_accumulate_'//TYPE_NAME)
       import
       type(ferry_address), intent(in) :: to
-      ELEMENT, intent(in) :: values(..)
+      ELEMENT, intent(in), target, asynchronous :: values(..)
       integer(c_int64_t), value :: elements
+      type(c_ptr), value :: request
       ELEMENT, intent(in), optional :: scale
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
@@ -57,42 +62,16 @@
       integer(c_int), intent(out), optional :: stat
     end subroutine
   end interface
-  ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.
+
   interface ferry_start_put
-    subroutine typed_start_put(to, values, request, within, stat) &
-        bind(c, name='ferry_fortran_start_put_'//TYPE_NAME)
-      import
-      type(ferry_address), intent(in) :: to
-      ELEMENT, intent(inout), target, asynchronous :: values(..)
-      type(ferry_request), intent(out) :: request
-      integer(c_int), intent(in), optional :: within(:)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
+    module procedure typed_start_put
   end interface
   interface ferry_start_get
-    subroutine typed_start_get(values, from, request, within, stat) &
-        bind(c, name='ferry_fortran_start_get_'//TYPE_NAME)
-      import
-      ELEMENT, intent(inout), target, asynchronous :: values(..)
-      type(ferry_address), intent(in) :: from
-      type(ferry_request), intent(out) :: request
-      integer(c_int), intent(in), optional :: within(:)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
+    module procedure typed_start_get
   end interface
   interface ferry_start_accumulate
-    subroutine typed_start_accumulate(to, values, request, scale, within, stat) &
-        bind(c, name='ferry_fortran_start_accumulate_'//TYPE_NAME)
-      import
-      type(ferry_address), intent(in) :: to
-      ELEMENT, intent(inout), target, asynchronous :: values(..)
-      type(ferry_request), intent(out) :: request
-      ELEMENT, intent(in), optional :: scale
-      integer(c_int), intent(in), optional :: within(:)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
+    module procedure typed_start_accumulate
   end interface
-
   interface ferry_put
     module procedure typed_put
   end interface
@@ -132,15 +111,13 @@
 
 contains
 
-  ! These four finish with the array before they return, so the compiler is welcome to pass them a packed copy.
-  ! gfortran 12 then gets two kinds of section right that it does not for bind(c): see journal/fortran-sections.md.
-  ! But on this way, only size() still shows that a(0:*) is of assumed size.
+  ! No array goes straight from the caller to bind(c), where gfortran 12 gets some sections wrong: see arrays.F90.
   subroutine typed_put(to, values, within, stat)
     type(ferry_address), intent(in) :: to
     ELEMENT, intent(in) :: values(..)
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_put(to, values, size(values, kind=c_int64_t), within, stat)
+    call c_section_put(to, values, count_of(values), c_null_ptr, within, stat)
   end subroutine
 
   subroutine typed_get(values, from, within, stat)
@@ -148,7 +125,7 @@ contains
     type(ferry_address), intent(in) :: from
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_get(values, size(values, kind=c_int64_t), from, within, stat)
+    call c_section_get(values, count_of(values), from, c_null_ptr, within, stat)
   end subroutine
 
   subroutine typed_accumulate(to, values, scale, within, stat)
@@ -157,14 +134,50 @@ contains
     ELEMENT, intent(in), optional :: scale
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_accumulate(to, values, size(values, kind=c_int64_t), scale, within, stat)
+    call c_section_accumulate(to, values, count_of(values), c_null_ptr, scale, within, stat)
   end subroutine
+
+  ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.
+  subroutine typed_start_put(to, values, request, within, stat)
+    type(ferry_address), intent(in) :: to
+    ELEMENT, intent(inout), target, asynchronous :: values(..)
+    type(ferry_request), intent(out), target :: request
+    integer, intent(in), optional :: within(:)
+    integer, intent(out), optional :: stat
+    call c_section_put(to, values, count_of(values), request_for(values, request), within, stat)
+  end subroutine
+
+  subroutine typed_start_get(values, from, request, within, stat)
+    ELEMENT, intent(inout), target, asynchronous :: values(..)
+    type(ferry_address), intent(in) :: from
+    type(ferry_request), intent(out), target :: request
+    integer, intent(in), optional :: within(:)
+    integer, intent(out), optional :: stat
+    call c_section_get(values, count_of(values), from, request_for(values, request), within, stat)
+  end subroutine
+
+  subroutine typed_start_accumulate(to, values, request, scale, within, stat)
+    type(ferry_address), intent(in) :: to
+    ELEMENT, intent(inout), target, asynchronous :: values(..)
+    type(ferry_request), intent(out), target :: request
+    ELEMENT, intent(in), optional :: scale
+    integer, intent(in), optional :: within(:)
+    integer, intent(out), optional :: stat
+    call c_section_accumulate(to, values, count_of(values), request_for(values, request), scale, within, stat)
+  end subroutine
+
+  ! None for what may be a packed copy. The call then finishes with that, and the request stays one that has completed.
+  type(c_ptr) function request_for(values, request)
+    ELEMENT, intent(in) :: values(..)
+    type(ferry_request), target :: request
+    request_for = merge(c_loc(request), c_null_ptr, is_callers_own(values))
+  end function
 
   subroutine typed_allreduce(values, reduction, stat)
     ELEMENT, intent(inout) :: values(..)
     integer, intent(in) :: reduction
     integer, intent(out), optional :: stat
-    call c_section_allreduce(values, size(values, kind=c_int64_t), reduction, stat)
+    call c_section_allreduce(values, count_of(values), reduction, stat)
   end subroutine
 
   subroutine typed_saved_read(saved, position, rank, offset, values, stat)
@@ -173,7 +186,7 @@ contains
     integer(c_size_t), intent(in) :: offset
     ELEMENT, intent(inout) :: values(..)
     integer, intent(out), optional :: stat
-    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, size(values, kind=c_int64_t), stat)
+    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, count_of(values), stat)
   end subroutine
 
   ! Sets `count` elements to `element`, which also says what type they have.

@@ -18,7 +18,9 @@ program fortran_test
   call fills()
   call patches()
   call components()
+  call sections_of_pointers()
   call sections()
+  call ordinary_arrays()
   call requests()
   call vectors()
   call atomics()
@@ -149,8 +151,10 @@ contains
     call expect(all(atoms%charge == [1, 2, 3, 4]) .and. all(atoms%phase == [(7, 8), (5, 6), (3, 4), (1, 2)]), 'components')
     call expect(all(atoms%mass == -1) .and. all(atoms%number == -1), 'the other components')
     z = 0
-    call ferry_start_get(z%im, there, request)
-    call ferry_wait(request)
+    associate (parts => z%im)
+      call ferry_start_get(parts, there, request)
+      call ferry_wait(request)
+    end associate
     call expect(all(z == [(0, 1), (0, 2), (0, 3), (0, 4)]), 'imaginary parts')
 
     charges => atoms%charge
@@ -174,6 +178,61 @@ contains
       all(atoms%phase == [(7, 8), (74, 83), (52, 61), (1, 2)]), 'blocking gets into components')
     call ferry_allreduce(atoms%charge, FERRY_SUM)
     call expect(all(atoms%charge == 4*[1, 74, 83, 4]) .and. all(atoms%mass == -1), 'reducing components')
+  end subroutine
+
+  subroutine sections_of_pointers()
+    type atom
+      real(real64) :: mass = -1, charge = 0, place(3) = -1
+    end type
+    type(atom), target, asynchronous :: atoms(4)
+    real(real64), target, asynchronous :: plain(0:7)
+    real(real64), pointer, asynchronous :: charges(:)
+    type(ferry_request) :: request
+    call ferry_put(there, [1d0, 2d0])
+    charges => atoms%charge
+    call ferry_start_get(charges(2:3), there, request)
+    call ferry_wait(request)
+    call expect(all(atoms%charge == [0, 1, 2, 0]), 'a request for a section of a pointer to components')
+    associate (named => atoms%charge)
+      call ferry_start_put(there, named(3:2:-1), request)
+      call ferry_wait(request)
+      call ferry_start_accumulate(there, named(2:3), request, scale=10d0)
+      call ferry_wait(request)
+      call ferry_start_get(named(3:4), there, request)
+      call ferry_wait(request)
+    end associate
+    call expect(all(atoms%charge == [0, 1, 12, 21]), 'requests for sections of a name for components')
+    call through_pointer(charges, FERRY_ERR_ARGUMENT)
+    call expect(all(atoms%mass == -1) .and. all(atoms(1)%place == -1), 'the neighbours of components')
+    plain = 0
+    call through_pointer_to(plain(::2))
+    call expect(all(plain == [0, 0, 12, 0, 21, 0, 0, 0]), 'a section of a pointer with gaps')
+
+    ! No other array pays for that: a get from another node is still under way when its call returns.
+    call ferry_start_get(plain, ferry_at(segment, ieor(me, 2)), request)
+    call expect(request%id /= 0, 'a request that does not block')
+    call ferry_wait(request)
+    call ferry_start_get(plain(::2), ferry_at(segment, ieor(me, 2)), request)
+    call expect(request%id /= 0, 'a request with gaps that does not block')
+    call ferry_wait(request)
+  end subroutine
+
+  subroutine through_pointer_to(values)
+    real(real64), target, asynchronous :: values(:)
+    call through_pointer(values, FERRY_OK)
+  end subroutine
+
+  ! Here the compiler cannot see what the pointer points to.
+  subroutine through_pointer(values, expected)
+    real(real64), pointer, intent(in), asynchronous :: values(:)
+    integer, intent(in) :: expected
+    type(ferry_request) :: request
+    integer :: stat(3)
+    call ferry_get(values(2:3), there, stat=stat(1))
+    call ferry_put(there, values(2:3), stat=stat(2))
+    call ferry_start_get(values(2:3), there, request, stat=stat(3))
+    call ferry_wait(request)
+    call expect(all(stat == expected), 'a section of a pointer from elsewhere')
   end subroutine
 
   subroutine sections()
@@ -202,6 +261,47 @@ contains
     call assumed_size_from(-3, flat)
     call assumed_size_from(5, flat)
     call empty_sections(flat, 1)
+  end subroutine
+
+  ! None of these may be taken for a pointer to components, however its descriptor came about.
+  subroutine ordinary_arrays()
+    type holder
+      integer :: tag = 0
+      integer, allocatable :: grown(:, :)
+      integer :: fixed(4) = [1, 2, 3, 4]
+    end type
+    type(holder), target :: held(2), copied
+    integer, allocatable, target :: assigned(:, :), moved(:, :), sourced(:, :)
+    integer, pointer :: flat(:), square(:, :)
+    assigned = reshape([1, 2, 3, 4], [2, 2])
+    call round_trip(assigned)
+    allocate (sourced, source=assigned)
+    call round_trip(sourced)
+    call move_alloc(sourced, moved)
+    call round_trip(moved)
+    held(2)%grown = matmul(assigned, reshape([1, 0, 0, 1], [2, 2]))
+    call round_trip(held(2)%grown)
+    copied = held(2)
+    call round_trip(copied%grown)
+    call round_trip(held(2)%fixed)
+    flat => held(2)%fixed
+    call round_trip(flat)
+    square(0:1, 0:1) => held(2)%fixed
+    call round_trip(square)
+    call round_trip(pack(assigned, .true.))
+    call round_trip(cshift(assigned, 2))
+    call round_trip(sum(spread(assigned, 3, 1), 3))
+    call round_trip(transfer(assigned, [0]))
+    call round_trip(abs(-assigned))
+  end subroutine
+
+  subroutine round_trip(values)
+    integer, intent(in) :: values(..)
+    integer :: found(4)
+    call ferry_fill(there, 4_int64, 0)
+    call ferry_put(there, values)
+    call ferry_get(found, there)
+    call expect(all(found == [1, 2, 3, 4]), 'an ordinary array')
   end subroutine
 
   subroutine assumed_size(values)
