@@ -765,9 +765,11 @@ Both losses need two first ranks that are expelled in turn during one save and w
 - **Fortran moved nothing and gave `FERRY_OK`,** in a blocking call on an array of assumed size such as `a(0:*)`. With `a(-3:*)` it
   took three elements. These are refused now, and the empty `a(5:2)` no longer is. [The details](fortran-sections.md).
 - **Not mended:** a request for `q(2:3)`, where `q` is an associate name for `atoms%charge`, goes to the wrong address. It is the fault of
-  gfortran 12 that was known for pointers, and the module's first page now names both.
+  gfortran 12 that was known for pointers, and the module's first page now names both. It was [mended later](fortran-sections.md).
 - **Python took a `np.matrix` or a masked array for a plain one.** `a * matrix` multiplied elements, and a mask was dropped. Both raise now.
   Not mended: `np.add.at(a[0], ...)` changes only the copy, since NumPy 1.24 ignores there that it is read-only.
+  Later, `a[index]` became a subclass that refuses. A plain ndarray cannot, so `np.asarray(a)` still does not. The subclass also needs its own
+  operators, or `a[...] * matrix` would multiply elements: Python lets the right operand go first only if it derives from the left one's type.
 
 Nothing was found in these:
 

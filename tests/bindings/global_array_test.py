@@ -40,7 +40,8 @@ class LikeNumPy(unittest.TestCase):
         cls.enterClassContext(ferry.session())
 
     def assert_same(self, found, expected):
-        self.assertEqual((type(found), found.shape, found.dtype), (type(expected), expected.shape, expected.dtype))
+        kind = np.ndarray if type(found) is ferry.read_only.ReadOnlyArray else type(found)
+        self.assertEqual((kind, found.shape, found.dtype), (type(expected), expected.shape, expected.dtype))
         assert_array_equal(found, expected)
 
     def test_random_shapes_and_slices(self):

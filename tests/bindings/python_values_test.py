@@ -1,10 +1,12 @@
 """Whatever Python or NumPy does with a remote view gives the true answer, or raises. Runs on two nodes of two ranks."""
 import copy
 import operator
+import pickle
 import unittest
 
 import ferry
 import numpy as np
+from ferry import saves
 from numpy.testing import assert_array_equal
 
 COMPARISONS = [operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge]
@@ -64,6 +66,30 @@ class Values(unittest.TestCase):
             self.assertRaises((TypeError, ValueError), mistake)
         with self.assertRaises(TypeError):
             row[0], row[1] = row[1], row[0]
+
+    def test_a_ufunc_cannot_store_into_what_was_only_read(self):
+        with ferry.array(self.model) as a:
+            with self.remote.access() as accessed, a.local_tiles() as tiles:
+                for read in (a[0], a[...][1], a[...].T, np.asanyarray(a), np.asanyarray(self.remote), accessed,
+                             *(tile for _, tile in tiles)):
+                    self.assertRaises(ValueError, np.add.at, read, 0, 1)
+                    self.assertRaises(ValueError, np.add, read, 1, out=read)
+            own = a[0].copy()
+            np.add.at(own, a[0], a[1])
+            self.assertIs(operator.iadd(own, 1), own)
+            assert_array_equal(own, [4, 6, 8])
+
+    def test_what_was_read_is_otherwise_a_plain_array(self):
+        model = np.arange(1.0, 5).reshape(2, 2)
+        with ferry.array(model) as a:
+            for function in (repr, np.sum, np.sin, np.linalg.norm, lambda x: x @ x, lambda x: 2 - x, lambda x: x == x,
+                             lambda x: x * model.view(np.matrix), lambda x: x / np.ma.array(model, mask=np.eye(2)),
+                             lambda x: np.sum(model, where=x > 2), lambda x: pickle.loads(pickle.dumps(x))):
+                self.assertIs(type(function(a[...])), type(function(model)))
+                assert_array_equal(function(a[...]), function(model))
+            assert_array_equal(saves._decode(saves._encode(a[0], []), []), model[0])
+            with a[...] + a as doubled:
+                assert_array_equal(doubled[...], 2 * model)
 
     def test_integers_do_not_wrap(self):
         self.assertRaises(OverflowError, lambda: self.segment[2**32])

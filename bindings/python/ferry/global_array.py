@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _c, job, segment, survival, unused
 from .arithmetic import Arithmetic
 from .errors import RanksFailed
+from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection
@@ -87,8 +88,8 @@ class GlobalArray(Arithmetic):
             raise TypeError("arithmetic in place would lose other ranks' updates: use a.accumulate(index, values)")
         result = self.get(index)
         if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
-            return _read_only(np.array(result))[()]
-        return _read_only(result) if isinstance(result, np.ndarray) else result
+            return read_only(np.array(result))[()]
+        return read_only(result) if isinstance(result, np.ndarray) else result
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
@@ -107,7 +108,7 @@ class GlobalArray(Arithmetic):
         if copy is False:
             raise ValueError("a global array cannot be read without a copy")
         whole = np.asarray(self.get(), dtype)
-        return whole if copy else _read_only(whole)
+        return whole if copy else read_only(whole)
 
     # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
@@ -127,7 +128,7 @@ class GlobalArray(Arithmetic):
                 stored = accesses.enter_context(self._part(holder).access(write))
                 for position, region in enumerate(self._regions(holder)):
                     tile = stored[(position, *(slice(side.stop - side.start) for side in region), ...)]
-                    accesses.callback(_read_only, tile)
+                    accesses.callback(tile.setflags, write=False)
                     tiles.append((region, tile))
             yield tiles
         survival.collective(job.barrier)
@@ -199,11 +200,6 @@ class GlobalArray(Arithmetic):
     def _name(self) -> int:
         """The same on every rank."""
         return self._segment._handle.id
-
-
-def _read_only(values: np.ndarray) -> np.ndarray:
-    values.flags.writeable = False
-    return values
 
 
 def _local(values: Any) -> Any:

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from . import _c
 from ._c import lib
 from .errors import UNREACHABLE, RanksFailed, check, persist
+from .read_only import read_only
 from .request import run
 from .values import RemoteValues, converted
 
@@ -168,7 +169,8 @@ class RemoteArray(RemoteValues):
         pointer = ctypes.c_void_p()
         check(lib.ferry_access_begin(self._address, self.size * self.dtype.itemsize, bool(write), pointer))
         array = _c.array_at(pointer.value, self.shape, self.dtype)
-        array.flags.writeable = write
+        if not write:
+            array = read_only(array)
         try:
             yield array
         finally:

@@ -19,6 +19,7 @@ from ._c import lib
 from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .global_array import GlobalArray
+from .read_only import ReadOnlyArray
 from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment
 from .tiling import Tiling, even_tile
@@ -121,9 +122,9 @@ def _encode(value: Any, stored: list) -> Any:
         return ["complex", [value.real, value.imag]]
     if kind is bytes:
         return ["bytes", base64.b64encode(value).decode()]
-    if kind is np.ndarray or isinstance(value, np.generic):
+    if kind in (np.ndarray, ReadOnlyArray) or isinstance(value, np.generic):
         np.save(file := io.BytesIO(), np.array(value, order="C"), allow_pickle=False)
-        return ["array" if kind is np.ndarray else "scalar", base64.b64encode(file.getvalue()).decode()]
+        return ["scalar" if isinstance(value, np.generic) else "array", base64.b64encode(file.getvalue()).decode()]
     raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
 
 

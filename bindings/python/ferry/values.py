@@ -7,6 +7,8 @@ import operator
 
 import numpy as np
 
+from .read_only import read_only
+
 
 class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
     """For a view of remote memory. Each use as a value gets the data anew, and acts as NumPy does on that copy."""
@@ -17,8 +19,7 @@ class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
         if copy is False:
             raise ValueError("remote memory cannot become an array without a copy: see access() and in_place()")
         array = np.asarray(self.get(), dtype)
-        array.flags.writeable = bool(copy)  # A store into np.asarray(view) would never reach the remote memory.
-        return array
+        return array if copy else read_only(array)  # A store into it would never reach the remote memory.
 
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
         targets = inputs[:1] if method == "at" else options.get("out", ())
