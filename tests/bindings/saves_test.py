@@ -1,6 +1,8 @@
 """Checkpoints in Python. Each test runs jobs of several sizes, whose ranks are this file with the name of a function."""
 import collections
+import ctypes
 import importlib.util
+import mmap
 import os
 import pathlib
 import random
@@ -9,16 +11,18 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from unittest import mock
 
 import ferry
 import numpy as np
-from ferry import datasets, saved
+from ferry import _c, datasets, saved
 from global_array_test import random_index
 from numpy.testing import assert_array_equal, assert_equal, assert_raises
 
 CUBE = np.arange(7 * 9 * 11, dtype=np.complex64).reshape(7, 9, 11)
 SQUARE = np.arange(300.0 * 200).reshape(300, 200)
 RECORDS = np.array([(1, b"one"), (2, b"two")], [("number", "i2"), ("name", "S3")])
+WIDE_RECORDS = np.ones(2, [(f"column_{number}", "f4") for number in range(600)])
 STATE = {"iteration": 7, "energy": np.float64(-76.1), "path": [None, True, (1j, b"\0", float("inf"), 2**80)],
          "overlaps": {(0, 1): np.eye(3, dtype=np.float32)}}
 
@@ -91,6 +95,12 @@ def load_a_segment():
     assert_raises(ferry.ArgumentError, ferry.load, "save")
 
 
+def save_wide_records():
+    ferry.save("save", state=WIDE_RECORDS, array=ferry.array(WIDE_RECORDS))
+    for item in ferry.load("save").values():
+        assert_array_equal(np.asarray(item), WIDE_RECORDS)
+
+
 def write_zarr_through_a_crash():
     import zarr
     for name, values in ("scalar", 3), ("empty", np.zeros((0, 4))), ("records", RECORDS):
@@ -126,6 +136,13 @@ def write_hdf5_through_crashes():
         os.replace = lambda *paths: (replace(*paths), os.kill(os.getpid(), signal.SIGKILL))
     ferry.to_hdf5(square, "square.h5", "square", compression="gzip")
     assert ferry.failed_ranks() == [0, 1]
+
+
+def write_hdf5_while_the_name_is_taken():
+    square = ferry.array(SQUARE)
+    get = square.get
+    square.get = lambda index: (pathlib.Path("taken.h5").write_text("the user's"), get(index))[1]
+    assert_raises((FileExistsError, ferry.Error), ferry.to_hdf5, square, "taken.h5", "square")
 
 
 def read_hdf5():
@@ -180,6 +197,15 @@ class Saves(unittest.TestCase):
         run(2, load_a_segment)
         assert_equal([part[...] for part in ferry.open_save("save")["rows"]], [np.full((r, 3), r) for r in range(3)])
 
+    def test_records_of_many_fields(self):
+        run(2, save_wide_records)
+
+    def test_state_of_over_two_gib(self):
+        pages = np.frombuffer(mmap.mmap(-1, 2**31 + 1, prot=mmap.PROT_READ), np.uint8)
+        with mock.patch.object(_c.lib, "ferry_saved_close"):
+            opened = saved.OpenSave(ctypes.pointer(_c.Saved(1, 0, pages.ctypes.data, pages.size)))
+        self.assertEqual(len(opened.state), pages.size)
+
     @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
     def test_zarr(self):
         import zarr
@@ -204,6 +230,11 @@ class Saves(unittest.TestCase):
             with h5py.File(f"{name}.h5", "r") as file:
                 assert (file[name].shape, file[name].dtype) == (np.shape(model), np.asarray(model).dtype)
                 assert_array_equal(file[name][...], model)
+
+    @unittest.skipUnless(importlib.util.find_spec("h5py"), "needs h5py")
+    def test_hdf5_replaces_no_file(self):
+        run(2, write_hdf5_while_the_name_is_taken)
+        self.assertEqual(pathlib.Path("taken.h5").read_text(), "the user's")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,6 @@
 // Saves to disk, and what becomes of them when ranks die, disks fill up and files are damaged.
+#include <dirent.h>
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
@@ -25,10 +27,12 @@ extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
 }
 
 // What this rank's disk does once a save has written its first bytes. libferry finds this function before libc's.
-static enum class Disk { works, stops_process, full } disk;
+static enum class Disk { works, stops_process, full, forgets_large_writes } disk;
 
 extern "C" [[gnu::visibility("default")]] int sync_file_range(int fd, off64_t offset, off64_t bytes, unsigned flags) {
   if (disk == Disk::stops_process) std::raise(SIGSTOP);
+  if (disk == Disk::forgets_large_writes && bytes >= 1 << 20)
+    fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
   if (disk != Disk::full) return syscall(SYS_sync_file_range, fd, offset, bytes, flags);
   errno = ENOSPC;
   return -1;
@@ -59,6 +63,14 @@ extern "C" [[gnu::visibility("default")]] int mkdir(const char* path, mode_t mod
   if (fills_disk_by_beginning) disk = Disk::full;
   if (!unseen_folder.empty()) rename(std::exchange(unseen_folder, "").c_str(), path);
   return mkdirat(AT_FDCWD, path, mode);
+}
+
+// This rank lists this many more folders, and stops just after the next.
+static int listings_before_stopping = -1;
+
+extern "C" [[gnu::visibility("default")]] int closedir(DIR* folder) {
+  if (listings_before_stopping >= 0 && listings_before_stopping-- == 0) std::raise(SIGSTOP);
+  return reinterpret_cast<int (*)(DIR*)>(dlsym(RTLD_NEXT, "closedir"))(folder);
 }
 
 namespace ferry::test {
@@ -472,6 +484,49 @@ TEST_F(Checkpoints, RefuseStateThatDiffersAndTellAMissingSaveFromADamagedOne) {
     const ferry_saved* saved;
     EXPECT_STATUS(ferry_saved_open(path.text, FERRY_SAVED_OPTIONAL, &saved), FERRY_ERR_DISK);
   });
+}
+
+// The disk keeps only the small segment at the end, so the test needs no room.
+TEST_F(Checkpoints, AreReadFromARanksFileOfOverTwoGiB) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  job.on(0, [path = path] {
+    ferry_segment large, small;
+    EXPECT_OK(ferry_alloc(16 * MiB, nullptr, &large));
+    EXPECT_OK(ferry_alloc(40, nullptr, &small));
+    put_pattern({small, 0, 0}, 40, 10);
+    std::vector<ferry_segment> segments(128, large);
+    segments.push_back(small);
+    disk = Disk::forgets_large_writes;
+    EXPECT_PRED1(is_done, ferry_save_all(segments.data(), segments.size(), nullptr, 0, path.text));
+
+    const ferry_saved* saved;
+    std::vector<uint64_t> words(5);
+    EXPECT_OK(ferry_saved_open(path.text, FERRY_SAVED_ALONE, &saved));
+    EXPECT_OK(ferry_saved_read(saved, 128, 0, 0, words.data(), 40));
+    EXPECT_EQ(words, pattern(40, 10));
+    ferry_saved_close(saved);
+  });
+}
+
+// A program that is told that there is none begins from nothing, and its first save replaces the real one.
+TEST_F(Checkpoints, AreFoundByAReaderThatANewSaveOvertakes) {
+  Job writer({.nodes = 1, .ranks_per_node = 1}), reader({.nodes = 1, .ranks_per_node = 1});
+  const auto save_state = [path = path] { EXPECT_PRED1(is_done, ferry_save_all(nullptr, 0, "state", 5, path.text)); };
+  writer.on(0, save_state);
+  for (const int listings : {0, 1}) {
+    reader.start_all([=, path = path] {
+      const ferry_saved* saved;
+      listings_before_stopping = listings;
+      EXPECT_OK(ferry_saved_open(path.text, FERRY_SAVED_ALONE | FERRY_SAVED_OPTIONAL, &saved));
+      const bool is_found = saved != nullptr;
+      ferry_saved_close(saved);
+      return is_found;
+    });
+    reader.await_paused(0);
+    writer.on(0, save_state);
+    reader.resume(0);
+    ASSERT_TRUE(reader.finish(0)) << "after listing " << listings;
+  }
 }
 
 TEST_F(Saves, RemoveNothingThatTheyDidNotMake) {

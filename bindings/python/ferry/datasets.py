@@ -61,15 +61,11 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
         for region in map(chunks.region_of, chunks.tiles_of(share)):
             target[region] = a.get(region)
 
-    def publish(_: int) -> None:
-        if os.path.exists(draft) or not os.path.exists(path):  # Or else a rank did it, and then failed.
-            os.rename(draft, path)
-
     token, = survival.share_out(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
-    draft = f"{path}.partial-{token:016x}"
+    draft = _draft(path, token)
     survival.share_out(1, create)
     survival.share_out(job.size(), write)
-    survival.share_out(1, publish)
+    survival.share_out(1, lambda _: _publish(draft, path))
 
 
 def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) -> None:
@@ -84,16 +80,28 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
 
     path = os.path.abspath(path)
 
-    def write(_: int) -> None:
-        draft = f"{path}.partial-{secrets.token_hex(8)}"
-        with h5py.File(draft, "x") as file:
+    def write(_: int) -> int:
+        token = secrets.randbits(63)
+        with h5py.File(_draft(path, token), "x") as file:
             target = file.create_dataset(name, a.shape, a.dtype, **options)
             for piece in _pieces(tuple(slice(0, length) for length in a.shape), a.dtype.itemsize):
                 target[piece] = a.get(piece)
-        os.replace(draft, path)  # It exists if a rank got this far, and then failed.
+        return token
 
     survival.share_out(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
-    survival.share_out(1, write)
+    token, = survival.share_out(1, write, dtype=np.dtype(np.int64))
+    survival.share_out(1, lambda _: _publish(_draft(path, token), path))
+
+
+def _draft(path: str, token: int) -> str:
+    return f"{path}.partial-{token:016x}"
+
+
+def _publish(draft: str, path: str) -> None:
+    """All ranks have agreed on the draft, so one that was expelled here and wakes later finds it gone."""
+    if os.path.exists(draft) or not os.path.exists(path):  # Or else a rank did it, and then failed.
+        _require_absent(path)
+        os.replace(draft, path)
 
 
 def _require_absent(path: str) -> None:

@@ -31,7 +31,8 @@ class OpenSave:
     def __init__(self, pointer: Any) -> None:
         weakref.finalize(self, lib.ferry_saved_close, pointer).atexit = False
         self.pointer, self.ranks = pointer, pointer.contents.ranks
-        self.state = ctypes.string_at(pointer.contents.state, pointer.contents.state_bytes)
+        state = (ctypes.c_char * pointer.contents.state_bytes).from_address(pointer.contents.state or 0)
+        self.state = memoryview(state)  # Valid while this is. ctypes.string_at cannot take 2 GiB.
 
     @staticmethod
     def open(path: str | os.PathLike, optional: bool, alone: bool) -> OpenSave | None:

@@ -7,6 +7,7 @@ loading a save runs no code from it.
 from __future__ import annotations
 
 import base64
+import inspect
 import io
 import json
 import os
@@ -26,6 +27,8 @@ from .tiling import Tiling, even_tile
 
 MARK = b"ferry Python save 1\n"
 PLAIN = (type(None), bool, int, float, str)
+# Newer NumPy writes a record of any number of fields, but by default reads back only one of a few hundred.
+ANY_HEADER = {"max_header_size": 2**32} if "max_header_size" in inspect.signature(np.load).parameters else {}
 
 
 def save(path: str | os.PathLike, /, **items: Any) -> None:
@@ -43,6 +46,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
 
     With `missing_ok`, a folder without a save gives None; a damaged save always raises DiskError. Arrays keep their
     options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
+    A global array comes back in this machine's byte order.
     """
     survival.collective(job.barrier)
     saved = survival.collective(OpenSave.open, path, optional=missing_ok, alone=False)
@@ -90,9 +94,9 @@ def _describe(item: GlobalArray | Segment) -> dict:
 
 
 def _contents(path: Any, saved: OpenSave, use: Callable) -> Any:
-    if not saved.state.startswith(MARK):
+    if bytes(saved.state[:len(MARK)]) != MARK:
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
-    descriptions, tree = json.loads(saved.state[len(MARK):])
+    descriptions, tree = json.loads(str(saved.state[len(MARK):], "ascii"))
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
@@ -140,5 +144,5 @@ def _decode(tree: Any, stored: list) -> Any:
         return complex(*contents)
     if kind == "bytes":
         return base64.b64decode(contents)
-    values = np.load(io.BytesIO(base64.b64decode(contents)), allow_pickle=False)
+    values = np.load(io.BytesIO(base64.b64decode(contents)), allow_pickle=False, **ANY_HEADER)
     return values if kind == "array" else values[()]

@@ -141,8 +141,14 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
     if (const Status status = std::max(check_path(path), check())) return status;
     auto saved = std::make_unique<OpenSave>(path);
     const Status status = alone([&] {
-      saved->attempt = saved->folder.newest_save();
-      if (saved->attempt != 0) saved->manifest = Manifest::read(saved->folder.manifest(saved->attempt));
+      while ((saved->attempt = saved->folder.newest_save()) != 0) {
+        try {
+          saved->manifest = Manifest::read(saved->folder.manifest(saved->attempt));
+          return;
+        } catch (const std::system_error&) {
+          if (saved->folder.newest_save() == saved->attempt) throw;  // Or else a job has just replaced it.
+        }
+      }
     });
     return status != FERRY_OK ? status : hand_out(std::move(saved), flags, handle);
   });

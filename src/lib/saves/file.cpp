@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 namespace ferry {
 namespace {
@@ -46,7 +47,11 @@ void File::append(Bytes bytes) {
 
 void File::sync() { or_throw(TEMP_FAILURE_RETRY(fsync(fd_.get())), "cannot write " + path_.string()); }
 
-std::uint64_t File::size() const { return or_throw(lseek(fd_.get(), 0, SEEK_END), "cannot read " + path_.string()); }
+std::uint64_t File::size() const {
+  struct stat status;
+  or_throw(fstat(fd_.get(), &status), "cannot read " + path_.string());
+  return status.st_size;
+}
 
 void File::read(std::uint64_t position, MutableBytes into) const {
   while (!into.empty()) {

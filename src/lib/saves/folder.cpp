@@ -44,30 +44,29 @@ fs::path SaveFolder::proof(std::uint64_t attempt, const char* state) const {
   return folder_of(attempt) / ("ferry-" + std::to_string(attempt) + '.' + state);
 }
 
-// The states are tried in their order, so an attempt that moves on meanwhile is not missed.
-std::vector<std::uint64_t> SaveFolder::attempts() const {
-  std::vector<std::uint64_t> found;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
-    const auto number = number_in(entry, "save-");
-    const auto is_in = [&](const char* state) { return fs::exists(proof(*number, state)); };
-    if (number && (is_in("begun") || is_in("saved") || is_in("discarded"))) found.push_back(*number);
-  }
-  std::ranges::sort(found, std::greater{});
+// A shared file system may show a proof late, so strangers count too.
+std::set<std::uint64_t> SaveFolder::numbers() const {
+  std::set<std::uint64_t> found;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_))
+    if (const auto number = number_in(entry, "save-")) found.insert(*number);
   return found;
 }
 
+// A job may be saving meanwhile. The save only moves up, so a search upwards meets it, unless it moves to a new folder.
 std::uint64_t SaveFolder::newest_save() const {
-  if (fs::exists(path_))
-    for (const std::uint64_t attempt : attempts())
-      if (fs::exists(manifest(attempt))) return attempt;
-  return 0;
+  if (!fs::exists(path_)) return 0;
+  for (;;) {
+    const std::set<std::uint64_t> listed = numbers();
+    std::uint64_t newest = 0;
+    for (const std::uint64_t number : listed)
+      if (fs::exists(manifest(number))) newest = number;
+    if (numbers() == listed) return newest;
+  }
 }
 
-// A shared file system may show a proof late, so strangers count too.
 std::uint64_t SaveFolder::highest_number() const {
-  std::uint64_t highest = 0;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_))
-    highest = std::max(highest, number_in(entry, "save-").value_or(0));
+  const std::set<std::uint64_t> listed = numbers();
+  const std::uint64_t highest = listed.empty() ? 0 : *listed.rbegin();
   if (highest > INT64_MAX / 2) throw std::runtime_error(folder_of(highest).string() + " leaves no higher number");
   return highest;
 }
@@ -95,7 +94,8 @@ void SaveFolder::commit(std::uint64_t attempt, Bytes bytes) const {
 
 void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
   bool has_kept_one = false;
-  for (const std::uint64_t other : attempts()) {
+  const std::set<std::uint64_t> listed = numbers();
+  for (const std::uint64_t other : std::vector(listed.rbegin(), listed.rend())) {
     if (other > attempt) continue;
     if (!has_kept_one && fs::exists(manifest(other))) {
       sync_folder(folder_of(other));  // Whoever committed it may have failed before this.
@@ -123,7 +123,7 @@ void SaveFolder::discard(std::uint64_t attempt, bool is_outranked) const {
   std::error_code ignored;
   fs::rename(proof(attempt, "begun"), discarded, ignored);
   if (is_outranked) fs::rename(manifest(attempt), discarded, ignored);
-  if (!fs::exists(discarded)) return;
+  if (!fs::exists(discarded)) return;  // It stays, or it is a stranger's.
   sync_folder(folder_of(attempt));
   remove_parts(attempt);
   const auto is_part = [](const fs::path& file) { return number_in(file, "rank-").has_value(); };

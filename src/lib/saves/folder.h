@@ -18,6 +18,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "base/data/bytes.h"
@@ -45,7 +46,7 @@ class SaveFolder {
  private:
   std::filesystem::path folder_of(std::uint64_t attempt) const;
   std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
-  std::vector<std::uint64_t> attempts() const;  // The highest first.
+  std::set<std::uint64_t> numbers() const;  // Of everything called save-N, with a proof or without.
   std::uint64_t highest_number() const;
   void discard(std::uint64_t attempt, bool is_outranked) const;
 
