@@ -471,6 +471,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | A copy that is being made, a third time | The two cases that were left, `core/view`, failover, merges, `lane/holding`, and six changes to tests. 2,000 random stories of pauses, gets and one crash, and 8,000 with cuts and writes too | Both cases were losses, and another excuse of the simulator was too wide | **Yes: those two losses.** No other, and no wrong answer |
 | A copy that is being made, a fourth time | `core/view`, failover, merges and rejoins, `lane/holding`, the way of `FERRY_ERR_UNPROTECTED` to a fence, and two changes to tests. 4,800 random stories of pauses, cuts, writes and accesses, with both copies compared at each rejoin | A missing warning | One wrong status. No wrong data, no unequal rejoin, and no loss that the model does not state |
 | A copy that is being made, a fifth time | `core/view`, failover and moves, `lane/holding`, primary, mirror, repair and merge, accesses, and the last fix. 10,500 new simulator seeds | A shard that stays unprotected although all nodes are back | No. Its warning is true |
+| Saves, afresh | `lib/saves`, its C interface, Python's saves and exports, and Fortran's calls. Real sizes, 16 types in 5 shapes, and 19 jobs with two failures around a restore | [Three kinds of save that could not be read back, a save that was missed, and a file that was replaced](#saves-afresh) | **Yes: no confirmed save of 2 GiB a rank could be read,** one wrong "no save", and a user's file lost to an export. No wrong bytes, and no save removed |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -751,6 +752,34 @@ These stay, all found by reading.
 - A refusal counts as a quick answer, so a busy holder looks like a good first choice.
 - A page that was cut out lives on while a socket has it, and nothing counts it. Nor are the kept checksums counted, which take 24 bytes for 16 KiB.
 - Freeing a segment copies its lent pages back before it drops them.
+
+### Saves, afresh
+
+Each has a test that failed before its fix.
+
+- **A rank's file of 2 GiB or more was confirmed, and could never be read.** Its size passed through an `int`. All of a rank's segments
+  share that file, so four arrays of 512 MiB a rank were enough. No test or measurement had been that large. The files were right,
+  so such saves can be read now.
+- **Python could not load 2 GiB of state,** which 1.5 GiB of NumPy arrays make, since `ctypes.string_at` takes an `int` too. **Nor a record of 600
+  fields:** NumPy writes such a header, and by default refuses to read it.
+- **A reader was told that there is no save,** if a job replaced it after the reader had listed the folder. With `FERRY_SAVED_OPTIONAL` that
+  is no error, so a program would begin from nothing. The search now goes upwards, and again if the listing has changed. It looks
+  at every `save-N`, so the second kind of listing, of folders with a proof, has gone. The test then showed that the manifest can also vanish
+  before it is read, and an open that is not collective now looks again.
+- **`to_hdf5` replaced a file that had taken its name meanwhile.** An expelled rank that woke late would have done the same to a newer export, though
+  only the first case was reproduced. The ranks now agree on one draft before it is renamed, as they do for Zarr.
+
+By hand, an array of 4 GiB on one rank and 1.7 GiB of state came back right. The two fixes of the review below held, by reading.
+
+These stay, all found by reading but the last.
+
+- If the manifest does not fit on the disk, the parts stay until the next save, which must first make a folder.
+- A save's folder that the user has just made is not synced in its parent. That matters only where a later sync does not cover it.
+- A save goes ahead when its own barrier reports failed ranks, so it keeps whatever they had left half done. A program that has no pool must
+  call a barrier first, and Python's `save` does not raise `RanksFailed`.
+- A relative path is resolved at each read, so after `chdir` an open save gives `FERRY_ERR_DISK`.
+- An export checks its name and then renames, so a file that appears just between the two is still replaced.
+- Python loads a big-endian array in the machine's order, with the right values, and refuses to save a record whose fields are out of order.
 
 ### Saves, short writes, allocation and the bindings
 
