@@ -46,4 +46,4 @@ The price is that the log only grows, by 88 bytes an event, and that a restarted
 - **Who cleans up?** Counting the machines that have left fails when one is destroyed. Instead all keys hang on one lease,
   which whoever sees the end revokes. A slower machine's watch still gets the events before the deletion.
 - **Leftovers.** Deleting whatever an earlier job of the same name left would end that job if it was only cut off. So each
-  run has a prefix of its own, and old ones expire. `etcd_meeting.h` says how machines tell which is the new one.
+  run has a prefix of its own, and old ones expire. `store/meeting.h` says how machines tell which is the new one.

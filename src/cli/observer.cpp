@@ -6,7 +6,7 @@
 #include "inspect/status.h"
 #include "inspect/survey.h"
 #include "inspect/words.h"
-#include "store/etcd_meeting.h"
+#include "store/etcd_place.h"
 
 namespace ferry::cli {
 

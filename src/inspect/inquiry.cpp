@@ -105,8 +105,7 @@ bool is_complete(const Snapshot& job) {
 Respondent::Respondent(Endpoint listen, std::uint32_t first_node, const Secret& secret)
     : listener_(listen_tcp(listen)),
       file_(or_throw(memfd_create(kFileName, MFD_CLOEXEC), "memfd_create")),
-      contact_{first_node, local_endpoint(listener_.get()),
-               fmt::format("{:02x}", fmt::join(secret.sign(bytes_of(kPurpose)), ""))},
+      contact_{first_node, local_endpoint(listener_.get()), secret.derive(kPurpose)},
       thread_(std::bind_front(&Respondent::run, this)) {}
 
 void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {

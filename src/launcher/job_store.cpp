@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket.h"
-#include "store/etcd_meeting.h"
+#include "store/etcd_place.h"
 
 namespace ferry {
 namespace {
@@ -23,20 +23,19 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
       agents_address_(plan.meets_others() ? interface_address(plan.settings.interface) : kLoopback),
       secret_(plan.etcd ? plan.secret : Secret::random_text()),
       etcd_(plan.etcd) {
+  MeetingTerms terms{plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout, [&] {
+                       if (own_ && own_->member()) own_->member()->check();
+                       return is_interrupted();
+                     }};
   if (plan.meet_in) {
-    own_.emplace(plan, agents_address_, scratch, is_interrupted);
+    own_.emplace(plan, agents_address_, scratch, terms);
     secret_ = own_->secret();
     etcd_ = own_->etcd();
   }
   const Secret secret(secret_, plan.job);
-  const auto keep_watch = [&] {
-    if (own_ && own_->member()) own_->member()->check();
-    return is_interrupted();
-  };
-  const Meeting meeting{etcd_.value_or(EtcdAccess{}), plan.job,  plan.machine, plan.machines, plan.shape(), secret,
-                        plan.start_timeout,           keep_watch};
+  terms.proof = secret.derive("a proof for the meeting");
   if (etcd_) {
-    const Admission admission = plan.rejoin ? find_running_job(meeting) : meet(meeting);
+    const Admission admission = plan.rejoin ? find_running_job(*etcd_, terms) : meet(*etcd_, terms);
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
@@ -50,7 +49,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
   });
   if (!plan.meets_others()) return;
   respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
-  if (plan.etcd) publish_contact(meeting, run_, nlohmann::json(respondent_->contact()).dump());
+  if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact()).dump());
   announce();
 }
 

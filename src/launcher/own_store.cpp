@@ -12,6 +12,7 @@
 #include "net/secret.h"
 #include "net/socket.h"
 #include "store/certificate.h"
+#include "store/folder_place.h"
 
 namespace ferry {
 namespace {
@@ -86,12 +87,8 @@ bool is_connected(const Fd& socket) {
 
 }  // namespace
 
-OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch,
-                   std::function<bool()> is_interrupted)
-    : plan_(plan),
-      meeting_({*plan.meet_in, plan.job, plan.machine, plan.machines,
-                fmt::format("--machines {} {}", plan.machines, plan.shape()), plan.start_timeout,
-                std::move(is_interrupted)}) {
+OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch, const MeetingTerms& terms)
+    : plan_(plan), place_(make_folder_place(*plan.meet_in, plan.job)), meeting_(*place_, terms) {
   if (plan.rejoin) {
     take_up(meeting_.rejoin(), scratch);
     if (!etcd_ && plan.machine == keepers_.front().machine) throw std::runtime_error(kHasGoneWithIt);

@@ -4,11 +4,12 @@
 #pragma once
 
 #include "base/job/endpoint.h"
+#include "base/sys/fd.h"
 #include "core/view/view.h"
 #include "launcher/etcd_member.h"
 #include "launcher/launcher.h"
 #include "launcher/roster.h"
-#include "store/folder_meeting.h"
+#include "store/meeting.h"
 
 namespace ferry {
 
@@ -17,7 +18,7 @@ class OwnStore {
   static constexpr char kHasGoneWithIt[] = "this machine kept the job's log, which has gone with it";
 
   // Waits for the other machines, and starts this one's member of etcd if it has one. Makes the folder `scratch`.
-  OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch, std::function<bool()> is_interrupted);
+  OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch, const MeetingTerms& terms);
 
   const std::string& secret() const { return secret_; }
   const std::optional<EtcdAccess>& etcd() const { return etcd_; }
@@ -47,7 +48,8 @@ class OwnStore {
   void take_up(const nlohmann::json& decision, const std::string& scratch);
 
   const Plan& plan_;
-  FolderMeeting meeting_;
+  const std::unique_ptr<MeetingPlace> place_;
+  Meeting meeting_;
   std::string secret_;
   std::vector<Keeper> keepers_;
   std::optional<EtcdAccess> etcd_;

@@ -10,6 +10,11 @@ namespace {
 void start_sodium() { FERRY_CHECK(sodium_init() >= 0); }
 const unsigned char* octets(const void* data) { return static_cast<const unsigned char*>(data); }
 
+std::string hex_of(const auto& value) {
+  char hex[2 * sizeof value + 1];
+  return sodium_bin2hex(hex, sizeof hex, octets(&value), sizeof value);
+}
+
 }  // namespace
 
 Nonce random_nonce() {
@@ -19,17 +24,15 @@ Nonce random_nonce() {
   return nonce;
 }
 
+std::string random_name() { return hex_of(random_nonce()).substr(0, kRandomNameLength); }
+
 Secret::Secret(std::string_view text, std::string_view job) {
   start_sodium();
   const std::string material = std::string(job) + '\0' + std::string(text);
   crypto_generichash(key_.data(), key_.size(), octets(material.data()), material.size(), nullptr, 0);
 }
 
-std::string Secret::random_text() {
-  const std::array nonces{random_nonce(), random_nonce()};
-  char hex[2 * sizeof nonces + 1];
-  return sodium_bin2hex(hex, sizeof hex, octets(&nonces), sizeof nonces);
-}
+std::string Secret::random_text() { return hex_of(std::array{random_nonce(), random_nonce()}); }
 
 Signature Secret::sign(Bytes message) const {
   Signature signature;
@@ -40,5 +43,7 @@ Signature Secret::sign(Bytes message) const {
 bool Secret::verify(Bytes message, const Signature& signature) const {
   return crypto_auth_verify(octets(signature.data()), octets(message.data()), message.size(), key_.data()) == 0;
 }
+
+std::string Secret::derive(std::string_view purpose) const { return hex_of(sign(std::as_bytes(std::span(purpose)))); }
 
 }  // namespace ferry

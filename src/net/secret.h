@@ -13,6 +13,8 @@ using Nonce = std::array<std::byte, 16>;
 using Signature = std::array<std::byte, 32>;
 
 Nonce random_nonce();
+inline constexpr std::size_t kRandomNameLength = 16;
+std::string random_name();  // Hexadecimal digits.
 
 class Secret {
  public:
@@ -22,6 +24,8 @@ class Secret {
 
   Signature sign(Bytes message) const;
   bool verify(Bytes message, const Signature& signature) const;
+  // A text that only holders of the secret can make, and that does not give it away.
+  std::string derive(std::string_view purpose) const;
 
  private:
   std::array<unsigned char, 32> key_;

@@ -164,7 +164,7 @@ class EtcdLog final : public EventLog {
   const EtcdLogOptions options_;
   const EtcdRun& run_ = options_.run;
   const Listener listener_;
-  const std::string writer_ = Secret::random_text().substr(0, 16);
+  const std::string writer_ = random_name();
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
   EtcdClient etcd_;
 

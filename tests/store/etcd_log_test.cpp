@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "store/etcd_cluster.h"
-#include "store/etcd_meeting.h"
+#include "store/etcd_place.h"
 #include "store/recorder.h"
 
 namespace ferry::test {
@@ -42,7 +42,7 @@ class EtcdLog : public testing::Test {
   }
 
   EtcdCluster etcd;
-  const EtcdRun run = meet({.access = etcd.access(), .job = "job", .secret = {"secret", "job"}, .limit = 1min}).run;
+  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
   std::atomic<int> removals = 0;
   std::deque<Recorder> clients;
   std::uint32_t written = 0;
@@ -124,20 +124,21 @@ TEST_F(EtcdLog, RemovalLeavesNoKeyAndComesAfterTheLastEvent) {
 
 TEST(EtcdSecurity, NeedsTheCertificatesAndThePassword) {
   EtcdCluster etcd(1, EtcdCluster::Security::certificates_and_password);
-  Meeting meeting{.job = "job", .secret = {"secret", "job"}, .limit = 1h};
+  EtcdAccess access;
+  MeetingTerms terms{.job = "job", .limit = 1h};
   for (auto field : {&EtcdAccess::ca_file, &EtcdAccess::user, &EtcdAccess::password}) {
-    meeting.access = etcd.access();
-    (meeting.access.*field).clear();
-    EXPECT_THROW(meet(meeting), EtcdError);  // At once, and not after the limit.
+    access = etcd.access();
+    (access.*field).clear();
+    EXPECT_THROW(meet(access, terms), EtcdError);  // At once, and not after the limit.
   }
-  meeting.access = etcd.access();
-  meeting.access.cert_file = meeting.access.key_file = "";
-  meeting.limit = 1s;  // This one may look like a mere reset.
-  EXPECT_THROW(meet(meeting), EtcdError);
+  access = etcd.access();
+  access.cert_file = access.key_file = "";
+  terms.limit = 1s;  // This one may look like a mere reset.
+  EXPECT_THROW(meet(access, terms), EtcdError);
 
-  meeting.access = etcd.access();
-  meeting.limit = 1min;
-  const EtcdRun run = meet(meeting).run;
+  access = etcd.access();
+  terms.limit = 1min;
+  const EtcdRun run = meet(access, terms).run;
   Recorder client([&](EventLog::Listener listener) { return make_etcd_log({etcd.access(), run}, listener); });
   client->append(numbered(0, 0));
   client.await_size(1);

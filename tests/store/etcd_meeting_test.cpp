@@ -1,10 +1,11 @@
-#include "store/etcd_meeting.h"
-
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <future>
 
+#include "net/secret.h"
 #include "store/etcd_cluster.h"
+#include "store/etcd_place.h"
 #include "store/recorder.h"
 
 namespace ferry::test {
@@ -16,14 +17,17 @@ using testing::ThrowsMessage;
 
 class EtcdMeeting : public testing::Test {
  protected:
-  Meeting machine(std::uint32_t number, std::uint32_t machines = 2) const {
-    return {etcd.access(), "job", number, machines, "--nodes 2", Secret("open sesame", "job"), 1min};
+  static MeetingTerms machine(std::uint32_t number, std::uint32_t machines = 2) {
+    return {"job", number, machines, "--nodes 2", Secret("open sesame", "job").derive("proof"), 1min};
   }
-  static std::future<Admission> arrive(const Meeting& meeting) { return std::async(std::launch::async, meet, meeting); }
+  Admission meet(const MeetingTerms& terms) const { return ferry::meet(etcd.access(), terms); }
+  std::future<Admission> arrive(const MeetingTerms& terms) const {
+    return std::async(std::launch::async, &EtcdMeeting::meet, this, terms);
+  }
 
-  void expect_refusal(const std::vector<Meeting>& meetings, const std::string& message) {
+  void expect_refusal(const std::vector<MeetingTerms>& meetings, const std::string& message) {
     std::vector<std::future<Admission>> attempts;
-    for (const Meeting& meeting : meetings) attempts.push_back(arrive(meeting));
+    for (const MeetingTerms& meeting : meetings) attempts.push_back(arrive(meeting));
     for (auto& attempt : attempts)
       EXPECT_THAT([result = attempt.share()] { result.get(); }, ThrowsMessage<std::runtime_error>(HasSubstr(message)));
     EXPECT_TRUE(etcd.keys().empty());
@@ -37,12 +41,12 @@ TEST_F(EtcdMeeting, MachinesShareARunAndKeepTheSecretOut) {
   for (std::uint32_t i = 1; i < 16; ++i) others.push_back(arrive(machine(i, 16)));
   const EtcdRun run = meet(machine(0, 16)).run;
   for (auto& other : others) EXPECT_EQ(other.get().run.prefix, run.prefix);
-  EXPECT_EQ(find_running_job(machine(3, 16)).run.prefix, run.prefix);
+  EXPECT_EQ(find_running_job(etcd.access(), machine(3, 16)).run.prefix, run.prefix);
   for (const auto& entry : etcd.keys()) EXPECT_THAT(entry.key + entry.value, Not(HasSubstr("sesame")));
 
   ASSERT_TRUE(remove_run(etcd.access(), run, 1min));
   EXPECT_TRUE(etcd.keys().empty());
-  EXPECT_THAT([&] { find_running_job(machine(3, 16)); },
+  EXPECT_THAT([&] { find_running_job(etcd.access(), machine(3, 16)); },
               ThrowsMessage<std::runtime_error>(HasSubstr("nothing to rejoin")));
 }
 
@@ -66,28 +70,35 @@ TEST_F(EtcdMeeting, LeftoversOfACrashedJobAreNotBelieved) {
 }
 
 TEST_F(EtcdMeeting, ALauncherKilledWhileItWaitsDoesNotHoldUpTheNextJob) {
-  const nlohmann::json abandoned = {{"lease", EtcdClient(etcd.access(), 0).grant_lease(1h)},
-                                    {"revision", 1},
-                                    {"shape", "another"},
-                                    {"signature", ""},
-                                    {"tickets", nlohmann::json::array()},
-                                    {"refusal", ""}};
-  EtcdClient(etcd.access(), 0).put("/ferry/job/run", abandoned.dump(), abandoned["lease"]);
+  const std::int64_t lease = EtcdClient(etcd.access(), 0).grant_lease(1h);
+  const nlohmann::json abandoned = MeetingPlace::Call{fmt::format("{:016x}", lease), "another"};
+  EtcdClient(etcd.access(), 0).put("/ferry/job/run", abandoned.dump(), lease);
   auto second = arrive(machine(1));
   await("its answer to the abandoned run", [&] { return etcd.keys().size() == 2; });
   const EtcdRun fresh = meet(machine(0)).run;
   EXPECT_EQ(second.get().run.prefix, fresh.prefix);
 }
 
+TEST_F(EtcdMeeting, ALauncherThatGaveUpCanComeAgain) {
+  auto first = arrive(machine(0, 3));
+  MeetingTerms impatient = machine(1, 3);
+  impatient.limit = 1s;
+  EXPECT_THROW(meet(impatient), std::runtime_error);
+  auto second = arrive(machine(1, 3));
+  const EtcdRun run = meet(machine(2, 3)).run;
+  EXPECT_EQ(first.get().run.prefix, run.prefix);
+  EXPECT_EQ(second.get().run.prefix, run.prefix);
+}
+
 TEST_F(EtcdMeeting, EverybodyHearsOfADisagreement) {
-  Meeting odd = machine(1);
+  MeetingTerms odd = machine(1);
   odd.shape = "--nodes 3";
   expect_refusal({machine(0), odd}, "machine 0 has --machines 2 --nodes 2, but machine 1 has --machines 2 --nodes 3");
 }
 
 TEST_F(EtcdMeeting, EverybodyHearsOfAWrongSecret) {
-  Meeting odd = machine(1);
-  odd.secret = Secret("open barley", "job");
+  MeetingTerms odd = machine(1);
+  odd.proof = Secret("open barley", "job").derive("proof");
   expect_refusal({machine(0), odd}, "different secret files");
 }
 
@@ -96,7 +107,7 @@ TEST_F(EtcdMeeting, EverybodyHearsOfANumberGivenTwice) {
 }
 
 TEST_F(EtcdMeeting, EverybodyHearsWhoNeverCame) {
-  Meeting first = machine(0, 4), second = machine(1, 4);
+  MeetingTerms first = machine(0, 4), second = machine(1, 4);
   first.limit = 3s;
   expect_refusal({first, second}, "machines 2, 3 of job job did not turn up");
   second.limit = 100ms;

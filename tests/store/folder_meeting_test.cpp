@@ -1,11 +1,10 @@
-#include "store/folder_meeting.h"
-
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 
 #include <utility>
 
 #include "store/child.h"
+#include "store/folder_place.h"
 
 // What happens just before this process next opens something in order to remove it, as it may on a slow file system.
 static std::function<void()> meanwhile;
@@ -22,13 +21,14 @@ namespace {
 
 TEST(FolderMeeting, ThatIsSlowToClearUpLeavesTheNextJobOfItsNameAlone) {
   const Scratch shared;
-  const FolderMeeting::Terms terms{.folder = shared.path(), .job = "job", .limit = 10s};
-  FolderMeeting first(terms), next(terms);
+  const auto place = make_folder_place(shared.path(), "job");
+  const MeetingTerms terms{.job = "job", .limit = 10s};
+  Meeting first(*place, terms), next(*place, terms);
   first.meet({}, [](auto&) { return "first"; });
   meanwhile = [&] { next.meet({}, [](auto&) { return "next"; }); };
   first.remove();
   if (std::exchange(meanwhile, nullptr)) GTEST_SKIP() << "this C++ library removes folders without openat";
-  EXPECT_EQ(FolderMeeting(terms).rejoin(), "next");
+  EXPECT_EQ(Meeting(*place, terms).rejoin(), "next");
 }
 
 }  // namespace

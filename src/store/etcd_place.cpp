@@ -1,0 +1,166 @@
+#include "store/etcd_place.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+namespace ferry {
+namespace {
+
+using Call = MeetingPlace::Call;
+
+const std::string kRoot = "/ferry/";
+constexpr Duration kRetryEvery = 100ms, kRenewEvery = 30s, kTidyLimit = 5s;
+
+Call decode(const EtcdClient::Entry& entry) try {
+  return nlohmann::json::parse(entry.value).get<Call>();
+} catch (const nlohmann::json::exception&) {
+  throw std::runtime_error(fmt::format("the etcd key {} was not written by this version of ferry", entry.key));
+}
+
+EtcdRun run_named(const std::string& job, const std::string& name, std::int64_t revision = 0) {
+  return {kRoot + job + '/' + name + '/', std::strtoll(name.c_str(), nullptr, 16), revision};
+}
+
+class EtcdPlace final : public MeetingPlace {
+ public:
+  EtcdPlace(const EtcdAccess& access, const MeetingTerms& terms)
+      : access_(access), job_(terms.job), wait_(terms), etcd_(access, terms.machine) {}
+
+  std::string open_run() override {
+    return fmt::format("{:016x}", insist([&] { return etcd_.grant_lease(EtcdRun::kLeaseLife); }));
+  }
+
+  void write_call(const Call& call) override {
+    const EtcdRun run = run_named(job_, call.run);
+    put(call.tickets.empty() ? kRoot + job_ + "/run" : run.prefix + "decision", nlohmann::json(call).dump(), run);
+  }
+
+  std::optional<Call> read_call() override {
+    const auto opened = get(kRoot + job_ + "/run");
+    if (!opened && has_answered_) throw std::runtime_error("machine 0 has left before the job could start here");
+    if (!opened) return {};
+    return decode(get(run_named(job_, decode(*opened).run).prefix + "decision").value_or(*opened));
+  }
+
+  void write_answer(const std::string& run, const std::string& ticket, const std::string& text) override {
+    put(answers_of(run) + ticket, text, run_named(job_, run));
+    has_answered_ = true;
+  }
+
+  std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) override {
+    const auto entry = get(answers_of(run) + ticket);
+    return entry ? std::optional(entry->value) : std::nullopt;
+  }
+
+  // Machine 0 asks this for as long as it waits, which may be longer than a lease lasts.
+  std::vector<std::string> tickets(const std::string& run) override {
+    if (Clock::now() - renewed_at_ > kRenewEvery) {
+      insist([&] { etcd_.renew_lease(run_named(job_, run).lease); });
+      renewed_at_ = Clock::now();
+    }
+    std::vector<std::string> tickets;
+    for (const auto& entry : insist([&] { return etcd_.list(answers_of(run)); }).entries)
+      tickets.push_back(entry.key.substr(answers_of(run).size()));
+    return tickets;
+  }
+
+  void remove_answer(const std::string& run, const std::string& ticket) override try {
+    etcd_.erase(answers_of(run) + ticket);
+  } catch (const EtcdError& error) {
+    spdlog::debug("{}", error.what());  // If it had not started, the others miss this machine's nodes, and say so.
+  }
+
+  void remove_run(const std::string& run) override { ferry::remove_run(access_, run_named(job_, run), kTidyLimit); }
+
+  // Returns the revision.
+  std::int64_t put(const std::string& key, const std::string& value, const EtcdRun& run) {
+    return insist([&] { return etcd_.put(key, value, run.lease); });
+  }
+  std::string local_address() const { return etcd_.local_address(); }
+
+ private:
+  std::string answers_of(const std::string& run) const { return run_named(job_, run).prefix + "machines/"; }
+
+  std::optional<EtcdClient::Entry> get(const std::string& key) {
+    const auto entries = insist([&] { return etcd_.get(key); }).entries;
+    return entries.empty() ? std::nullopt : std::optional(entries.front());
+  }
+
+  // Tries until the limit, and every member at least once. Members may be set up differently, so all must refuse.
+  template <class Request>
+  std::invoke_result_t<Request> insist(Request request) {
+    for (std::size_t tries = 1;; ++tries) {
+      try {
+        return request();
+      } catch (const EtcdError& error) {
+        if (error.kind == EtcdError::Kind::no_lease)
+          throw std::runtime_error("the job has ended before it could start");
+        if (tries >= access_.urls.size() && (wait_.is_late() || error.kind == EtcdError::Kind::refused)) throw;
+        wait_.pause([&] { return error.what(); });
+      }
+    }
+  }
+
+  const EtcdAccess access_;
+  const std::string job_;
+  StartWait wait_;
+  EtcdClient etcd_;
+  Instant renewed_at_ = Clock::now();
+  bool has_answered_ = false;
+};
+
+}  // namespace
+
+// The decision is the revision at which the run's log begins.
+Admission meet(const EtcdAccess& access, const MeetingTerms& terms) {
+  EtcdPlace place(access, terms);
+  Meeting meeting(place, terms);
+  const std::int64_t revision = meeting.meet(nullptr, [&](const auto&) {
+    const EtcdRun run = run_named(terms.job, meeting.run());
+    return place.put(run.head(), "", run);
+  });
+  return {run_named(terms.job, meeting.run(), revision), place.local_address()};
+}
+
+Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) {
+  EtcdPlace place(access, terms);
+  Meeting meeting(place, terms);
+  const std::int64_t revision = meeting.rejoin();
+  return {run_named(terms.job, meeting.run(), revision), place.local_address()};
+}
+
+void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run, const std::string& text) {
+  EtcdPlace(access, terms).put(fmt::format("{}contacts/{}", run.prefix, terms.machine), text, run);
+}
+
+std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job) {
+  EtcdClient etcd(access, 0);
+  for (std::size_t tries = 1;; ++tries) try {
+      std::map<std::string, std::vector<std::string>> texts;
+      for (const auto& entry : (job.empty() ? etcd.list(kRoot) : etcd.get(kRoot + job + "/run")).entries) {
+        const std::string name = entry.key.substr(kRoot.size(), entry.key.find('/', kRoot.size()) - kRoot.size());
+        if (entry.key != kRoot + name + "/run") continue;
+        for (const auto& contact : etcd.list(run_named(name, decode(entry).run).prefix + "contacts/").entries)
+          texts[name].push_back(contact.value);
+      }
+      return texts;
+    } catch (const EtcdError&) {
+      if (tries > access.urls.size()) throw;
+    }
+}
+
+bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit) {
+  EtcdClient etcd(access, 0);
+  for (const Instant until = Clock::now() + limit; Clock::now() < until; std::this_thread::sleep_for(kRetryEvery)) {
+    try {
+      etcd.revoke_lease(run.lease);
+      return true;
+    } catch (const EtcdError& error) {
+      if (error.kind == EtcdError::Kind::no_lease) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace ferry

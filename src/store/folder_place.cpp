@@ -1,0 +1,118 @@
+#include "store/folder_place.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/sys/fd.h"
+#include "base/sys/files.h"
+#include "net/secret.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+class FolderPlace final : public MeetingPlace {
+ public:
+  FolderPlace(const std::string& parent, const std::string& job)
+      : parent_(parent), path_(parent + "/.ferry-" + std::to_string(geteuid())), prefix_("job-" + job + '.') {
+    if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+      or_throw(-1, "the machines cannot meet in " + parent + " (--meet-in)");
+    folder_ = Fd(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    struct stat status;
+    if (!folder_ || fstat(folder_.get(), &status) != 0 || status.st_uid != geteuid() ||
+        (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+      throw std::runtime_error(path_ + " is to hold the job's secret, so it must be a folder of yours that nobody " +
+                               "else can enter; remove it, or choose another place with --meet-in");
+  }
+
+  std::string open_run() override {
+    for (const std::string& earlier : runs()) remove_run(earlier);
+    const std::string run = random_name();
+    or_throw(mkdir(folder_of(run).c_str(), S_IRWXU), "cannot make a folder in " + path_);
+    return run;
+  }
+
+  void write_call(const Call& call) override { write(call.run, ".call", nlohmann::json(call).dump()); }
+
+  // One that cannot be understood is an earlier job's, from another version or cut short by a crash.
+  std::optional<Call> read_call() override try {
+    for (const std::string& run : runs())
+      if (const auto text = read(run, ".call")) return nlohmann::json::parse(*text).get<Call>();
+    return {};
+  } catch (const nlohmann::json::exception&) {
+    return {};
+  }
+
+  void write_answer(const std::string& run, const std::string& ticket, const std::string& text) override try {
+    write(run, ticket, text);
+  } catch (const std::system_error& error) {
+    // The call may have been an earlier job's, which machine 0 is just removing.
+    if (error.code().value() != ENOENT && error.code().value() != ESTALE) throw;
+  }
+
+  std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) override {
+    return read(run, ticket);
+  }
+
+  std::vector<std::string> tickets(const std::string& run) override {
+    std::vector<std::string> names = list_folder(folder_of(run));
+    std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+    return names;
+  }
+
+  void remove_answer(const std::string& run, const std::string& ticket) override {
+    unlink((folder_of(run) / ticket).c_str());
+  }
+
+  // The call goes first, since an answer that arrives meanwhile may keep the folder there.
+  void remove_run(const std::string& run) override {
+    std::error_code ignored;
+    fs::remove(folder_of(run) / ".call", ignored);
+    fs::remove_all(folder_of(run), ignored);
+  }
+
+  std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
+
+ private:
+  // The folder is checked once and then held open, so nobody can swap it for another.
+  fs::path root() const { return "/proc/self/fd/" + std::to_string(folder_.get()); }
+  fs::path folder_of(const std::string& run) const { return root() / (prefix_ + run); }
+
+  // Of all jobs of this name.
+  std::vector<std::string> runs() const {
+    std::vector<std::string> runs;
+    for (const std::string& name : list_folder(root()))
+      if (name.starts_with(prefix_) && name.size() == prefix_.size() + kRandomNameLength)
+        runs.push_back(name.substr(prefix_.size()));
+    return runs;
+  }
+
+  // A reader sees the old contents or the new, never a part.
+  void write(const std::string& run, const std::string& name, const std::string& contents) const {
+    const std::string failure = "cannot write " + path_ + '/' + prefix_ + run + '/' + name;
+    const fs::path target = folder_of(run) / name, draft = folder_of(run) / ('.' + name);
+    const Fd file(or_throw(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR), failure));
+    for (std::string_view rest = contents; !rest.empty();)
+      rest.remove_prefix(or_throw(::write(file.get(), rest.data(), rest.size()), failure));
+    or_throw(rename(draft.c_str(), target.c_str()), failure);  // NFS sends the contents first.
+  }
+
+  // An NFS client remembers for up to a minute that a name was missing, unless the folder above it is opened again.
+  std::optional<std::string> read(const std::string& run, const std::string& name) const {
+    for (const fs::path& above : {root() / "", folder_of(run)})
+      const Fd refreshed(open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    return contents_of(folder_of(run) / name);
+  }
+
+  const std::string parent_, path_, prefix_;
+  Fd folder_;
+};
+
+}  // namespace
+
+std::unique_ptr<MeetingPlace> make_folder_place(const std::string& parent, const std::string& job) {
+  return std::make_unique<FolderPlace>(parent, job);
+}
+
+}  // namespace ferry

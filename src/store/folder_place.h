@@ -1,0 +1,17 @@
+// A meeting place in a folder that the machines, and perhaps other users, share. Runs share no file, so one that is
+// slow to clear up cannot harm the next.
+//
+//   .ferry-UID/job-NAME.RUN/.call             the call, and later the decision
+//   .ferry-UID/job-NAME.RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
+#pragma once
+
+#include <memory>
+
+#include "store/meeting.h"
+
+namespace ferry {
+
+// Opens or makes .ferry-UID. Throws std::runtime_error if it is another's, or open to others.
+std::unique_ptr<MeetingPlace> make_folder_place(const std::string& parent, const std::string& job);
+
+}  // namespace ferry

@@ -1,0 +1,103 @@
+// How the launchers of a job find each other, and agree on a fresh run, in a folder or in etcd.
+//
+// Machine 0 calls a run with a new name. The others answer in that run's own part of the place, each with a random
+// ticket, and machine 0 then replaces the call with its decision and the tickets that it saw. Machine 0 reads only a
+// part that it has just made, and the others obey only a decision that shows their ticket. So nothing that an earlier
+// job of the same name left behind is ever believed.
+//
+// Everything here throws std::runtime_error with a message for the user.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+
+#include "base/time/clock.h"
+
+namespace ferry {
+
+struct MeetingTerms {
+  std::string job;
+  std::uint32_t machine = 0, machines = 1;
+  std::string shape;  // Everything else that the machines must agree on, in words for the user.
+  std::string proof;  // Derived from the user's secret, if there is one.
+  Duration limit;
+  std::function<bool()> is_interrupted = [] { return false; };
+};
+
+// A machine's wait for the job to start.
+class StartWait {
+ public:
+  explicit StartWait(const MeetingTerms& terms) : limit_(terms.limit), is_interrupted_(terms.is_interrupted) {}
+  bool is_late() const { return Clock::now() - began_ > limit_; }
+  void pause(const std::function<std::string()>& for_whom);  // Tells the user once, if it takes long.
+
+ private:
+  const Duration limit_;
+  const std::function<bool()> is_interrupted_;
+  const Instant began_ = Clock::now();
+  bool has_told_ = false;
+};
+
+class MeetingPlace {
+ public:
+  struct Call {
+    std::string run, shape, proof;
+    std::set<std::string> tickets;  // Empty until machine 0 has decided.
+    std::string refusal;            // Why the job does not start.
+    nlohmann::json decision;
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Call, run, shape, proof, tickets, refusal, decision)
+  };
+
+  virtual ~MeetingPlace() = default;
+  virtual std::string open_run() = 0;  // Returns its name.
+  virtual void write_call(const Call& call) = 0;
+  virtual std::optional<Call> read_call() = 0;  // The latest for a job of this name.
+  virtual void write_answer(const std::string& run, const std::string& ticket, const std::string& text) = 0;
+  virtual std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) = 0;
+  virtual std::vector<std::string> tickets(const std::string& run) = 0;
+  // These two do what they can, and do not throw.
+  virtual void remove_answer(const std::string& run, const std::string& ticket) = 0;
+  virtual void remove_run(const std::string& run) = 0;
+  virtual std::string advice() const { return ""; }  // Follows a sentence that says who has not come.
+};
+
+class Meeting {
+ public:
+  using Json = nlohmann::json;
+
+  Meeting(MeetingPlace& place, MeetingTerms terms);
+  ~Meeting() { leave(); }
+
+  // Every machine makes an offer. Machine 0 decides from all of them, in the order of the machines, and everyone gets
+  // what it decided.
+  using Decide = std::function<Json(const std::vector<Json>& offers)>;
+  Json meet(const Json& offer, const Decide& decide);
+  Json rejoin();                            // What was decided for the job that is running.
+  void revise(const Json& decision) const;  // For those who rejoin.
+  const std::string& run() const { return run_; }
+
+  void leave();  // Takes this machine's answer away.
+  // Waits a few seconds at most for the machines that are `expected` to leave.
+  void see_off(const std::function<bool(std::uint32_t machine)>& expected) const;
+  void remove() const;  // For every machine.
+
+ private:
+  using Call = MeetingPlace::Call;
+  Json host(const Json& offer, const Decide& decide);
+  Json attend(const Json& offer);
+  std::vector<Json> gather(Call& call);
+  void answer(const std::string& run, const Json& offer);
+  std::string objection_to(std::uint32_t machine, const std::string& shape, const std::string& proof) const;
+  std::string absentees() const;
+  std::string never_came(const std::string& who) const;
+
+  MeetingPlace& place_;
+  const MeetingTerms terms_;
+  const std::string shape_, ticket_;
+  StartWait wait_{terms_};
+  std::string run_;  // The one that we have answered, if any.
+};
+
+}  // namespace ferry
