@@ -87,6 +87,32 @@ cubic crawls there, and the node was not always found slow within 12 s. With man
 lost packets made a verdict. With the machine's default, BBR, 20 of 20 passed. Flow control alone had been enough to keep BBR from crawling, in the one run above,
 so the default is back, and only repairs switch. A machine whose default is cubic still has this weakness.
 
+## What a second review found
+
+All figures here come from the shipped code on modelled or simulated links. None was measured on a real one.
+
+**A few slow senders could shut a receiver.** A grant was all that its sender wanted, up to half the budget, and was charged whole. Senders that
+spend theirs slowly, as any does whose own link is full, are never written off. Beside four that each sent 64 KiB in 100 ms, a healthy
+sender's write waited for up to 541 ms, with the receiver's link idle. Now the receiver grants half of what is left for that machine, and at least the first
+message. That write takes under 10 ms, and a sender that is alone gets as much as before. Asking for less would have needed no change to the messages,
+but a lone sender would then wait for a round trip more often.
+
+**A confirmation of 512 bytes counted as bulk,** and waited behind replies. That takes 22 results of atomics, or 64 ranges that a repair found equal. By reading, a later and shorter
+one could pass the latter, and those ranges were then copied after all. Confirmations now always pass, which is also what the simulator had assumed.
+
+**Equal turns starve a hot shard's log.** It carries the writes of all nodes, but gets one message in each round, like every reader. Nor can its machine
+have more than about one under way, since a full budget leaves nothing. On a link of 80 MB/s, 255 entries of 32 KiB took:
+
+| Readers that each keep a get of 64 KiB open | 16 | 64 | 240 |
+|---|--:|--:|--:|
+| With equal turns, s | 0.20 | 0.69 | 31 |
+| If logs wait for grants only, s | 0.12 | 0.13 | 0.13 |
+
+These readers never let up, where real ones stop at their fences. The review left this as it was, since repairs would pass replies too, and that needs real links to judge.
+
+**A shard over its quota is sent the same writes again and again.** It refuses a write after that has travelled, and its origin then sends its whole window again. In the simulator,
+six nodes with twelve puts each sent five to six times the bytes, and took three times as long. With 256 nodes, 128 KiB from each fill the quota. The review left this too.
+
 ## What else we saw
 
 - **These machines hand free memory back to their host,** within seconds. The next job then takes 5 to 25 s to allocate, and for about

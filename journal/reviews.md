@@ -753,6 +753,24 @@ These stay, all found by reading.
 - A page that was cut out lives on while a socket has it, and nothing counts it. Nor are the kept checksums counted, which take 24 bytes for 16 KiB.
 - Freeing a segment copies its lent pages back before it drops them.
 
+### Flow control and lent replies, afresh
+
+No wrong byte, leak, deadlock or broken order was found. Four ways to wait needlessly were; [flow-control](flow-control.md#what-a-second-review-found) has the figures.
+
+| Finding | Outcome |
+|---|---|
+| A few slow senders kept a receiver's whole budget | Fixed: `SlowSendersWithMuchToSendLeaveGrantsToOthers` |
+| Long confirmations waited behind replies | Fixed: `ConfirmationsPassRepliesHoweverMuchTheyList` |
+| Equal turns starve a hot shard's log | Reproduced, and left |
+| A shard over its quota is sent the same writes many times | Reproduced, and left |
+
+These stay too, all found by reading.
+
+- A get whose list of runs has 512 bytes is bulk, and waits behind writes.
+- A reply below 12 KiB that rides on the other connection is refunded before it is acknowledged.
+- A mirror recalls only its own stale loans. If one that is no longer read has all 256, the lane's others copy until it is written to.
+- A reply that flow control holds back is copied, but still counts as a loan, and may cost a page's replacement.
+
 ### Saves, afresh
 
 Each has a test that failed before its fix.

@@ -1,6 +1,6 @@
 // A number of bytes that the connections to other machines share.
 //
-// No machine may take more than is left. So one alone gets half, and k slow ones still leave 1/(k+1) to the others.
+// No machine may take more than is left. So one alone gets half, and a few slow ones still leave room to the others.
 // A charge that stands still for too long is written off, so that a paused or silent peer keeps nothing.
 #pragma once
 
@@ -19,11 +19,13 @@ class Budget {
   std::size_t total() const { return total_; }
   bool is_spent() const { return total_ >= limit_; }
 
-  // A charge is taken whole, however large. So the limit can be passed by one charge, and no message is too large.
-  bool admits(const Holder& holder) const {
+  // After this many bytes more, its machine has as much as is left.
+  std::size_t room_for(const Holder& holder) const {
     const auto machine = by_machine_.find(holder.machine);
-    return total_ + (machine == by_machine_.end() ? 0 : machine->second) < limit_;
+    return (limit_ - std::min(limit_, total_ + (machine == by_machine_.end() ? 0 : machine->second))) / 2;
   }
+  // A message is charged whole, however large. So the limit can be passed by one message, and none is too large.
+  bool admits(const Holder& holder) const { return room_for(holder) > 0; }
 
   void charge(Holder& holder, std::size_t bytes, Instant now) {
     charges_.try_emplace(&holder, Charge{0, now}).first->second.bytes += bytes;

@@ -12,7 +12,7 @@ constexpr std::size_t kBulkFrom = 512;  // Below that, asking would cost as much
 constexpr Duration kLeastReviewGap = 50us, kMostReviewGap = 1ms;
 constexpr Duration kLately = 80ms;  // Well below the 200 ms after which TCP takes a queued packet for lost.
 
-bool is_bulk(const Message& header) { return header.payload_bytes >= kBulkFrom && !header.handling().is_probe; }
+bool is_bulk(const Message& header) { return header.payload_bytes >= kBulkFrom && !header.handling().passes_bulk; }
 bool is_bulk_request(const Message& header) { return is_bulk(header) && !header.handling().is_reply; }
 
 }  // namespace
@@ -57,7 +57,7 @@ bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instan
 }
 
 bool FlowControl::needs_grant(Flow& flow, const Message& header) {
-  if (!is_bulk_request(header) || flow.credit_ > 0) return false;
+  if (!is_bulk_request(header) || flow.credit_ >= header.payload_bytes) return false;
   const auto exceeds_allowance = [&] { return flow.under_way_ + header.payload_bytes > limits_.allowance; };
   if (exceeds_allowance() && flow.under_way_ > 0) flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged());
   return exceeds_allowance();
@@ -77,18 +77,20 @@ void FlowControl::take_next_step(Flow& flow) {
   senders_.push_back(&flow);
 }
 
-// Only for whole messages. A grant that covered part of one would be charged and yet bring nothing.
+// A grant that covered only part of the first message would be charged and yet bring nothing.
 void FlowControl::ask(Flow& flow) {
+  flow.credit_ = 0;
   for (const Flow::Held& held : flow.held_) {
     if (is_bulk_request(held.header)) flow.asked_ += held.header.payload_bytes;
     if (flow.asked_ >= receiving_.limit() / 2) break;
   }
-  flow.write(header_for(wire::Want{flow.asked_}, {}), {});
+  flow.write(header_for(wire::Want{flow.held_.front().header.payload_bytes, std::uint32_t(flow.asked_)}, {}), {});
 }
 
-void FlowControl::on_grant(Flow& flow) {
+void FlowControl::on_grant(Flow& flow, const wire::Grant& grant) {
   if (flow.asked_ == 0) return;
-  flow.credit_ = std::exchange(flow.asked_, 0);
+  flow.credit_ = std::clamp<std::size_t>(grant.bytes, flow.held_.front().header.payload_bytes, flow.asked_);
+  flow.asked_ = 0;
   take_next_step(flow);
 }
 
@@ -127,10 +129,10 @@ bool FlowControl::is_link_full() const {
 
 // ---- Receiving ----
 
-// All that was granted before has come by now, since it was sent earlier.
-void FlowControl::on_want(Flow& flow, const wire::Want& want) {
-  if (flow.peer_wants_ == 0) askers_.push_back(&flow);
-  flow.peer_wants_ = std::clamp<std::uint64_t>(want.bytes, 1, receiving_.limit());
+// What has not come of the last grant by now never will, since it would have been sent earlier.
+void FlowControl::on_want(Flow& flow, const wire::Want& want, Instant now) {
+  receiving_.refund(flow, SIZE_MAX, now);
+  if (!std::exchange(flow.peer_wants_, want)) askers_.push_back(&flow);
 }
 
 void FlowControl::on_message(Flow& flow, const Message& header, Instant now) {
@@ -144,8 +146,10 @@ void FlowControl::serve_askers(Instant now) {
       ++turn;
       continue;
     }
-    receiving_.charge(flow, std::exchange(flow.peer_wants_, 0), now);
-    flow.write(header_for(wire::Grant{}, {}), {});
+    const auto [first, all] = *std::exchange(flow.peer_wants_, std::nullopt);
+    const std::size_t bytes = std::max<std::size_t>(first, std::min<std::size_t>(all, receiving_.room_for(flow)));
+    receiving_.charge(flow, std::min(bytes, receiving_.limit()), now);
+    flow.write(header_for(wire::Grant{bytes}, {}), {});
     turn = askers_.erase(turn);
   }
 }

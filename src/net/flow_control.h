@@ -50,9 +50,9 @@ class Flow {
   std::deque<Held> held_;
   std::unordered_map<ShardId, std::size_t> held_by_shard_;
   std::size_t held_bytes_ = 0;
-  std::size_t under_way_ = 0;           // No less than the bulk data that is unacknowledged.
-  std::size_t asked_ = 0, credit_ = 0;  // For the first held messages. One of the two is 0.
-  std::size_t peer_wants_ = 0;          // Unless 0, it has a turn to be granted that.
+  std::size_t under_way_ = 0;             // No less than the bulk data that is unacknowledged.
+  std::size_t asked_ = 0, credit_ = 0;    // For the first held messages. One of the two is 0.
+  std::optional<wire::Want> peer_wants_;  // If so, it has a turn to be granted some of that.
 };
 
 struct FlowLimits {
@@ -73,8 +73,8 @@ class FlowControl {
   [[nodiscard]] bool admit(Flow& flow, const Message& header, Bytes payload, Instant now);
   // For every message that arrives, but Want and Grant.
   void on_message(Flow& flow, const Message& header, Instant now);
-  void on_want(Flow& flow, const wire::Want& want);
-  void on_grant(Flow& flow);
+  void on_want(Flow& flow, const wire::Want& want, Instant now);
+  void on_grant(Flow& flow, const wire::Grant& grant);
   // Forgets all about a connection that has ended, with what it held.
   void close(Flow& flow, Instant now);
 

@@ -240,8 +240,8 @@ bool Links::flush() {
 
 void Links::deliver(Connection& connection, const Message& message, Payload payload) {
   if (connection.is_controlled) {
-    if (const auto want = message.as<wire::Want>()) return flow_control_.on_want(connection, *want);
-    if (message.is<wire::Grant>()) return flow_control_.on_grant(connection);
+    if (const auto want = message.as<wire::Want>()) return flow_control_.on_want(connection, *want, Clock::now());
+    if (const auto grant = message.as<wire::Grant>()) return flow_control_.on_grant(connection, *grant);
     flow_control_.on_message(connection, message, Clock::now());
   }
   listener_.on_message(connection.node, message, std::move(payload));

@@ -5,17 +5,19 @@
 
 namespace ferry::wire {
 
-// The sender has this many bytes of requests waiting, and sends them once it gets a Grant.
+// The sender has requests waiting for a Grant.
 struct Want {
   static constexpr const char* kName = "want";
-  std::uint64_t bytes = 0;
+  std::uint32_t first_bytes = 0, all_bytes = 0;
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
+// The first of them may come, and as many more as fit into these bytes with it.
 struct Grant {
   static constexpr const char* kName = "grant";
+  std::uint64_t bytes = 0;
 
   Handling handling() const { return {.is_reply = true}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

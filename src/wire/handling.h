@@ -20,8 +20,8 @@ struct Handling {
   bool is_datagram = false;
   // A bulk transfer follows it, for which the job may be waiting.
   bool begins_bulk = false;
-  // It tries or measures the path itself, so flow control lets it pass.
-  bool is_probe = false;
+  // Flow control lets it pass, however large: it confirms what has arrived, or it tries the path itself.
+  bool passes_bulk = false;
   // The payload is sent straight from a segment, into which a rank with an open access may be storing.
   bool payload_may_change = false;
   // The receiver has a place ready for the payload, or else does not want it.

@@ -47,14 +47,14 @@ struct Pong {
 struct Probe {
   static constexpr const char* kName = "probe";
 
-  Handling handling() const { return {.is_probe = true}; }
+  Handling handling() const { return {.passes_bulk = true}; }
   bool is_valid(Bytes) const { return true; }
 };
 
 struct Echo {
   static constexpr const char* kName = "echo";
 
-  Handling handling() const { return {.is_reply = true, .is_probe = true}; }
+  Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
   bool is_valid(Bytes payload) const { return !payload.empty(); }
 };
 

@@ -173,7 +173,7 @@ struct Logged {
   std::uint32_t epoch = 0;
   std::uint64_t index = 0;
 
-  Handling handling() const { return {.is_reply = true}; }
+  Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
   bool is_valid(Bytes payload) const { return is_list_of<std::uint64_t>(payload); }
 };
 

@@ -105,7 +105,7 @@ struct Durable {
   std::uint32_t epoch = 0;
   std::uint64_t sequence = 0;
 
-  Handling handling() const { return {.is_reply = true, .max_payload = kMaxListPayload}; }
+  Handling handling() const { return {.is_reply = true, .passes_bulk = true, .max_payload = kMaxListPayload}; }
   bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
 };
 

@@ -41,6 +41,7 @@ struct Connection {
 
   End dialler, acceptor;
   bool is_stalled = false;
+  Duration pace = 1ms;  // Between two messages of either end.
 };
 
 class FlowControlTest : public testing::Test {
@@ -70,8 +71,8 @@ class FlowControlTest : public testing::Test {
     const Message message = from.under_way.front();
     from.under_way.pop_front();
     from.bytes -= message.payload_bytes;
-    if (const auto want = message.as<wire::Want>()) return to.lane.on_want(to, *want);
-    if (message.is<wire::Grant>()) return to.lane.on_grant(to);
+    if (const auto want = message.as<wire::Want>()) return to.lane.on_want(to, *want, now_);
+    if (const auto grant = message.as<wire::Grant>()) return to.lane.on_grant(to, *grant);
     to.lane.on_message(to, message, now_);
     to.received.push_back(message);
   }
@@ -82,7 +83,7 @@ class FlowControlTest : public testing::Test {
     for (Connection& connection : connections_)
       for (const auto& [from, to] : {std::pair(&connection.dialler, &connection.acceptor),
                                      std::pair(&connection.acceptor, &connection.dialler)}) {
-        if (connection.is_stalled || from->under_way.empty()) continue;
+        if (connection.is_stalled || from->under_way.empty() || (now_ - Instant{}) % connection.pace != 0ms) continue;
         receive_one(*from, *to);
         to->lane.poll(now_);
       }
@@ -146,7 +147,7 @@ TEST_F(FlowControlTest, SmallMessagesPassBulkDataUnlessTheyMustFollowIt) {
 TEST_F(FlowControlTest, AMessageLargerThanEveryBudgetArrives) {
   Connection& connection = connect(1, 0);
   send_write(connection, 4 * MiB);
-  send(connection.acceptor, wire::Durable{}, 4 * MiB);
+  send(connection.acceptor, wire::Data{}, 4 * MiB);
   run_for(10ms);
   EXPECT_EQ(connection.acceptor.received.size(), 1u);
   EXPECT_EQ(connection.dialler.received.size(), 1u);
@@ -191,6 +192,42 @@ TEST_F(FlowControlTest, GrantsToSendersThatHavePausedAreWrittenOff) {
   EXPECT_TRUE(healthy.acceptor.received.empty());
   run_for(kLimits.patience);
   EXPECT_EQ(healthy.acceptor.received.size(), 1u);
+}
+
+// Each moves often enough not to be written off.
+TEST_F(FlowControlTest, SlowSendersWithMuchToSendLeaveGrantsToOthers) {
+  for (std::uint64_t sender = 1; sender <= 4; ++sender) {
+    Connection& slow = connect(sender, 0);
+    slow.pace = 100ms;
+    for (int i = 0; i < 64; ++i) send_write(slow, kBlock);
+  }
+  Connection& healthy = connect(5, 0);
+  Duration longest{};
+  for (std::size_t writes = 1; writes <= 30; ++writes, run_for(70ms)) {
+    const Instant began = now_;
+    send_write(healthy, kBlock);
+    while (healthy.acceptor.received.size() < writes) step();
+    longest = std::max(longest, now_ - began);
+  }
+  EXPECT_LT(longest / 1ms, 10);
+}
+
+TEST_F(FlowControlTest, WhatIsLeftOverOfAGrantGoesBackWithTheNextWant) {
+  End& receiver = connect(1, 0).acceptor;
+  for (int i = 0; i < 2; ++i) {
+    lanes_[0].on_want(receiver, {kBlock, 4 * MiB}, now_);
+    lanes_[0].poll(now_);
+    EXPECT_EQ(receiver.under_way.at(i).as<wire::Grant>()->bytes, kLimits.receiving / 2);
+  }
+}
+
+TEST_F(FlowControlTest, ConfirmationsPassRepliesHoweverMuchTheyList) {
+  Connection& connection = connect(1, 0);
+  for (int i = 0; i < 64; ++i) send(connection.acceptor, wire::Data{}, kBlock);
+  send(connection.acceptor, wire::Durable{}, 4 * KiB);
+  EXPECT_TRUE(connection.acceptor.under_way.back().is<wire::Durable>());
+  send(connection.acceptor, wire::Logged{}, 4 * KiB);
+  EXPECT_TRUE(connection.acceptor.under_way.back().is<wire::Logged>());
 }
 
 // Afterwards nothing may be left: every connection has delivered all that it was given, in order within each shard.

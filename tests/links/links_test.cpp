@@ -72,7 +72,7 @@ TEST(Links, AGrantTakesTheConnectionOfItsWantAndRidesOnNoOther) {
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair), 0);
   const Fd accepted(pair[1]);
   links.adopt(Fd(pair[0]), {.from = {kPeer, 0, Incarnation{1}}});
-  tell(accepted.get(), header_for(wire::Want{1 * MiB}, {}));
+  tell(accepted.get(), header_for(wire::Want{1 * MiB, 1 * MiB}, {}));
   links.send(kPeer, wire::Get{}, {});
   links.flush();
   Message reply;
