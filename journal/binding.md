@@ -24,6 +24,7 @@ operations/s (medians of three). That is still over four times the floor.
 **Why it is not the default.** On a machine where other work kept 12 of the 32 cores partly busy, the same binding gave
 109,000 operations/s against 299,000, and a fence's p99 of 187 ms against 12 (one run each). A node cannot leave its busy
 cores, and every rank waits for every node. A hot node cannot borrow idle cores either. And a real job has one node on
-each machine, where binding changes nothing. So it is an option, `ferry run --bind`, and the goal counts as missed.
+each machine, where binding changes nothing. So it became an option, `ferry run --bind`, and the goal counts as missed.
+The option was [removed later](what-was-deleted.md).
 
 The switches of both series are in commits `3bfb165` and `19a57d3`.

@@ -13,10 +13,10 @@
 namespace ferry {
 namespace {
 
-// For all of the job's nodes on this machine. A launcher may have bound this one to its share.
-std::uint32_t usable_cores(bool supervised) {
+// For all of the job's nodes on this machine.
+std::uint32_t usable_cores() {
   cpu_set_t cores;
-  const bool known = sched_getaffinity(supervised ? getppid() : 0, sizeof cores, &cores) == 0;
+  const bool known = sched_getaffinity(0, sizeof cores, &cores) == 0;
   return known ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
 }
 
@@ -72,7 +72,7 @@ Event Agent::join_event() const {
           .endpoint = acceptor_.endpoint(),
           .machine = config_.machine,
           .kernel = kernel_id(),
-          .cores = usable_cores(config_.supervised),
+          .cores = usable_cores(),
           .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel,
                     settings_.repair == "wait", !settings_.lease_was_given}};
 }

@@ -120,8 +120,6 @@ Action define_run(CLI::App& command) {
   command.add_option("--ranks-per-node", plan.ranks_per_node, "Copies of the program on each node (default: 1)")
       ->type_name("R")
       ->check(CLI::Range(1u, 4096u).description(""));
-  command.add_flag("--bind", plan.bind,
-                   "Give each node an equal share of the cores; only on a machine of the job's own");
   auto* survive = command.add_flag("--survive", plan.survive, "Carry on when ranks or nodes die");
   command.add_flag("--restart-agents", plan.restart_agents, "Start an agent that dies again, empty")->needs(survive);
   command.add_option("--pid-file", plan.pid_file, "Keep the job's process ids and ports here, as JSON, while it runs")

@@ -15,7 +15,7 @@ struct Plan {
   std::vector<std::string> program;
   std::uint32_t nodes = 1;  // On each machine.
   std::uint32_t ranks_per_node = 1;
-  bool survive = false, restart_agents = false, bind = false;
+  bool survive = false, restart_agents = false;
   std::string pid_file;
   Duration start_timeout = 2min;
   Settings settings{};

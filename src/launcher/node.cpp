@@ -10,11 +10,9 @@
 
 namespace ferry {
 
-Node::Node(const AgentConfig& config, const std::string& agent_path, int input, std::optional<cpu_set_t> cores,
-           Janitor& janitor)
+Node::Node(const AgentConfig& config, const std::string& agent_path, int input, Janitor& janitor)
     : id_{config.node},
       incarnation_{config.incarnation},
-      cores_(cores),
       janitor_(janitor),
       socket_name_(fmt::format("{}-{:x}", janitor.mark(), config.incarnation)),
       listener_(listen_for_ranks(socket_name_)),
@@ -25,7 +23,6 @@ Node::Node(const AgentConfig& config, const std::string& agent_path, int input, 
   group_ = spawn({.path = agent_path,
                   .arguments = {agent_path},
                   .descriptors = {{input, 0}, {far_end.get(), kLifelineFd}, {listener_.get(), kRankListenerFd}},
-                  .cores = cores_,
                   .warnings = Command::Warnings::ignored});
   janitor_.add_group(group_);
   processes_[group_] = {};
@@ -34,7 +31,6 @@ Node::Node(const AgentConfig& config, const std::string& agent_path, int input, 
 pid_t Node::start_rank(Rank rank, Command command) {
   command.connect = fmt::format("{}@{}", raw(rank), socket_name_);
   command.group = group_;
-  command.cores = cores_;
   const pid_t pid = spawn(command);
   processes_[pid] = {rank};
   rank_pids_.push_back(pid);

@@ -14,8 +14,7 @@ namespace ferry {
 // The processes of one incarnation of a node, which are one process group: an agent and, the first time, its ranks.
 class Node {
  public:
-  Node(const AgentConfig& config, const std::string& agent_path, int input, std::optional<cpu_set_t> cores,
-       Janitor& janitor);
+  Node(const AgentConfig& config, const std::string& agent_path, int input, Janitor& janitor);
   pid_t start_rank(Rank rank, Command command);
   // Once only the agent holds the ranks' socket, a rank that comes after the agent's death is refused.
   void finish_starting() { listener_ = {}; }
@@ -55,7 +54,6 @@ class Node {
 
   const NodeId id_;
   const Incarnation incarnation_;
-  const std::optional<cpu_set_t> cores_;
   Janitor& janitor_;
   const std::string socket_name_;
   Fd listener_, lifeline_;

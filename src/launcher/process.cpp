@@ -36,7 +36,6 @@ void forbid_handling_sigterm() {
   setpgid(0, command.group);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(127);
-  if (command.cores) sched_setaffinity(0, sizeof *command.cores, &*command.cores);
   // Out of the way first, in case one of ours has a number that is wanted for another.
   int copies[8];
   for (std::size_t i = 0; i < command.descriptors.size(); ++i)

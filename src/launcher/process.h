@@ -1,10 +1,8 @@
 // Starting processes, and saying how they ended.
 #pragma once
 
-#include <sched.h>
 #include <sys/types.h>
 
-#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -19,7 +17,6 @@ struct Command {
   std::string connect;                           // The child's FERRY_CONNECT, if any.
   std::vector<std::pair<int, int>> descriptors;  // Ours, and its number in the child.
   pid_t group = 0;                               // 0 starts a new one.
-  std::optional<cpu_set_t> cores;                // Otherwise it has ours.
   std::vector<std::string> environment;          // Otherwise it has ours.
   // A batch system may warn every process of a job, though only the ranks should act on that.
   enum class Warnings { obeyed, ignored, ignored_by_force } warnings = Warnings::obeyed;

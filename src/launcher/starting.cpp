@@ -7,7 +7,6 @@
 
 #include "base/config/other_launchers.h"
 #include "base/sys/programs.h"
-#include "launcher/binding.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
 
@@ -92,9 +91,7 @@ Node& Supervisor::start_agent(NodeId id) {
   config_.node = raw(id);
   config_.incarnation = load<std::uint64_t>(random_nonce().data()) | 1;
   config_.listen.port = plan_.settings.port ? plan_.settings.port + raw(id) - raw(plan_.first_node()) : 0;
-  std::optional<cpu_set_t> cores;
-  if (plan_.bind) cores = share_of_cores(raw(id) - raw(plan_.first_node()), plan_.nodes);
-  Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), cores, janitor_);
+  Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
   owners_[node.group()] = &node;
   pid_records_[id] = {
       {"node", raw(id)}, {"group", node.group()}, {"agent", node.group()}, {"port", 0}, {"ranks", node.rank_pids()}};

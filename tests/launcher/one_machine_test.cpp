@@ -29,31 +29,6 @@ TEST(Run, NumbersRanksNodeByNodeAndSaysNothingOfItsOwn) {
   EXPECT_THAT(job.output(), Not(HasSubstr("ferry")));
 }
 
-TEST(Run, BindingDealsOutAllCoresAndKeepsEachNodeTogether) {
-  const auto cores_of = [](pid_t pid) {
-    cpu_set_t cores;
-    EXPECT_EQ(sched_getaffinity(pid, sizeof cores, &cores), 0);
-    return cores;
-  };
-  const Barriers program;
-  Launcher job(kTwoByTwo + " --bind", program.command());
-  await_ranks(job, 0, 3);
-  cpu_set_t all = cores_of(0), shares[2], together;
-  for (int n = 0; n < 2; ++n) {
-    const auto node = job.node(n);
-    shares[n] = cores_of(node["agent"]);
-    EXPECT_LE(CPU_COUNT(&shares[n]), (CPU_COUNT(&all) + 1) / 2);
-    for (pid_t rank : node["ranks"]) {
-      const cpu_set_t cores = cores_of(rank);
-      EXPECT_TRUE(CPU_EQUAL(&cores, &shares[n]));
-    }
-  }
-  CPU_OR(&together, &shares[0], &shares[1]);
-  EXPECT_TRUE(CPU_EQUAL(&together, &all));
-  program.finish();
-  job.expect_end(0);
-}
-
 TEST(Run, SeveralJobsRunAtOnce) {
   const Barriers program;
   Launcher one(kTwoByTwo, program.command()), other(kTwoByTwo, program.command());
