@@ -1,19 +1,18 @@
 // `ferry bench`: starts ferry-bench on the cluster that each benchmark is meant for, and shows what it measured.
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <cmath>
-#include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <system_error>
 
-#include "base/sys/fd.h"
+#include "base/sys/files.h"
+#include "base/sys/programs.h"
 #include "cli/commands.h"
+#include "launcher/process.h"
 
 namespace ferry::cli {
 namespace {
@@ -48,55 +47,25 @@ struct Options {
   bool json = false;
 };
 
-struct Finished {
-  bool succeeded;
-  std::string output;
-};
-
-Finished capture(std::vector<std::string> command) {
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0) throw std::system_error(errno, std::generic_category(), "pipe");
-  Fd reader(ends[0]), writer(ends[1]);
-  std::vector<char*> arguments;
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, writer.get(), STDOUT_FILENO);
-  pid_t child;
-  const int error = posix_spawnp(&child, arguments[0], &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw std::system_error(error, std::generic_category(), command[0]);
-  writer = {};
-
-  std::string output;
-  char chunk[4096];
-  for (ssize_t bytes; (bytes = read(reader.get(), chunk, sizeof chunk)) > 0;) output.append(chunk, bytes);
-  int status = -1;
-  waitpid(child, &status, 0);
-  return {status == 0, output};
-}
-
 Json run_job(const Job& job, const Options& options) {
-  const auto self = std::filesystem::read_symlink("/proc/self/exe");
   const int nodes = options.nodes ? options.nodes : job.nodes;
   const int ranks = options.ranks_per_node ? options.ranks_per_node : job.ranks_per_node;
   const std::chrono::nanoseconds now = std::chrono::steady_clock::now().time_since_epoch();
-  std::vector<std::string> command = {self,
-                                      "run",
-                                      fmt::format("--nodes={}", nodes),
-                                      fmt::format("--ranks-per-node={}", ranks),
-                                      "--",
-                                      self.parent_path() / "ferry-bench",
-                                      job.mode,
-                                      fmt::format("--seconds={}", options.seconds),
-                                      fmt::format("--launched-ns={}", now.count())};
-  if (!job.setting.empty()) command.insert(command.begin(), {"env", job.setting});
+  const Fd output(or_throw(memfd_create("output", MFD_CLOEXEC), "memfd_create"));
+  Command command{
+      .path = find_program("env"),
+      .arguments = {"env", std::filesystem::read_symlink("/proc/self/exe"), "run", fmt::format("--nodes={}", nodes),
+                    fmt::format("--ranks-per-node={}", ranks), "--", beside_this_program("ferry-bench"), job.mode,
+                    fmt::format("--seconds={}", options.seconds), fmt::format("--launched-ns={}", now.count())},
+      .descriptors = {{output.get(), STDOUT_FILENO}},
+      .group = getpgrp()};
+  if (!job.setting.empty()) command.arguments.insert(command.arguments.begin() + 1, job.setting);
+  int status = -1;
+  waitpid(spawn(command), &status, 0);
 
-  const auto [succeeded, output] = capture(std::move(command));
-  const Json printed = Json::parse(output, nullptr, /*allow_exceptions=*/false);
-  if (!printed.is_object() || (!succeeded && printed.at("verified")))
+  const std::string text = contents_of(fmt::format("/proc/self/fd/{}", output.get())).value_or("");
+  const Json printed = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!printed.is_object() || (status != 0 && printed.at("verified")))
     throw std::runtime_error(fmt::format("the {} benchmark failed", job.name));
   Json result = {{"nodes", nodes}, {"ranks_per_node", ranks}, {"setting", job.setting}};
   result.update(printed);

@@ -1,17 +1,13 @@
 #include "cli/etcd_options.h"
 
-#include <fstream>
-#include <sstream>
+#include "base/sys/files.h"
 
 namespace ferry::cli {
 
 std::string read_secret(const std::string& path) {
-  std::ostringstream contents;
-  if (!(contents << std::ifstream(path, std::ios::binary).rdbuf()))
-    throw std::invalid_argument(path + " is empty or cannot be read");
-  std::string text = contents.str();
+  std::string text = contents_of(path).value_or("");
   while (text.ends_with('\n')) text.pop_back();
-  if (text.empty()) throw std::invalid_argument(path + " is empty");
+  if (text.empty()) throw std::invalid_argument(path + " is empty or cannot be read");
   return text;
 }
 

@@ -4,6 +4,7 @@
 
 #include "inspect/node_reader.h"
 #include "inspect/processes.h"
+#include "net/socket.h"
 
 namespace ferry::inspect {
 namespace {
@@ -32,12 +33,6 @@ class ReadOnlyMapping {
   std::size_t bytes_ = 0;
   std::optional<Window> window_;
 };
-
-std::string host_name() {
-  char name[256] = "";
-  gethostname(name, sizeof name - 1);
-  return name;
-}
 
 }  // namespace
 

@@ -7,11 +7,9 @@
 #include <sys/wait.h>
 
 #include <bitset>
-#include <filesystem>
-#include <fstream>
-#include <sstream>
 #include <thread>
 
+#include "base/sys/files.h"
 #include "base/time/clock.h"
 #include "net/secret.h"
 
@@ -21,8 +19,7 @@ namespace {
 constexpr pid_t kMostPids = 1 << 22;  // Linux's PID_MAX_LIMIT.
 
 bool mentions(const std::filesystem::path& file, const std::string& text) {
-  std::ostringstream contents;
-  return contents << std::ifstream(file).rdbuf() && contents.view().find(text) != std::string::npos;
+  return contents_of(file).value_or("").find(text) != std::string::npos;
 }
 
 // Returns whether any are left.
@@ -34,7 +31,7 @@ bool reap_children() {
 
 std::string name_scratch() {
   const std::string parent = access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
-  return parent + "/ferry-" + Secret::random_text().substr(0, 16);
+  return parent + "/ferry-" + random_name();
 }
 
 }  // namespace
@@ -45,7 +42,7 @@ struct Janitor::Shared {
 };
 
 Janitor::Janitor(std::string pid_file)
-    : pid_file_(std::move(pid_file)), mark_("ferry-" + Secret::random_text().substr(0, 16)), scratch_(name_scratch()) {
+    : pid_file_(std::move(pid_file)), mark_("ferry-" + random_name()), scratch_(name_scratch()) {
   void* shared = mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   or_throw(shared == MAP_FAILED ? -1 : 0, "mmap");
   shared_ = new (shared) Shared;
@@ -80,12 +77,9 @@ void Janitor::remove_group(pid_t group) { shared_->groups.reset(group); }
 // A process that has begun to exit no longer shows an environment.
 bool Janitor::signal_marked(int number, const std::function<bool(pid_t)>& is_exempt) const {
   bool found = false;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    const pid_t pid = std::atoi(entry.path().filename().c_str());
-    std::ostringstream environment;
-    if (pid > 0 && environment << std::ifstream(entry.path() / "environ").rdbuf() &&
-        environment.view().find('@' + mark_) != std::string::npos && !(is_exempt && is_exempt(pid)))
+  for (const std::string& name : list_folder("/proc")) {
+    const pid_t pid = std::atoi(name.c_str());
+    if (pid > 0 && mentions("/proc/" + name + "/environ", '@' + mark_) && !(is_exempt && is_exempt(pid)))
       found |= kill(pid, number) == 0;
   }
   return found;

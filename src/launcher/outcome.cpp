@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "inspect/words.h"
+
 namespace ferry {
 namespace {
 
@@ -19,15 +21,15 @@ bool Outcome::survived(Rank rank, const View& view) const {
 }
 
 int Outcome::conclude(const View& view, int status_without_survivors) const {
-  std::vector<Rank> lost, failed;
+  inspect::Ranks lost, failed;
   const Ending* first_failure = nullptr;
   for (std::uint32_t i = 0; i < plan_.all_ranks(); ++i) {
     const Rank rank{i};
     const auto ending = exits_.find(rank);
     if (!survived(rank, view)) {
-      lost.push_back(rank);
+      lost.insert(i);
     } else if (ending != exits_.end() && ending->second.exit.code() != 0) {
-      failed.push_back(rank);
+      failed.insert(i);
       if (!first_failure || ending->second.at < first_failure->at) first_failure = &ending->second;
     }
   }
@@ -35,20 +37,10 @@ int Outcome::conclude(const View& view, int status_without_survivors) const {
     spdlog::error("no rank survived");
     return status_without_survivors;
   }
-  if (!lost.empty()) spdlog::warn("{} did not survive", describe_ranks(lost));
+  if (!lost.empty()) spdlog::warn("{} did not survive", inspect::named("rank", lost));
   if (!first_failure) return 0;
-  spdlog::error("{} failed", describe_ranks(failed));
+  spdlog::error("{} failed", inspect::named("rank", failed));
   return first_failure->exit.code();
-}
-
-std::string describe_ranks(const std::vector<Rank>& ranks) {
-  std::string text = ranks.size() == 1 ? "rank" : "ranks";
-  for (std::size_t first = 0, last = 0; first < ranks.size(); first = ++last) {
-    while (last + 1 < ranks.size() && raw(ranks[last + 1]) == raw(ranks[last]) + 1) ++last;
-    text += fmt::format("{} {}", first == 0 ? "" : ",", raw(ranks[first]));
-    if (last != first) text += fmt::format("-{}", raw(ranks[last]));
-  }
-  return text;
 }
 
 }  // namespace ferry

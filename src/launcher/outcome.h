@@ -37,7 +37,4 @@ class Outcome {
   std::set<NodeId> expelled_;
 };
 
-// "rank 3", "ranks 0-3, 8". They must be in order.
-std::string describe_ranks(const std::vector<Rank>& ranks);
-
 }  // namespace ferry

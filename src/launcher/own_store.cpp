@@ -22,12 +22,6 @@ using Json = nlohmann::json;
 constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
 constexpr Duration kCallEvery = 1s;
 
-std::string host_name() {
-  char name[256] = "";
-  gethostname(name, sizeof name - 1);
-  return name;
-}
-
 // A member reserves 125 MB for its logs as it starts, and dies without them.
 bool can_run_member(const std::filesystem::path& scratch) {
   return can_use_etcd() && !find_program("etcd").empty() &&

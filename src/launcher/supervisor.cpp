@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include "inspect/words.h"
+
 namespace ferry {
 namespace {
 
@@ -238,8 +240,9 @@ std::string Supervisor::name_of(Rank rank) const {
 }
 
 std::string Supervisor::ranks_of(NodeId node) const {
-  const auto ranks = view_.layout().ranks_on(node);
-  return describe_ranks({ranks.begin(), ranks.end()});
+  inspect::Ranks ranks;
+  for (const Rank rank : view_.layout().ranks_on(node)) ranks.insert(raw(rank));
+  return inspect::named("rank", ranks);
 }
 
 }  // namespace ferry

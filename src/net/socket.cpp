@@ -86,6 +86,12 @@ void send_udp(int fd, Endpoint to, Bytes datagram) {
   sendto(fd, datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&address), sizeof address);
 }
 
+std::string host_name() {
+  char name[256] = "";
+  gethostname(name, sizeof name - 1);
+  return name;
+}
+
 std::string to_string(Endpoint endpoint) {
   const in_addr address{htonl(endpoint.address)};
   char text[INET_ADDRSTRLEN];

@@ -20,6 +20,7 @@ Fd accept_tcp(int listener);  // Empty, with errno set, if there is nobody to ac
 Fd bind_udp(Endpoint at);  // Empty if the port is taken.
 void send_udp(int fd, Endpoint to, Bytes datagram);
 
+std::string host_name();
 std::string to_string(Endpoint endpoint);
 inline std::string address_text(std::uint32_t address) {
   const std::string text = to_string(Endpoint{address});
