@@ -14,6 +14,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [large-writes](large-writes.md) | Writes that time out midway without memory, and writes that overlap their source |
 | [routes](routes.md) | Choosing each operation's route in one place |
 | [typed-wire](typed-wire.md) | A struct for each kind of message, and what a transport may know |
+| [what-was-deleted](what-was-deleted.md) | What was taken out to make the code smaller, and what was kept |
 | [relaying](relaying.md) | Why remote writes go through the node's own agent |
 | [failover](failover.md) | Leases, repairs, and cutting off a failed node |
 | [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |

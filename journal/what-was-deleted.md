@@ -1,0 +1,64 @@
+# What was deleted
+
+**Problem.** `src/` had grown to 35,096 lines, against a goal of 32,400. Denser code, fewer comments, and dropping what users
+had asked for were all ruled out. So each folder was read from end to end, as a newcomer would read it.
+
+## The launcher, the tools, the store, libarmci and base
+
+The aim here was 1,500 lines. **About 200 went,** and 19 came into other folders.
+
+| Folder | Lines before | Lines after |
+|---|---|---|
+| `src/store` | 2,162 | 2,083 |
+| `src/launcher` | 2,151 | 2,062 |
+| `src/cli` | 933 | 896 |
+| `src/inspect` | 2,218 | 2,193 |
+| `src/armci` | 2,064 | 2,064 |
+| `src/base` | 1,074 | 1,102 |
+| All | 10,602 | 10,400 |
+
+**What went,** with the net change in all of `src/`:
+
+| What | Lines | Why |
+|---|---|---|
+| The second way for machines to meet | 45 | A folder and etcd each had their own copy of one protocol, down to the messages. Now there is `store/meeting.h`, and two places that only keep its notes. |
+| The launcher's option to bind nodes to cores | 69 | It helped only where many nodes are packed on one machine, which is done for measuring, and no benchmark used it. [binding](binding.md) has the figures. |
+| Second copies of small things | 72 | Reading a file, listing a folder, the host's name, a list of ranks, and starting a program for `ferry bench`. |
+
+The two meetings had drifted apart. In etcd, a launcher that gave up could be started again while machine 0 waited. In a
+folder, it would have been refused as a second launcher with the same number. Both now do the former. After a refusal, machine 0
+waits until the others have read it, where in etcd it used to sleep for 2 s.
+
+**The wrong guess** was that code written this fast would be full of leftovers. A count of the uses of every name in these
+folders' headers found no dead function. A search for repeated runs of six lines found none that were the same to the letter, in
+all of `src/`. The weight is features.
+
+**What was considered and kept:**
+
+| What | Why it stays |
+|---|---|
+| `FERRY_MERGE`, `FERRY_PHASE_NODES` | They answer no user's question. But fault tests and the simulator need them to force each route, and `ferry bench` gives the gain from merging. Each is read in one to three lines. |
+| `FERRY_PACK`, `FERRY_DIRECT_GETS`, `FERRY_LANES`, `FERRY_STAGING`, `FERRY_CACHE`, `FERRY_MIRROR_WIDTH` | Each overrides a guess about the machine, and tests need them to reach rare states. No code exists only for them. |
+| `FERRY_SHED` | An operator must be able to stop a job from moving its memory by itself. |
+| `--interface` and `--port`, beside the settings of those names | A job under MPI has no command line of ours. The options cost eight lines. |
+| The embedded store, beside etcd | One machine, MPI, and clusters without etcd all need it. |
+| Status as text, as JSON, as a screen and for Prometheus | They share one snapshot and one diagnosis. What is left of each is its format. |
+| The observers' own protocol (`inspect/inquiry.h`) | HTTP would be shorter, but its library is optional, and `ferry status` is not. |
+| The log server's loop, beside `net/acceptor.h` | That one admits agents by name and hands their sockets on. Serving both would take about as many lines as it saved. |
+| The thread of the log in memory | Without it, a listener would be called under the lock of whoever appends, and `MovableLog` takes that lock again. |
+| Slabs, meetings in shared memory, and misaligned accumulates in libarmci | The first two are its speed under NWChem. ARMCI-MPI accepts the third, so programs may rely on it. |
+| Every file in `scripts/` | Each builds, demonstrates, or gives a result that the documents cite. |
+
+## Names
+
+`src/base` now has a folder for each subject. The files about who is alive are named for their jobs, and those in `core` lie
+together. Older pages of this journal may use the old names.
+
+| Was | Is |
+|---|---|
+| checkup | `core/liveness/watchdog.h` |
+| paths | `core/liveness/path_monitor.h` |
+| trials | `core/liveness/path_prober.h` |
+| strays | `core/liveness/store_monitor.h` |
+| vigil | `agent/orphan_detector.h` |
+| witness | `memory/node/liveness_lock.h` |
