@@ -90,7 +90,7 @@ class LogClient final : public EventLog {
   bool shake_hands(Stream& stream, std::stop_token stop) {
     const auto challenge = await<Challenge>(stream, stop);
     if (!challenge) return false;
-    Transcript transcript{Transcript::Signer::client, *challenge, random_nonce(), delivered_};
+    Transcript transcript{Transcript::Signer::client, *challenge, random_nonce(), delivered_, server_};
     stream.put(Hello{transcript.from_client, delivered_, secret_.sign(bytes_of(transcript))});
     const auto signature = await<Signature>(stream, stop);
     transcript.signer = Transcript::Signer::server;

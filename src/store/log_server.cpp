@@ -158,7 +158,7 @@ class LogServer::Loop {
   }
 
   bool welcome(Client& client, const Hello& hello) {
-    Transcript transcript{Transcript::Signer::client, client.challenge, hello.challenge, hello.next_event};
+    Transcript transcript{Transcript::Signer::client, client.challenge, hello.challenge, hello.next_event, endpoint_};
     if (!secret_.verify(bytes_of(transcript), hello.signature)) return false;
     transcript.signer = Transcript::Signer::server;
     client.stream.put(secret_.sign(bytes_of(transcript)));

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/data/checksum.h"
+#include "base/job/endpoint.h"
 #include "base/sys/fd.h"
 #include "core/view/event.h"
 #include "net/secret.h"
@@ -26,10 +27,12 @@ struct Hello {
 };
 
 // What each side signs. It names the signer, so that a signature can be neither reflected nor used on an agent's port.
+// And it names the server, so that whoever listens at the port of one that has gone cannot pass a call on to another.
 struct Transcript {
   enum class Signer : std::uint64_t { client = 0x31'63'67'6f'6c'79'72'66, server = 0x31'73'67'6f'6c'79'72'66 } signer;
   Nonce from_server, from_client;
   std::uint64_t next_event;
+  Endpoint called;
 };
 static_assert(std::has_unique_object_representations_v<Transcript>);
 

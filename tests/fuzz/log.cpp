@@ -75,7 +75,7 @@ void attack_server(Input& input) {
     Caller caller{dial_tcp(server.endpoint())};
     const bool signs = input.below(8) < 7;
     const Transcript transcript{signs ? Transcript::Signer::client : Transcript::Signer::server,
-                                caller.take<Nonce>(true).value(), Nonce{}, input.number()};
+                                caller.take<Nonce>(true).value(), Nonce{}, input.number(), server.endpoint()};
     const log_wire::Hello hello{Nonce{}, transcript.next_event, job_secret().sign(bytes_of(transcript))};
     const bool member = input.below(8) < 7 && caller.put_or_spoil(hello, input) && signs;
     FERRY_CHECK((babble(caller, input, member, false, witness) > 0) == member);
@@ -97,7 +97,8 @@ void attack_client(Input& input) {
     for (caller.put(Nonce{}); !caller.unsent.empty();) caller.send(input);
     const auto hello = caller.take<log_wire::Hello>(true).value();
     FERRY_CHECK(hello.next_event == witness.expected.size());
-    const Transcript transcript{Transcript::Signer::server, Nonce{}, hello.challenge, hello.next_event};
+    const Transcript transcript{Transcript::Signer::server, Nonce{}, hello.challenge, hello.next_event,
+                                local_endpoint(listener.get())};
     const bool reflected = input.below(8) == 7;
     const Signature proof = reflected ? hello.signature : job_secret().sign(bytes_of(transcript));
     const bool member = input.below(8) < 7 && caller.put_or_spoil(proof, input) && !reflected;

@@ -31,7 +31,8 @@ Fd connect_raw(Endpoint server) {
   return fd;
 }
 
-// Relays one connection at a time, and cuts each after a random number of bytes.
+// Relays one connection at a time, and cuts each after a random number of bytes. It knows the secret, and so
+// can sign the handshake anew for the address that each side has in mind.
 class Cutter {
  public:
   explicit Cutter(Endpoint server) : thread_([=, this](std::stop_token stop) { run(server, stop); }) {}
@@ -43,6 +44,7 @@ class Cutter {
       if (!becomes(POLLIN, listener_, 10ms)) continue;
       const Fd ends[] = {accept_tcp(listener_.get()), connect_raw(server)};
       std::size_t budget[] = {random() % 3000, random() % 3000};
+      if (!relay_handshake(ends, budget, server)) continue;
       for (int from = 0; budget[0] > 0 && budget[1] > 0 && !stop.stop_requested(); from ^= 1) {
         if (!becomes(POLLIN, ends[from], 1ms)) continue;
         char bytes[3000];
@@ -51,6 +53,37 @@ class Cutter {
         budget[from] -= size;
       }
     }
+  }
+
+  // False if the connection ends in it.
+  bool relay_handshake(const Fd (&ends)[2], std::size_t (&budget)[2], Endpoint server) const {
+    using log_wire::Transcript;
+    const auto read = [&](int from, auto& record) {
+      auto rest = std::as_writable_bytes(std::span(&record, 1));
+      while (!rest.empty() && becomes(POLLIN, ends[from], 1min)) {
+        const ssize_t size = recv(ends[from].get(), rest.data(), rest.size(), 0);
+        if (size <= 0) break;
+        rest = rest.subspan(size);
+      }
+      return rest.empty();
+    };
+    const auto pass = [&](int from, const auto& record) {
+      const std::size_t size = std::min(budget[from], sizeof record);
+      budget[from] -= size;
+      return send(ends[from ^ 1].get(), &record, size, MSG_NOSIGNAL) == sizeof record;
+    };
+    log_wire::Challenge challenge;
+    log_wire::Hello hello;
+    Signature proof;
+    if (!read(1, challenge) || !pass(1, challenge) || !read(0, hello)) return false;
+    const auto sign = [&](Transcript::Signer signer, Endpoint called) {
+      return kSecret.sign(bytes_of(Transcript{signer, challenge, hello.challenge, hello.next_event, called}));
+    };
+    EXPECT_EQ(hello.signature, sign(Transcript::Signer::client, endpoint()));
+    hello.signature = sign(Transcript::Signer::client, server);
+    if (!pass(0, hello) || !read(1, proof)) return false;
+    EXPECT_EQ(proof, sign(Transcript::Signer::server, server));
+    return pass(1, sign(Transcript::Signer::server, endpoint()));
   }
 
   const Fd listener_ = listen_tcp({kLoopback, 0});
@@ -118,6 +151,27 @@ TEST_F(Embedded, StrangersNeitherReadNorWriteNorDelay) {
   EXPECT_EQ(member.confirm(), 1u);
   EXPECT_EQ(member.events()[0], numbered(0, 0));
   EXPECT_EQ(other_job.size(), 0u);
+}
+
+// As at the port of a keeper that has died, on another machine.
+TEST_F(Embedded, AStrangerCannotPassOnAMembersHello) {
+  const Fd listener = listen_tcp({kLoopback + 1, endpoint.port});
+  Recorder member(client_of(local_endpoint(listener.get())));
+  ASSERT_TRUE(becomes(POLLIN, listener, 1min));
+  log_wire::Stream to_member(accept_tcp(listener.get())), to_server(connect_raw(endpoint));
+  std::optional<log_wire::Challenge> challenge;
+  await("a challenge", [&] { return to_server.receive() && (challenge = to_server.take<log_wire::Challenge>()); });
+  to_member.put(*challenge);
+  to_member.send();
+  std::optional<log_wire::Hello> hello;
+  await("a hello", [&] { return to_member.receive() && (hello = to_member.take<log_wire::Hello>()); });
+  to_server.put(*hello);
+  to_server.put(log_wire::Message{.event = numbered(9, 0)});
+  to_server.send();
+  bool is_welcome = false;
+  await("a verdict", [&] { return !to_server.receive() || (is_welcome = to_server.take<Signature>().has_value()); });
+  EXPECT_FALSE(is_welcome);
+  EXPECT_EQ(Recorder(client_of(endpoint)).confirm(), 0u);
 }
 
 TEST(EmbeddedClient, DoesNotBelieveAnImpostor) {
