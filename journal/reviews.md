@@ -724,8 +724,11 @@ are as strict: each refusal that went is of something that now works and is test
 **Left as it is,** and none reproduced but the first:
 
 - A machine that is warned while another is paused may say that it cannot hand over its memory, and then do so.
-- A launcher answers one observer at a time, so idle connections to its port can hold up `ferry status`.
+- A launcher answers one observer at a time, so idle connections to its port can hold up `ferry status`. Mended later: it polls up to
+  128 callers, drops the oldest for one more, and waits only for one that has signed. A thread for each would have had no such bound.
 - The log's handshake does not name the address called, so a stranger at a dead keeper's port could pass it on to another launcher.
+  Reproduced and mended later: both signatures cover the address that the server listens on. So no proxy can stand between the two,
+  and the test that cuts connections at any byte has its relay sign anew.
 - Saves: two expelled ranks and the present one might discard each other's saves. [A later review](#saves-short-writes-allocation-and-the-bindings) reproduced and mended that.
 - A restore may take another thread's `FERRY_ERR_LOST` for its own, and fail. It gives no wrong data.
 

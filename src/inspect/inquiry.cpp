@@ -19,6 +19,7 @@ namespace ferry::inspect {
 namespace {
 
 constexpr Duration kAnswerWithin = 3s;
+constexpr std::size_t kMostCallers = 128;  // Who have yet to ask. One more pushes out the oldest.
 constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers";
 
 // It names the launcher, so that whoever listens at the port of a machine that has left cannot pass it on to another.
@@ -41,27 +42,40 @@ std::string transcript(const SignedQuestion& asked, std::string_view packed) {
 
 Secret secret_of(const Contact& contact) { return Secret(contact.key, kPurpose); }
 
-void answer(const Fd& caller, const Contact& self) {
-  const Secret secret = secret_of(self);
-  const timeval patience{.tv_sec = 1};
-  fcntl(caller.get(), F_SETFL, 0);
-  for (const int way : {SO_RCVTIMEO, SO_SNDTIMEO})
-    setsockopt(caller.get(), SOL_SOCKET, way, &patience, sizeof patience);
+// The launcher's side of one connection. Its socket is readable only once all of the question has come, or never will.
+struct Caller {
+  explicit Caller(Fd accepted) : socket(std::move(accepted)) {
+    const int whole = sizeof(SignedQuestion);
+    setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &whole, sizeof whole);
+    send(socket.get(), &nonce, sizeof nonce, MSG_NOSIGNAL);
+  }
+  Fd socket;
   const Nonce nonce = random_nonce();
-  send(caller.get(), &nonce, sizeof nonce, MSG_NOSIGNAL);
+};
+
+// Waits for nobody who has not signed.
+void answer(const Caller& caller, const Contact& self) try {
+  const Secret secret = secret_of(self);
+  const int socket = caller.socket.get();
   SignedQuestion asked;
-  if (recv(caller.get(), &asked, sizeof asked, MSG_WAITALL) != sizeof asked) return;
+  if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return;
   const Question& question = asked.question;
-  if (question.nonce != nonce || question.to != self.endpoint || !secret.verify(bytes_of(question), asked.signature))
+  if (question.nonce != caller.nonce || question.to != self.endpoint ||
+      !secret.verify(bytes_of(question), asked.signature))
     return;
+  const timeval patience{.tv_sec = 1};
+  fcntl(socket, F_SETFL, 0);
+  setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
   for (const Snapshot& job : survey({.launcher = getpid()}).jobs) {
     if (question.has_order) deliver(question.order, job);
     std::string packed;
     nlohmann::json::to_msgpack(job, packed);
     const Signature signature = secret.sign(std::as_bytes(std::span<const char>(transcript(asked, packed))));
-    send(caller.get(), &signature, sizeof signature, MSG_NOSIGNAL);
-    send(caller.get(), packed.data(), packed.size(), MSG_NOSIGNAL);
+    send(socket, &signature, sizeof signature, MSG_NOSIGNAL);
+    send(socket, packed.data(), packed.size(), MSG_NOSIGNAL);
   }
+} catch (const std::exception& error) {
+  spdlog::debug("cannot answer an observer: {}", error.what());
 }
 
 // The observer's side of one connection.
@@ -115,12 +129,21 @@ void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
 
 void Respondent::run(std::stop_token stop) {
   const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
-  for (pollfd ready{listener_.get(), POLLIN}; !stop.stop_requested(); poll(&ready, 1, -1)) {
-    try {
-      if (const Fd caller = accept_tcp(listener_.get())) answer(caller, contact_);
-    } catch (const std::exception& error) {
-      spdlog::debug("cannot answer an observer: {}", error.what());
+  std::list<Caller> callers;  // Oldest first.
+  while (!stop.stop_requested()) {
+    std::vector<pollfd> sockets;
+    for (const Caller& caller : callers) sockets.push_back({caller.socket.get(), POLLIN});
+    sockets.push_back({listener_.get(), POLLIN});
+    poll(sockets.data(), sockets.size(), -1);
+    auto ready = sockets.begin();
+    for (auto next = callers.begin(); next != callers.end(); ++ready) {
+      const auto caller = next++;
+      if (ready->revents == 0) continue;
+      answer(*caller, contact_);
+      callers.erase(caller);
     }
+    if (Fd accepted = accept_tcp(listener_.get())) callers.emplace_back(std::move(accepted));
+    if (callers.size() > kMostCallers) callers.pop_front();
   }
 }
 

@@ -1,8 +1,12 @@
 // `ferry status`, on jobs that are stuck in the ways that jobs get stuck.
+#include <sys/socket.h>
+
 #include <deque>
 
+#include "inspect/inquiry.h"
 #include "inspect/stage.h"
 #include "inspect/survey.h"
+#include "net/socket.h"
 #include "store/etcd_cluster.h"
 
 namespace ferry::test {
@@ -107,6 +111,31 @@ TEST(Status, SaysThatThereIsNoSuchJob) {
   Child status(FERRY_PROGRAM " status nonesuch");
   EXPECT_EQ(status.wait(), 1);
   EXPECT_THAT(status.output(), HasSubstr("no job named nonesuch"));
+}
+
+TEST(Status, IsNotHeldUpByIdleConnectionsToALauncher) {
+  const Scratch scratch;
+  const Scene scene("late");
+  std::deque<Launcher> machines;
+  for (int machine = 0; machine < 2; ++machine)
+    machines.emplace_back(
+        fmt::format("--nodes 1 --ranks-per-node 2 --interface lo --job idle --machines 2 --machine {} --meet-in {}",
+                    machine, scratch.path()),
+        scene.command, "FERRY_LEASE=60s FERRY_EXPEL=300s PATH=/nowhere");
+  for (int machine = 0; machine < 2; ++machine) await_ranks(machines[machine], 2 * machine, 2 * machine + 1);
+  const pid_t launcher = inspect::find_process(machines[0].node(0)["agent"])->parent;
+  inspect::Contacts contacts;
+  await("both contacts", [&] { return (contacts = inspect::contacts_known_to(launcher)).size() == 2; });
+
+  // More than a launcher keeps, and some have begun a question.
+  std::vector<Fd> idle;
+  for (int i = 0; i < 200; ++i) {
+    idle.push_back(dial_tcp(contacts.at(1).endpoint));
+    if (i % 2 == 1) send(idle.back().get(), "?", 1, MSG_NOSIGNAL);
+  }
+  EXPECT_EQ(inspect::inquire(contacts).nodes.size(), 2u);
+  scene.finish();
+  for (Launcher& machine : machines) machine.expect_end(0);
 }
 
 TEST(Status, AsksEveryMachineThroughEtcd) {
