@@ -464,7 +464,10 @@ Two of the new parts were tried on wrong code as well. The library from before t
 
 **Once more on the final code,** run by an author of it: 259 faults from seeds 64 and 5000 on, and 6.5 million calls, with no wrong data.
 One job broke `shed` (seed 5011): a node that had just been denied file descriptors was called slow, and gave up its shards, though no link had
-been touched. Probably its speed test could open no connections. That costs a needless move, and is not mended.
+been touched. Probably its speed test could open no connections. That was mended later. The simulator did not show it when we reset all of the
+node's connections, since an inquiry needs the conductor's. Resetting only the lanes', or none, it did, in 15 of 30 timings on a link 2.5 times
+slower than the rest, and in none of 30 on equal links. A test now counts for nothing if the agent was ailing during it, and none of the 60 sheds.
+The seed itself was not run again: it does not fix the timing.
 
 ## Wrong guesses, and changes to the check
 

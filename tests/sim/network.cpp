@@ -233,6 +233,12 @@ void Network::reset(NodeId dialler, NodeId acceptor, bool noticed) {
     if (port->node == dialler && port->dialled[raw(acceptor)]) sever(*port->dialled[raw(acceptor)], noticed);
 }
 
+void Network::reset_all_of(Port& port) {
+  for (const auto& connection : std::vector(port.accepted)) sever(*connection, true);
+  for (const auto& connection : port.dialled)
+    if (connection) sever(*connection, true);
+}
+
 void Network::mend(NodeId from, NodeId to) {
   int& cuts = cuts_[raw(from)][raw(to)];
   if (cuts > 0 && --cuts == 0) wake_all();

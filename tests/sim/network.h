@@ -77,6 +77,7 @@ class Network {
 
   // Unless `noticed`, the dialler hears of it only when it next sends.
   void reset(NodeId dialler, NodeId acceptor, bool noticed);
+  void reset_all_of(Port& port);  // Those that it has dialled, and those that it has accepted.
   void cut(NodeId from, NodeId to) { ++cuts_[raw(from)][raw(to)]; }
   void mend(NodeId from, NodeId to);
   // Holds up connections and not datagrams, as TCP's back-off does after losses.

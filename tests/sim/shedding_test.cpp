@@ -111,6 +111,18 @@ TEST_P(Shedding, NothingMovesWhenAllAreEquallyNoisy) {
   }
 }
 
+// Its link is good enough, though it lags enough to be tested. The probes go nowhere while it cannot connect.
+TEST_P(Shedding, ANodeWithoutDescriptorsIsNotTakenForASlowLink) {
+  start_six();
+  set_delays(kDelay * 5 / 2);
+  EXPECT_EQ(work_for(1), 0);
+  job->network.deny_descriptors(n1, true);
+  for (LaneThread& lane : job->agent(n1).lanes) job->network.reset_all_of(lane.port);
+  EXPECT_EQ(work_for(6), 0);
+  job->network.deny_descriptors(n1, false);
+  EXPECT_EQ(work_for(12), 0);
+}
+
 // As when it takes gigabytes from a kernel that is slow to give them. Its link is not even tested.
 TEST_P(Shedding, ABusyNodeIsNotTakenForASlowLink) {
   start_six();

@@ -25,6 +25,7 @@ Value median(std::vector<Value> values) {
 }  // namespace
 
 void Shedding::poll(Instant now) {
+  if (watchdog_.is_ailing()) test_.discard();
   test_.poll(now);
   if (test_.is_running()) return;
   answer_askers(now);

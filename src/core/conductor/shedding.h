@@ -11,6 +11,7 @@
 // One test is a noisy sample. So each of four in a row must be far below the median of all that the references
 // measured meanwhile. And a node whose lanes are busy, as when they take gigabytes from the kernel, lags and tests
 // badly on any link. Neither counts against it, and its partners do not suspect their links meanwhile.
+// Nor does a test count during which the agent was ailing: without descriptors, say, its probes go nowhere.
 //
 // Lost packets count if they go on, only here, and while the link is far from full.
 //

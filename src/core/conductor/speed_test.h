@@ -67,6 +67,13 @@ class SpeedTest {
     end_at_ = kNever;
   }
 
+  // Both the test that is running and the last result.
+  void discard() {
+    start_.reset();
+    measured_at_.reset();
+    end_at_ = kNever;
+  }
+
   bool is_running() const { return end_at_ != kNever; }
   bool has_result_since(Instant time) const { return measured_at_ && *measured_at_ >= time; }
   std::uint64_t rate() const { return rate_; }  // In bytes a second.
