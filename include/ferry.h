@@ -263,6 +263,7 @@ typedef struct ferry_tasks {
 /* Collective, and a barrier. Makes a pool of the tasks 0 to count - 1, at most 2^55 of them, and begins an
  * accumulate-only phase on each output. There may be any number of outputs, with any kind of sums; a group's segment is
  * refused. An output takes accumulates only from threads that have a task, and gives others FERRY_ERR_STATE.
+ * Every node sets memory aside for the pool's receipts; if one cannot, all ranks get FERRY_ERR_NO_MEMORY.
  * If any output is unmirrored, no task is ever run again: one that is left unfinished gives FERRY_ERR_TASK. */
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool);
 /* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has

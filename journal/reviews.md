@@ -596,7 +596,8 @@ before, and it ends just where `Rounds::conclude` stops passing the warning on.
   their check. Its cells stay below 64, so it does not try the 56 MiB table that a peer could ask for. `has_room` only counts
   what the heap now counts, the model keeps its assertions, and the other two plants went with their mechanisms.
 
-Three shortfalls stayed. [The model](../docs/model.md#pools-of-tasks) states the first two, and the next review mended the third.
+Three shortfalls stayed. [The model](../docs/model.md#pools-of-tasks) states the first. The second was
+[mended later](task-pools.md#room-for-tallies), and the next review mended the third.
 
 | Shortfall | Why it stays |
 |---|---|

@@ -75,8 +75,7 @@ that: part 7 may have gone to one and been lost, while part 8 went home and arri
 
 The price is a table that grows with the job's threads on every shard that they all write to, which over the whole job is their square.
 By arithmetic it is 7 MiB on each of Halcyon's 256 nodes, beside 16 GiB of data and mirrors. We took that over any kind of sweep.
-It counts against `FERRY_MEMORY`. Since no write can be refused for it, a rank refuses the pool, or one more thread, if its own node has
-no room for the table. A node that fills up later, or whose table other nodes' threads enlarge, keeps it all the same.
+How it is counted changed later: see [room for tallies](#room-for-tallies).
 
 **Does merging earn its deposits?** In Halcyon on 4 × 4 and 8 × 2, 2,038 and 432 accumulates were merged in runs of some 800,000 and
 700,000 operations: partial sums have taken the hot blocks. So we dropped merging in pools ("Keep one tally for each cell in place of
@@ -121,11 +120,59 @@ ending the pool at that moment: Python's `join` returns before such destructors 
 56.7 to 63.3 on 4 × 4; 74.4 to 89.0 and 77.6 to 83.7 on 8 × 2; 4.5 to 4.8 and 4.1 to 4.9 on 1 × 8. The machine had twice as much work
 as cores, so its rates say little. The code is hardly shorter: what the sweep and the deposits took, the window and give-backs now take.
 
+## Room for tallies
+
+**The problem.** Receipts must count against a node's memory, and give `FERRY_ERR_NO_MEMORY` before they can end an agent. A copy counted
+its tallies as they came, and kept them even if there was no room, since a write cannot be refused for its receipt. The only check was
+that a rank looked at its own node. So a node that filled up during a pool, or whose table other nodes' threads enlarged, went beyond
+`FERRY_MEMORY`. A new copy did not know that it would need the room. In a test, 293 threads all got tasks while another node had room
+for the tallies of 292.
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| A full copy drops the receipt, and a repeat that needs it fails the pool | Tiny, and never a wrong sum. But one crash could then fail a pool that is promised to survive it. |
+| A full copy puts the write off | Two tasks can each hold a tally where the other waits for one. And a mirror cannot put off what its primary has added. |
+| A new thread asks every shard for room | Exact, but threads × shards messages when a program starts its threads. To let one ask for all needs a successor if it dies. |
+| The program says how many threads it has | One more thing to get wrong, and give-backs need cells too. |
+| **Each shard's part in the pool's segment is the room, and has no pages** | Whatever holds for a segment then holds for tallies: a mirror can refuse it, a repair earmarks it, and placement knows of it. |
+
+The tallies come with that part and go with it. So the copy's own accounting, the rank's check of its node, the drop that took tallies
+with it, and the message that made failed ranks' shards forget the last pool are gone. The host now gives those shards their parts.
+Recording and reading a receipt did not change, and do not depend on the room: a mistake in it could cost memory, but not a sum.
+
+The price is that the room is for the most threads that a pool allows, and not for those that come. We first let it take a quarter of what a
+node had left. But that is the room in which a dead node's shards get their new mirrors, and a refused thread is the lesser harm. So it is
+a sixteenth. To begin and end an empty pool on 4 × 2 took 2.3 to 4.2 ms before and 2.0 to 3.6 ms after, in four alternating runs on a
+crowded machine.
+
+**The true size.** Halcyon, with 32 claims for each rank and no memory limit. Each copy printed its table as the pool ended; these are means.
+A table of 256 tallies takes 16,048 bytes of the C library's heap, one of 4,096 takes 240,128, and the largest, of 69,632, takes 4,125,696.
+That is why 64 bytes are set aside for a tally of 56.
+
+| Nodes × ranks | Tallies in a copy | Ever written | Of the last round of claims (most) | Real memory, a node | Set aside, a node |
+|---|--:|--:|--:|--:|--:|
+| 4 × 16 | 64 | 61 | 12 (22) | 0.1 MiB | 128 MiB |
+| 16 × 16 | 255 | 162 | 13 (38) | 0.5 MiB | 129 MiB |
+| 256 × 16, by arithmetic | 4,096 | | | 7.3 MiB | 136 MiB |
+
+The room is not taken from the machine. Without `FERRY_MEMORY`, what covers the real memory is the slack that every allocation leaves there,
+a 32nd of the machine and 64 MiB, as for the agent's other tables.
+
+**Tallies still grow as threads × shards.** The fourth column shows that Halcyon needs about 13 in a copy, at both sizes. The rest
+are of finished tasks, and could be dropped: on the word of a rank that has read the cells through its agent, or by a message from each
+finished task to each shard that it wrote. We built neither. All tasks in hand may write to one shard, and nobody knows beforehand to which. So
+as long as no write can be refused, every shard needs room for all of them, and a sweep would lower the real memory but not what is set aside.
+It would save 7 MiB a node beside Halcyon's 16 GiB, and bring back the kind of mechanism that once counted a task twice. A fixed table needs
+more: a full shard would have to move a tally into its task's cell, durably, while the write waits.
+
 ## How it is checked
 
 - `ferry-sim --pools` runs the shipped library, with threads, under all the simulator's faults. It catches a repair without tallies
   and a window that moves without a fence ([at which seeds](simulator.md#the-shipped-library-with-threads)). It missed parts that are diverted beyond the window in 5,000 seeds,
   since its calls are small. `tests/behaviour/pools.cpp` catches that.
+- After each `ferry_tasks_next`, it demands that no copy has more tallies than its part has room for.
 - From seed 1,000,000 on, its pools also leave the exact range, and must warn ([what that catches](reviews.md#pools-a-fourth-time)).
 - `model/pool.pml` holds in 384,901 states, and fails without any one of six safeguards. It has tallies, but no window.
 - `tests/faults/pools.cpp` kills real ranks inside a local accumulate, in a repeated run, during the fold and at random.

@@ -1,6 +1,10 @@
 // Pools on nodes that are nearly full.
 #include <gmock/gmock.h>
 
+#include <future>
+#include <latch>
+#include <thread>
+
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -48,6 +52,95 @@ TEST(Room, ReceiptsAreCountedAndAPoolIsRefusedIfTheyWouldNotFit) {
     EXPECT_OK(ferry_alloc(256 * KiB, nullptr, &next));
   });
 }
+
+// Collective. The most that one rank's node could still take.
+size_t room_of(int rank) {
+  const ferry_alloc_options unmirrored{.size = sizeof unmirrored, .unmirrored = 1};
+  size_t fits = 0;
+  for (size_t step = 8 * MiB; step >= 4 * KiB; step /= 2) {
+    ferry_segment probe;
+    EXPECT_PRED1(is_done, ferry_barrier());  // Now every rank's last probe is gone.
+    if (!is_done(ferry_alloc(ferry_rank() == rank ? fits + step : 0, &unmirrored, &probe))) continue;
+    fits += step;
+    EXPECT_PRED1(is_done, ferry_free(probe));
+  }
+  return fits;
+}
+
+ferry_tasks pool;
+
+void add_to_all(ferry_segment output) {
+  for (int rank = 0; rank < ferry_size(); ++rank) add_pattern({output, rank, 0}, 8, 1);
+}
+
+void work(ferry_segment output) {
+  for (int64_t task; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) add_to_all(output);
+}
+
+// Node 1 has 32 KiB left for its two copies, and the threads are on node 0, which has plenty.
+TEST(Room, AThreadIsRefusedIfAnotherNodeHasNoRoomForItsReceipts) {
+  constexpr int kTooMany = 32 * KiB / 2 / 56 + 1;
+  Job job({3, 1, {"FERRY_MEMORY=4MiB"}});
+  const ferry_segment output = job.allocate(8);
+  job.on_all([=] {
+    const ferry_alloc_options unmirrored{.size = sizeof unmirrored, .unmirrored = 1};
+    const size_t bytes = room_of(1) - 32 * KiB;
+    ferry_segment filler;
+    ASSERT_EQ(ferry_alloc(ferry_rank() == 1 ? bytes : 0, &unmirrored, &filler), FERRY_OK);
+    ASSERT_EQ(ferry_tasks_begin(kTooMany, &output, 1, &pool), FERRY_OK) << ferry_last_error();
+  });
+  job.on(0, [=] {
+    std::latch go(1);
+    std::vector<std::jthread> threads;
+    ferry_status last = FERRY_OK;
+    while (last == FERRY_OK && threads.size() < kTooMany) {
+      std::promise<ferry_status> claimed;
+      std::future<ferry_status> status = claimed.get_future();
+      threads.emplace_back([&go, output, claimed = std::move(claimed)]() mutable {
+        int64_t task;
+        claimed.set_value(ferry_tasks_next(pool, &task));
+        go.wait();
+        if (task >= 0) add_to_all(output);  // Its exit gives the task back.
+      });
+      last = status.get();
+    }
+    go.count_down();
+    EXPECT_STATUS(last, FERRY_ERR_NO_MEMORY);
+    EXPECT_GT(threads.size(), 16);
+  });
+  job.on_all([=] {
+    work(output);
+    EXPECT_OK(ferry_tasks_end(pool));
+    EXPECT_TRUE(holds_pattern({output, ferry_rank(), 0}, 8, kTooMany));
+  });
+}
+
+// After the crash, each of the two nodes has a copy of all three shards. If tallies took their room only when they
+// came, a node that was full by then could not count them.
+void expect_room_to_be_set_aside(bool crashes_first) {
+  Job job({3, 1, {"FERRY_MEMORY=16MiB", "FERRY_LEASE=500ms", "FERRY_PHASE_NODES=4"}});  // No partial sums.
+  const ferry_segment output = job.allocate(8);
+  const auto crash = [&] {
+    job.crash_node(2);
+    job.expect_failures_reported();
+    job.await_mirrors();
+  };
+  if (crashes_first) crash();
+  job.on_all([=] { ASSERT_PRED1(is_done, ferry_tasks_begin(10, &output, 1, &pool)); });
+  if (!crashes_first) crash();
+  job.on_all([=] {
+    const size_t before_tasks = room_of(1);
+    work(output);
+    EXPECT_EQ(room_of(1), before_tasks);
+    EXPECT_PRED1(is_done, ferry_tasks_end(pool));
+    constexpr size_t kForOneCopy = (3 + 3 * 1024) * 56;
+    EXPECT_GE(room_of(1), before_tasks + 3 * kForOneCopy);
+    for (int rank = 0; rank < 3; ++rank) EXPECT_TRUE(holds_pattern({output, rank, 0}, 8, 10));
+  });
+}
+
+TEST(Room, ACopyThatIsMadeDuringAPoolHasRoomForItsReceipts) { expect_room_to_be_set_aside(false); }
+TEST(Room, TheShardOfAFailedRankHasRoomForItsReceipts) { expect_room_to_be_set_aside(true); }
 
 }  // namespace
 }  // namespace ferry::test

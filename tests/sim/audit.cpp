@@ -95,8 +95,7 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
     const Placement other = view().placement(ShardId{index});
     const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
-    if (held != nullptr && (other.primary == node || other.mirror == node))
-      taken += held->bytes() + held->receipts().bytes();
+    if (held != nullptr && (other.primary == node || other.mirror == node)) taken += held->bytes();
   }
   return config.memory.empty() || taken <= config.memory[raw(node)];
 }
@@ -235,6 +234,18 @@ void Cluster::audit_copies(RankSet survivors) {
       if (config.mixes) words.audit({shard, id}, {base, segment.start});
     }
   }
+}
+
+void Cluster::audit_room_for_tallies() {
+  for (const Machine& machine : machines)
+    for (const auto& agent : machine.agents)
+      for (std::uint32_t rank = 0; rank < processes.size() && agent->is_running(); ++rank) {
+        const ShardId shard = shard_of(Rank{rank}, false);
+        const Replica* copy = agent->lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
+        if (copy == nullptr || copy->receipts().size() == 0) continue;
+        world.require(copy->find(copy->receipts().pool(), copy->receipts().size() * kTallyRoom) != nullptr,
+                      "a copy of {} has tallies for which no room is set aside", describe(shard));
+      }
 }
 
 void Cluster::wind_up() {

@@ -56,6 +56,7 @@ class Cluster : public Surroundings {
   std::deque<Process> processes;
   std::function<void(const Placement&)> on_placement = [](const Placement&) {};  // It has just changed.
   std::function<void(RankSet survivors)> on_audit = [](RankSet) {};
+  void audit_room_for_tallies();  // It holds at every moment, in every copy.
 
  private:
   void end_agent(Agent& agent, Agent::End how, Duration lingering);

@@ -5,24 +5,18 @@
 namespace ferry {
 
 TaskTally& Receipts::tally_of(std::uint32_t cell) {
-  if (cell >= tallies_.size()) {
-    tallies_.resize(cell + 1);
-    const std::uint64_t bytes = round_up(tallies_.size() * sizeof(TaskTally), kPageBytes);
-    if (bytes > earmarked_.allowance) (void)heap_.earmark(bytes - earmarked_.allowance, earmarked_);
-  }
+  if (cell >= tallies_.size()) tallies_.resize(cell + 1);
   return tallies_[cell];
 }
 
-void Receipts::clear() {
+void Receipts::reset(SegmentId pool) {
+  pool_ = pool;
   tallies_.clear();
-  heap_.give_back(earmarked_);
+  inexact_ = false;
 }
 
-void Receipts::execute(const Action& action, Bytes payload) {
-  if (action.verb == Verb::drop && action.has(Action::receipts)) {
-    clear();
-    inexact_ = false;
-  }
+void Receipts::on_image(const Action& action, Bytes payload) {
+  pool_ = action.segment;
   if (action.receipt.inexact) inexact_ = true;
   for (std::uint32_t i = 0; i < payload.size() / sizeof(TaskTally); ++i)
     tally_of(action.receipt.cell + i) = load<TaskTally>(&payload[i * sizeof(TaskTally)]);
@@ -39,12 +33,13 @@ Payload Receipts::list(const Action& get) const {
 void Receipts::for_each_image(const std::function<void(const Action&, Bytes)>& visit) const {
   if (planted(Bug::repair_without_receipts)) return;
   constexpr std::size_t kAtOnce = kMaxPayload / sizeof(TaskTally);
-  for (std::uint32_t cell = 0; cell < tallies_.size(); cell += kAtOnce) {
+  // Even without tallies, the copy must learn which segment is the pool's.
+  for (std::uint32_t cell = 0; cell < tallies_.size() || (cell == 0 && pool_ != SegmentId{}); cell += kAtOnce) {
     const auto first = tallies_.begin() + cell;
     const std::vector<TaskTally> some(first, first + std::min(kAtOnce, tallies_.size() - cell));
     const Bytes bytes = std::as_bytes(std::span(some));
     const Receipt from{.cell = cell, .inexact = inexact_};
-    visit({.bytes = std::uint32_t(bytes.size()), .verb = Verb::tallies, .receipt = from}, bytes);
+    visit({.segment = pool_, .bytes = std::uint32_t(bytes.size()), .verb = Verb::tallies, .receipt = from}, bytes);
   }
 }
 

@@ -6,14 +6,14 @@
 // A run that is left unfinished also takes its warnings with it. So a copy remembers, in its gate, whether any task has
 // taken an exact sum out of its range, and says so with each tally.
 //
-// Their memory counts against the node's allowance. A write cannot be refused for it, since its rank may have applied
-// it already. Instead a pool is refused a cell for which there is no room (lib/tasks/ledger.h).
+// A write cannot be refused for its tally, since its rank may have applied it already. So the room is set aside first:
+// every shard has a part in the pool's segment, as large as its tallies can become. That part has no pages, but it is
+// counted, refused and copied like any other. The tallies come with it and go with it.
 #pragma once
 
 #include <deque>
 #include <functional>
 
-#include "memory/node/heap.h"
 #include "memory/shard/gate.h"
 #include "wire/payload.h"
 
@@ -21,9 +21,11 @@ namespace ferry {
 
 class Receipts {
  public:
-  Receipts(Heap& heap, Gate& gate) : heap_(heap), inexact_(gate.inexact_task) { inexact_ = false; }
-  Receipts(const Receipts&) = delete;
-  ~Receipts() { clear(); }
+  explicit Receipts(Gate& gate) : inexact_(gate.inexact_task) { inexact_ = false; }
+
+  // Forgets everything. What follows is for the pool with that segment, if there is one.
+  void reset(SegmentId pool = {});
+  SegmentId pool() const { return pool_; }
 
   // For every write that was applied to the bytes.
   void on_sum(const Action& sum) {
@@ -33,7 +35,7 @@ class Receipts {
   void on_result(const Action& sum, Result result) {
     if (!sum.receipt.is_empty() && (sum.receipt.inexact || result.status == FERRY_ERR_INEXACT)) inexact_ = true;
   }
-  void execute(const Action& action, Bytes payload);  // Verb::tallies, or a drop.
+  void on_image(const Action& action, Bytes payload);  // Verb::tallies.
 
   // Answers a get with Action::receipts.
   Payload list(const Action& get) const;
@@ -41,16 +43,13 @@ class Receipts {
   void for_each_image(const std::function<void(const Action&, Bytes)>& visit) const;
   bool is_inexact() const { return inexact_; }
   std::size_t size() const { return tallies_.size(); }
-  std::uint64_t bytes() const { return earmarked_.allowance; }  // Of the node's allowance.
 
  private:
   TaskTally& tally_of(std::uint32_t cell);
-  void clear();
 
-  Heap& heap_;
+  SegmentId pool_{};
   std::atomic<bool>& inexact_;
   std::deque<TaskTally> tallies_;  // By cell.
-  Room earmarked_;
 };
 
 }  // namespace ferry

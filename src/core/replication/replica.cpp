@@ -45,13 +45,12 @@ Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
   if (action.verb == Verb::define) {
     const ferry_status status = define(action.segment, action.offset);
     if (status == FERRY_OK) quanta_[action.segment] = {action.quantum_exponent, action.has(Action::exact)};
+    if (status == FERRY_OK && action.has(Action::receipts)) receipts_.reset(action.segment);
     return {0, status};
   }
   if (action.verb == Verb::drop) drop(action.segment);
-  if (action.verb == Verb::drop || action.verb == Verb::tallies) {
-    receipts_.execute(action, payload);
-    return {};
-  }
+  if (action.verb == Verb::tallies) receipts_.on_image(action, payload);
+  if (action.verb == Verb::drop || action.verb == Verb::tallies) return {};
   std::byte* base = find(action.segment, reach_of(action, payload));
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
   const Result result = execute_on_bytes(action, payload, base, elsewhere);
@@ -120,6 +119,7 @@ void Replica::install(SegmentId segment, std::uint64_t bytes, Place place) {
 void Replica::drop(SegmentId segment) {
   const auto entry = segments_.extract(segment);
   if (!entry) return;
+  if (segment == receipts_.pool()) receipts_.reset();
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
   backed_.erase(segment);
   quanta_.erase(segment);

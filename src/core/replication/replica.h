@@ -144,7 +144,7 @@ class Replica {
   bool has_old_bytes_ = false, has_merged_write_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
-  Receipts receipts_{heap_, gate_};
+  Receipts receipts_{gate_};
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.

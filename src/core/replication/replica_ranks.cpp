@@ -117,6 +117,7 @@ bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.
 // freed whole.
 void Replica::shrink() {
   close_mirror();
+  receipts_.reset();
   std::vector<ByteRange> in_use = accessed_ranges();
   for (const StalledWrite& write : stalled_) in_use.push_back(write.shadow.range());
   for (const auto& [segment, size] : std::exchange(segments_, {})) {

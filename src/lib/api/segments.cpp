@@ -110,6 +110,7 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
   segment->unmirrored = kind.unmirrored;
   segment->sums = kind.sums;
   segment->quantum_exponent = kind.quantum_exponent;
+  segment->has_tallies = kind.has_tallies;
   segment->sealing = 0;
   segment->seal = Seal{};
   segment->accumulating = segment->lost = false;
@@ -144,16 +145,11 @@ void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment
     rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
 }
 
-Status create_hidden(Client& client, Rounds& rounds, bool unmirrored, std::size_t bytes, Segment*& segment) {
-  return create(client, client.world, rounds, {unmirrored, FERRY_SUMS_SERIAL, 0}, bytes, segment);
-}
-
 // The partial sums of an open phase go with their segment.
 Status destroy(Client& client, Rounds& rounds, Segment& segment) {
   if (const Status status = Allocation(client.attachment, client.rma, rounds).destroy(segment.id, segment))
     return status;
   segment.id = SegmentId{};
-  segment.ends_pool = false;
   const auto partial_sums = std::exchange(segment.partial_sums, {});
   return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
 }

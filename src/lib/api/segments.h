@@ -10,15 +10,13 @@ struct SegmentKind {
   ferry_sums sums;
   int quantum_exponent;
   std::uint64_t backed = kMaxSegmentBytes;  // As in Allocation::create.
+  bool has_tallies = false;
 };
 
 Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes, Segment*& segment);
 ferry_segment expose(Client& client, const Segment& segment);  // Counts a new one as the user's, and gives its handle.
 Status find_together(Client& client, ferry_segment handle, Segment*& segment);
 void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment);
-
-// A segment of the whole job that no handle names.
-Status create_hidden(Client& client, Rounds& rounds, bool unmirrored, std::size_t bytes, Segment*& segment);
 Status destroy(Client& client, Rounds& rounds, Segment& segment);
 
 void refuse_unless_phase_can_begin(Client& client, Rounds& rounds, const Segment& segment);

@@ -1,6 +1,7 @@
 // The C interface: pools of tasks.
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
+#include "lib/collectives/allocation.h"
 
 namespace ferry {
 namespace {
@@ -18,33 +19,44 @@ Status find_outputs(Client& client, const ferry_segment* handles, int count, std
   return FERRY_OK;
 }
 
-// A rank may have failed before it could make its shard forget the last pool, whose inexact sum would warn this one.
-Status forget_earlier_pools(Client& client, Rounds& rounds) {
-  const Action drop{.verb = Verb::drop, .flags = Action::receipts};
-  for (int rank = 0; rank < ferry_size(); ++rank)
-    if (ferry_rank_failed(rank)) client.rma.routes.via_agent.send_control(shard_of(Rank(rank), false), drop, {});
-  return rounds.fence();
+// The shards of failed ranks take tasks' writes too, so they need the same room as the others.
+Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan& plan, std::uint64_t room) {
+  const Segment& segment = *plan.hidden;
+  Allocation allocation(client.attachment, client.rma, rounds);
+  for (std::uint32_t rank = 0; rank < client.attachment.ranks() && plan.host == client.attachment.rank(); ++rank)
+    if (segment.sizes.of(Rank{rank}) == 0)
+      rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}, false), room, 0));
+  const Status status = rounds.run();
+  rounds.withdraw_refusal();
+  return status;
 }
 
-// A host that fails during the allocation has no part, and the next survivor takes its place.
-Status create_counter(Client& client, Rounds& rounds, Pool::Plan& plan) {
-  const bool unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored);
+// Each part is the room for its shard's tallies (core/replication/receipts.h), and the host's begins with the counter
+// and the cells. If the host fails meanwhile, the next survivor takes its place.
+Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
+  const std::uint64_t room = kind.has_tallies ? plan.cells * kTallyRoom : 0;
   for (;;) {
     plan.host = first_survivor(client.attachment, rounds.failures());
-    const std::uint64_t bytes = plan.host == client.attachment.rank() ? Ledger::bytes_for(ferry_size()) : 0;
-    if (const Status status = bytes > 0 ? forget_earlier_pools(client, rounds) : FERRY_OK) return status;
-    if (const Status status = create_hidden(client, rounds, unmirrored, bytes, plan.hidden)) return status;
-    if (plan.hidden->sizes.of(plan.host) > 0) return FERRY_OK;
+    kind.backed = plan.host == client.attachment.rank() ? offset_of_cell(plan.cells) : 0;
+    if (const Status status = create(client, client.world, rounds, kind, kind.backed + room, plan.hidden))
+      return status;
+    const bool lacks_parts = room > 0 && rounds.survivors() < client.attachment.ranks();
+    const Status refusal = lacks_parts ? make_room_for_the_failed(client, rounds, plan, room) : FERRY_OK;
+    if (refusal == FERRY_OK && plan.host == first_survivor(client.attachment, rounds.failures())) return FERRY_OK;
     if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
+    if (refusal != FERRY_OK) return refusal;
   }
 }
 
 Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
-  if (!plan.outputs.empty()) rounds.refuse(Ledger::check_room(client.attachment, client.attachment.ranks()));
-  if (const Status status = rounds.run()) return status;
-  if (const Status status = create_counter(client, rounds, plan)) return status;
+  SegmentKind kind{.unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored), .sums = FERRY_SUMS_SERIAL};
+  kind.has_tallies = !kind.unmirrored && !plan.outputs.empty();
+  plan.cells = Ledger::affordable_cells(client.attachment, kind.has_tallies);
+  if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&plan.cells, 1)))) return status;
+  if (const Status status = create_segment(client, rounds, kind, plan))
+    return status == FERRY_ERR_NO_MEMORY ? elaborate(status, "that was for the pool's counter and receipts") : status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
   plan.failures_before_claims = rounds.failures();
   if (plan.outputs.empty()) {  // Otherwise the rounds of a phase confirm the counter.
@@ -66,7 +78,6 @@ void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
   }
 }
 
-// Each shard forgets the pool's receipts when it drops the pool's segment.
 Status end_pool(Client& client, Rounds& rounds) {
   const Pool::Plan plan = client.pool->plan();
   const Meetings::Verdict verdict = client.pool->verdict();
@@ -82,7 +93,6 @@ Status end_pool(Client& client, Rounds& rounds) {
     if (ferry_rank_failed(rank) && client.attachment.memory().entry(Rank(rank)).failed_at > plan.failures)
       rounds.warn(FERRY_ERR_RANKS_FAILED);
   for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
-  plan.hidden->ends_pool = true;
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
   if (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST)
     rounds.warn(explain(verdict.status, verdict.reason));

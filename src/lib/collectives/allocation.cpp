@@ -77,7 +77,9 @@ Status Allocation::admit(const Segment& segment) const {
 // that fall to a lane: it takes no longer than one share, and all lanes together keep all cores busy.
 Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, std::uint64_t bytes,
                            std::uint64_t backed) {
+  if (bytes == 0) return FERRY_OK;
   Action define{.segment = id, .offset = bytes, .verb = Verb::define};
+  if (segment.has_tallies) define.flags = Action::receipts;
   if (segment.sums == FERRY_SUMS_EXACT && attachment_.settings().pack != Switch::off) {
     define.flags = Action::exact;
     define.quantum_exponent = segment.quantum_exponent;
@@ -85,7 +87,8 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
   const NodeHeader& node = attachment_.memory().header();
   const std::uint64_t shares = (node.cores + node.lanes - 1) / node.lanes;
   const std::uint64_t step_bytes = std::clamp(shares * kReserveShare, kReserveShare, kMaxReserve);
-  for (std::uint64_t at = 0; at < backed;) {
+  std::uint64_t at = 0;
+  do {
     const RequestId request = rma_.requests.open();
     if (at == 0) rma_.routes.via_agent.send_control(shard, define, request);
     for (int step = 0; step < 2 && at < backed; ++step, at += step_bytes) {
@@ -97,7 +100,7 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
     if (status == FERRY_ERR_LOST || status == FERRY_ERR_EXPELLED) break;  // Whoever uses the part will hear of it.
     if (!is_done(status))
       return explain(FERRY_ERR_NO_MEMORY, "no room for " + in_mib(bytes) + " on this rank's node or on its mirror's");
-  }
+  } while (at < backed);
   return FERRY_OK;
 }
 
@@ -106,10 +109,8 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
   if (const Status status = rounds_.release_sizes(id)) return status;
   const NodeMemory& memory = attachment_.memory();
   memory.give_back(id);
-  Action action{.segment = id, .verb = Verb::drop};
-  if (segment.ends_pool) action.flags = Action::receipts;
   const auto drop = [&](Rank rank) {
-    rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), action, {});
+    rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
   };
   drop(attachment_.rank());
   std::vector<Rank> failed;

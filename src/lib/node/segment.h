@@ -45,7 +45,7 @@ struct Segment {
   std::atomic<Seal> seal{};                   // Set before `sealing`.
   bool accumulating = false;                  // In an accumulate-only phase.
   bool in_pool = false;                       // An output of the open pool, which began that phase.
-  bool ends_pool = false;                     // It is a pool's own, and its shards drop their receipts with it.
+  bool has_tallies = false;                   // It is a pool's own, and each part is the room for its shard's tallies.
   std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.
   bool lost = false;                          // Partial sums were, so no part of it can be trusted.
   Sizes sizes;

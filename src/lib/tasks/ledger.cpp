@@ -1,16 +1,25 @@
 #include "lib/tasks/ledger.h"
 
+#include "memory/pages/pages.h"
+
 namespace ferry {
 
-Status Ledger::check_room(const Attachment& attachment, std::uint64_t cells) {
+// Tallies get only a sixteenth of what the node has left, since a repair may need the rest; but at least two cells for
+// each rank. This is only an offer: the allocation that follows decides whether it fits.
+std::uint64_t Ledger::affordable_cells(const Attachment& attachment, bool with_tallies) {
+  const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
+  if (!with_tallies) return most;
   const NodeMemory& memory = attachment.memory();
-  const std::uint64_t copies = memory.shape().local_ranks * std::min<std::uint64_t>(memory.shape().nodes, 2);
-  if (copies * round_up(cells * sizeof(TaskTally), kPageBytes) <= memory.header().allowance.get()) return FERRY_OK;
-  return explain(FERRY_ERR_NO_MEMORY, "this node has no room for the receipts of " + std::to_string(cells) + " tasks");
+  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
+  const std::uint64_t for_each_copy = std::max(left / 16 / (2 * memory.shape().local_ranks), 2 * ranks * kTallyRoom);
+  return std::min(most, round_up(for_each_copy, kPageBytes) / kTallyRoom);
 }
 
-Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host)
-    : attachment_(attachment), rma_(rma), host_{&segment, shard_of(host, segment.unmirrored), segment.sizes.of(host)} {
+Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
+    : attachment_(attachment),
+      rma_(rma),
+      host_{&segment, shard_of(host, segment.unmirrored), offset_of_cell(cells)},
+      cells_(cells) {
   attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks.used = 0;
 }
 
@@ -31,8 +40,8 @@ Status Ledger::atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std:
 Status Ledger::take_extra_cell(Pending& pending) {
   if (const Status status = atomic(Verb::fetch_add, kExtraCellsOffset, 8, 1, pending)) return status;
   pending.old += attachment_.ranks();
-  if (offset_of_cell(pending.old) < host_.size) return check_room(attachment_, pending.old + 1);
-  return explain(FERRY_ERR_NO_MEMORY, "too many threads hold tasks of this pool at once");
+  if (std::uint64_t(pending.old) < cells_) return FERRY_OK;
+  return explain(FERRY_ERR_NO_MEMORY, "this pool has room for only " + std::to_string(cells_) + " tasks in hand");
 }
 
 Status Ledger::claim(std::uint64_t cell, Pending& pending) {
@@ -53,7 +62,7 @@ Status Ledger::read(Table& table) {
   if (const Status status = rma_.reader.get(host_, Patch(head, kCounterOffset, sizeof head), nullptr)) return status;
   table.counter = head[0];
   table.inexact = head[2] != 0;
-  table.cells.resize(attachment_.ranks() + std::min(head[1], extra_cells(attachment_.ranks())));
+  table.cells.resize(std::min(attachment_.ranks() + head[1], cells_));
   const Patch cells(table.cells.data(), offset_of_cell(0), table.cells.size() * sizeof(Cell));
   return rma_.reader.get(host_, cells, nullptr);
 }

@@ -26,10 +26,9 @@ class Ledger {
     std::vector<Cell> cells;
   };
 
-  static std::uint64_t bytes_for(std::uint32_t ranks) { return offset_of_cell(ranks + extra_cells(ranks)); }
-  // FERRY_ERR_NO_MEMORY, unless each copy on this node could keep a tally for that many cells.
-  static Status check_room(const Attachment& attachment, std::uint64_t cells);
-  Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host);
+  // How many cells this rank's node would let a pool have. The pool takes the least that any rank says.
+  static std::uint64_t affordable_cells(const Attachment& attachment, bool with_tallies);
+  Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells);
 
   // How receipts name a task, so that none is taken for one of an earlier pool.
   Receipt name_of(std::uint32_t cell, std::uint64_t task) const {
@@ -48,12 +47,12 @@ class Ledger {
   Status gather(const Receipt& name, Gathering& gathering, Pending& pending);
 
  private:
-  static std::uint64_t extra_cells(std::uint32_t ranks) { return std::min<std::uint64_t>(1024 * ranks, 65536); }
   Status atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Pending& pending);
 
   const Attachment& attachment_;
   Rma& rma_;
   const Target host_;
+  const std::uint64_t cells_;  // Every copy of every shard has room for that many tallies.
 };
 
 }  // namespace ferry

@@ -51,7 +51,7 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, P
       history_(history),
       plan_(std::move(plan)),
       serial_(++last_serial),
-      ledger_(attachment, rma, *plan_.hidden, plan_.host),
+      ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
       meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored) {}
 
 Pool::Worker* Pool::find_worker() const {
@@ -143,7 +143,7 @@ Status Pool::gather(Worker& me) {
   if (const Status status = rma_.flusher.settle()) return status;
   const Receipt name = ledger_.name_of(me.held.cell, me.held.value.task());
   if (const Status status = ledger_.gather(name, me.receipts, me.pending)) return status;
-  if (me.receipts.counted.is_inexact()) {
+  if (plan_.hidden->has_tallies && me.receipts.counted.is_inexact()) {  // Otherwise that was in an earlier pool.
     const std::lock_guard lock(mutex_);
     inexact_ = true;
   }

@@ -26,6 +26,7 @@ class Pool {
     std::vector<Segment*> outputs;
     Segment* hidden;  // The counter and the cells, in the part of `host`. It is unmirrored if any output is.
     Rank host;
+    std::uint64_t cells;
     std::uint32_t failures;                // As of the collective that began the pool.
     std::uint32_t failures_before_claims;  // No rank among these can have claimed a task.
   };

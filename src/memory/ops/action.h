@@ -26,7 +26,7 @@ enum class Verb : std::uint8_t {
   compare_swap,
   define,   // Gives the segment `offset` bytes of address space. If it is `exact`, its images are packed.
   reserve,  // Backs a range of it with memory.
-  tallies,  // In a repair. The data is a TaskTally for each cell, from that of the action's receipt on.
+  tallies,  // In a repair. It names a pool's segment, and has a TaskTally for each cell from its receipt's on.
   drop,
 };
 constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= Verb::compare_swap; }
@@ -56,7 +56,7 @@ struct Action {
     mergeable = 2,
     sealed = 4,
     fill = 8,
-    // A get, not of bytes, but of the TaskTally of the receipt's task. Or a drop that takes all tallies with it.
+    // A get, not of bytes, but of the TaskTally of the receipt's task. Or the define of a pool's segment.
     receipts = 128,
   };
 

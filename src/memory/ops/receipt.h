@@ -60,5 +60,8 @@ struct TaskTally {
     if (receipt.end() > end) end = receipt.end(), check = receipt.check;
   }
 };
+// What is set aside for one, which leaves some slack for the allocator.
+inline constexpr std::uint64_t kTallyRoom = 64;
+static_assert(sizeof(TaskTally) < kTallyRoom);
 
 }  // namespace ferry

@@ -136,6 +136,7 @@ void PoolUser::work() {
   for (bool stays = true; stays;) {
     std::int64_t task;
     const ferry_status status = call("ferry_tasks_next", [&] { return ferry_tasks_next(pool_, &task); });
+    if (!threads_.is_run_over()) cluster_.audit_room_for_tallies();
     if (status == FERRY_OK && task < 0) return void(stayed_ = true);
     if (status != FERRY_OK) return void(call("ferry_tasks_give_back", [this] { return ferry_tasks_give_back(pool_); }));
     world_.require(task < std::ssize(script_.tasks), "there is no task {}", task);
