@@ -9,15 +9,20 @@ namespace {
 // Gathers rows into pieces that are as full as they can be.
 class Cutter {
  public:
-  // A piece holds each of the patch's runs at most once.
-  Cutter(const std::function<bool(const Piece&)>& emit, std::uint64_t runs) : emit_(emit) {
+  // A piece holds each of the patch's runs at most once. `packed` is null, or else as in Patch::packed_in.
+  Cutter(const std::function<bool(const Piece&)>& emit, std::uint64_t runs, std::byte* packed)
+      : emit_(emit), packed_(packed) {
     rows_.reserve(std::min(runs, kMaxPayload / sizeof(Run)));
   }
 
   bool add(std::byte* local, std::size_t local_stride, std::size_t offset, std::size_t stride, std::size_t bytes,
            std::size_t count) {
+    if (packed_ != nullptr) {
+      local = std::exchange(packed_, packed_ + bytes * count);
+      local_stride = bytes;
+    }
+    if (count > 1 && stride == bytes && local_stride == bytes) bytes *= std::exchange(count, 1);
     if (count == 1) stride = local_stride = 0;
-    if (count > 1 && stride == bytes && local_stride == bytes) return add(local, 0, offset, 0, bytes * count, 1);
     while (count > 0 && bytes > 0) {
       std::size_t taken = 1;
       if (bytes > kLongRow) {
@@ -53,6 +58,7 @@ class Cutter {
   }
 
   const std::function<bool(const Piece&)>& emit_;
+  std::byte* packed_;
   std::vector<Rows> rows_;
   std::size_t bytes_ = 0;
   bool going_ = true;
@@ -150,7 +156,7 @@ bool Patch::may_overlap(const std::byte* part) const {
 }
 
 void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
-  Cutter cutter(emit, runs());
+  Cutter cutter(emit, runs(), is_packed_ ? local_ : nullptr);
   for (const ferry_piece& piece : pieces_)
     if (!cutter.add(writable(piece.local), 0, offset_ + piece.offset, 0, piece.bytes, 1)) return;
   if (shape_ != nullptr && !is_empty(*shape_)) {

@@ -24,6 +24,10 @@ struct Rows {
   std::byte* local;
   std::size_t local_stride;
 
+  // The bytes of a single row that lie at remote offsets `from` to `to`.
+  Rows part(std::uint64_t from, std::uint64_t to) const {
+    return {{from, 0, std::uint32_t(to - from), 1}, local + (from - remote.offset), 0};
+  }
   // Whether the two sides may share bytes, if the target's part of the segment is at `part` in this process.
   bool may_overlap(const std::byte* part) const {
     const std::size_t local_span = (remote.count - 1) * local_stride + remote.bytes;
@@ -89,6 +93,12 @@ struct Piece {
       for (std::uint32_t row = 0; row < remote.count; ++row)
         visit(local + row * local_stride, remote.offset + row * remote.stride, remote.bytes);
   }
+  // Lays the caller's rows end to end.
+  void gather(std::byte* data) const {
+    for_each_row([&](const std::byte* from, std::uint64_t, std::size_t size) {
+      copy_bytes(std::exchange(data, data + size), from, size);
+    });
+  }
   // Both fill the caller's rows: from rows laid end to end, or from a copy of the segment from offset `start` on.
   void unpack(const std::byte* data) const {
     for_each_row([&](std::byte* to, std::uint64_t, std::size_t size) {
@@ -120,6 +130,13 @@ class Patch {
   std::uint64_t bytes() const { return is_one_row() ? bytes_ : bytes_in_rows(); }
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
+  // The same remote bytes, but with the local rows laid end to end in `copy`, in the order in which they are cut.
+  Patch packed_in(std::byte* copy) const {
+    Patch packed = *this;
+    packed.local_ = copy;
+    packed.is_packed_ = true;
+    return packed;
+  }
 
   // The whole of a small row or rectangle, which most patches are. Only for a patch that passed the check.
   std::optional<Rows> as_one_run() const {
@@ -127,7 +144,7 @@ class Patch {
       return Rows{{offset_, 0, std::uint32_t(bytes_), 1}, local_, 0};
     if (shape_ == nullptr || shape_->dimensions != 2) return std::nullopt;
     const std::size_t bytes = shape_->count[0], count = shape_->count[1];
-    const std::size_t stride = shape_->remote_stride[1], local_stride = shape_->local_stride[1];
+    const std::size_t stride = shape_->remote_stride[1], local_stride = is_packed_ ? bytes : shape_->local_stride[1];
     if (bytes * count == 0 || bytes * count > kMaxPayload / 2) return std::nullopt;
     if (count == 1 || (stride == bytes && local_stride == bytes))
       return Rows{{offset_, 0, std::uint32_t(bytes * count), 1}, local_, 0};
@@ -150,7 +167,6 @@ class Patch {
   }
 
  private:
-  friend class PackedCopy;
   static std::byte* writable(const void* local) { return static_cast<std::byte*>(const_cast<void*>(local)); }
   bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
   Status check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const;
@@ -161,7 +177,7 @@ class Patch {
   std::size_t offset_, bytes_ = 0;
   const ferry_shape* shape_ = nullptr;
   std::span<const ferry_piece> pieces_;
-  bool is_vector_ = false;
+  bool is_vector_ = false, is_packed_ = false;
 };
 
 }  // namespace ferry

@@ -17,7 +17,6 @@ struct Round {
 
 // The sender's whole subtree has entered the round. The payload is its Contribution: a Tally, and values.
 struct Arrive {
-  static constexpr const char* kName = "arrive";
   Round round;
 
   Handling handling() const { return {.max_payload = kMaxListPayload}; }
@@ -26,7 +25,6 @@ struct Arrive {
 
 // Has the round finished? The payload may list who waits for a group, and its members (Collectives::query_of).
 struct Query {
-  static constexpr const char* kName = "query";
   Round round;
 
   Handling handling() const { return {}; }
@@ -35,7 +33,6 @@ struct Query {
 
 // The round has finished. The payload is the whole team's Contribution.
 struct Outcome {
-  static constexpr const char* kName = "outcome";
   Round round;
 
   Handling handling() const { return {.max_payload = kMaxListPayload}; }

@@ -7,7 +7,6 @@ namespace ferry::wire {
 
 // The sender has requests waiting for a Grant.
 struct Want {
-  static constexpr const char* kName = "want";
   std::uint32_t first_bytes = 0, all_bytes = 0;
 
   Handling handling() const { return {}; }
@@ -16,7 +15,6 @@ struct Want {
 
 // The first of them may come, and as many more as fit into these bytes with it.
 struct Grant {
-  static constexpr const char* kName = "grant";
   std::uint64_t bytes = 0;
 
   Handling handling() const { return {.is_reply = true}; }

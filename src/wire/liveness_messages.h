@@ -9,7 +9,6 @@ namespace ferry::wire {
 
 // Asks for a sign of life, and for a lease.
 struct Ping {
-  static constexpr const char* kName = "ping";
   Instant sent_at;            // By the sender's clock.
   std::uint32_t stalled = 0;  // For how many sixteenths of a lease the sender's trial of this path has stood still.
   Flag is_repeat;             // The lease is overdue.
@@ -29,7 +28,6 @@ struct LinkSigns {
 };
 
 struct Pong {
-  static constexpr const char* kName = "pong";
   Instant ping_sent_at;
   std::uint64_t lease_from_view = 0;  // A lease counts only once the receiver's lanes have seen this view.
   Flag grants_lease;
@@ -45,30 +43,23 @@ struct Pong {
 
 // Makes a connection fail if the other end has forgotten it. A payload, if there is one, comes back in an Echo.
 struct Probe {
-  static constexpr const char* kName = "probe";
-
   Handling handling() const { return {.passes_bulk = true}; }
   bool is_valid(Bytes) const { return true; }
 };
 
 struct Echo {
-  static constexpr const char* kName = "echo";
-
   Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
   bool is_valid(Bytes payload) const { return !payload.empty(); }
 };
 
 // The sender wants to compare its link with the receiver's. See core/conductor/shedding.h.
 struct AskSpeed {
-  static constexpr const char* kName = "ask_speed";
-
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
 // The answer, which may take most of a lease.
 struct Speed {
-  static constexpr const char* kName = "speed";
   std::uint64_t rate = 0;  // What the sender's link can carry, in bytes a second.
   std::uint64_t room = 0;  // For how many bytes of copies it has memory.
   Flag is_lossy;

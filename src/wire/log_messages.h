@@ -18,7 +18,6 @@ struct LogPosition {
 
 // A write that the primary has carried out. The payload is the action's.
 struct LogWrite {
-  static constexpr const char* kName = "log_write";
   LogPosition at;
   NodeId origin{};
   std::uint32_t unused = 0;
@@ -32,7 +31,6 @@ struct LogWrite {
 
 // Every write that the primary has from a rank in the first so many failures is earlier in the log.
 struct LogCutOff {
-  static constexpr const char* kName = "log_cut_off";
   LogPosition at;
   std::uint32_t failures = 0, unused = 0;
 
@@ -49,7 +47,6 @@ struct TableRow {
 
 // A repair begins. The payload lists TableRows. The receiver lists this entry if it has old bytes to compare.
 struct LogBegin {
-  static constexpr const char* kName = "log_begin";
   LogPosition at;
   std::uint64_t copy_bytes = 0;  // The room that the whole copy takes.
 
@@ -66,7 +63,6 @@ struct LogBegin {
 
 // In a repair: a write of no origin, which gives the copy some of its receipts. The payload is the action's.
 struct LogImage {
-  static constexpr const char* kName = "log_image";
   LogPosition at;
   Action action;
 
@@ -76,7 +72,6 @@ struct LogImage {
 
 // In a repair: how much of one origin's stream the copy holds. The payload lists its SavedResults.
 struct LogFilter {
-  static constexpr const char* kName = "log_filter";
   LogPosition at;
   NodeId origin{};
   std::uint32_t unused = 0;
@@ -87,22 +82,10 @@ struct LogFilter {
 };
 
 // In a repair: a write of the sender's tail, which its filter and its blocks already have. The payload is the action's.
-struct LogTail {
-  static constexpr const char* kName = "log_tail";
-  LogPosition at;
-  NodeId origin{};
-  std::uint32_t unused = 0;
-  std::uint64_t sequence = 0, acked = 0;  // These and the rest, as in its LogWrite.
-  Result result;
-  Action action;
-
-  Handling handling() const { return {.in_order_for = at.shard}; }
-  bool is_valid(Bytes payload) const { return action.verb != Verb::get && is_well_formed(action, payload); }
-};
+struct LogTail : LogWrite {};
 
 // In a repair: the receiver has all that it needs to follow the log.
 struct LogJoin {
-  static constexpr const char* kName = "log_join";
   LogPosition at;
 
   Handling handling() const { return {.in_order_for = at.shard}; }
@@ -115,7 +98,6 @@ inline bool is_chunk(const ByteRange& range) {
 
 // In a repair: the payload holds these blocks of the copy, or is empty if they are all zero.
 struct LogChunk {
-  static constexpr const char* kName = "log_chunk";
   LogPosition at;
   ByteRange range;
   ImageFormat format;
@@ -135,7 +117,6 @@ struct Digest {
 
 // In a repair: the receiver lists this entry if its old bytes are equal to these.
 struct LogDigest {
-  static constexpr const char* kName = "log_digest";
   LogPosition at;
   ByteRange range;
   Digest digest{};
@@ -146,7 +127,6 @@ struct LogDigest {
 
 // The repair is complete.
 struct LogEnd {
-  static constexpr const char* kName = "log_end";
   LogPosition at;
   Flag has_stores;  // In a merge: the blocks may hold what ranks stored in an access, and no log has.
   std::uint32_t unused = 0;
@@ -168,7 +148,6 @@ concept IsLogEntry = std::is_same_v<decltype(Body::at), LogPosition>;
 // The mirror has applied the log up to `index`. The payload lists the indices of allocations that it had no room for,
 // and of the entries of a repair that say so.
 struct Logged {
-  static constexpr const char* kName = "logged";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint64_t index = 0;
@@ -179,7 +158,6 @@ struct Logged {
 
 // An entry was dropped. The primary sends the log again, later. All fields are the entry's.
 struct LogRetry {
-  static constexpr const char* kName = "log_retry";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint64_t attempt = 0;

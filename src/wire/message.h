@@ -1,6 +1,6 @@
 // What agents say to each other: a header of fixed size, and then a payload. Any message may be lost.
 //
-// Each kind of message is a struct, its body, which has a name, says how a transport must handle it, and checks itself
+// Each kind of message is a struct, its body, which says how a transport must handle it, and checks itself
 // against its payload. The sender passes a body wherever a Message is wanted. The receiver visits the message, checks
 // the body once, and gives it to the handler of its type.
 //

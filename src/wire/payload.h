@@ -36,7 +36,6 @@ class Payload {
   }
 
   Bytes bytes() const { return bytes_; }
-  bool is_lasting() const { return lasts_; }
   LendablePage* page() const { return page_; }                            // Null if the bytes cannot be lent.
   std::byte* storage() { return const_cast<std::byte*>(bytes_.data()); }  // Only after allocate.
   void shorten(std::size_t bytes) { bytes_ = bytes_.first(bytes); }

@@ -30,7 +30,6 @@ namespace wire {
 
 // The payload is the action's.
 struct Write {
-  static constexpr const char* kName = "write";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint32_t failures = 0;  // View::failures at the origin. No lane that has seen fewer may serve it.
@@ -45,7 +44,6 @@ struct Write {
 
 // The payload holds the action's runs.
 struct Get {
-  static constexpr const char* kName = "get";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint32_t failures = 0;  // These two, as in Write.
@@ -64,7 +62,6 @@ struct Get {
 
 // Answers a Get. If the status is FERRY_OK, the payload holds the rows.
 struct Data {
-  static constexpr const char* kName = "data";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint64_t tag = 0;  // These two are the get's.
@@ -86,7 +83,6 @@ struct Data {
 
 // The network has let go of a lent Data, whose fields these are. If it is lost, the holder replaces a page.
 struct Repay {
-  static constexpr const char* kName = "repay";
   ShardId shard{};
   std::uint32_t rank_connection = 0;
   std::uint64_t tag = 0;
@@ -100,7 +96,6 @@ inline Repay repay_of(const Data& data) { return {data.shard, data.rank_connecti
 
 // The stream is durable up to `sequence`. The payload lists the SavedResults that the origin may lack.
 struct Durable {
-  static constexpr const char* kName = "durable";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint64_t sequence = 0;
@@ -111,7 +106,6 @@ struct Durable {
 
 // A Write or a Get was dropped. The origin sends everything again, later. All fields are the request's.
 struct Retry {
-  static constexpr const char* kName = "retry";
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint32_t attempt = 0;

@@ -38,20 +38,7 @@ TEST(Damage, LargeTransfersAndCollectivesCarryOnOnEveryPath) {
   for (const char* direct_gets : {"FERRY_DIRECT_GETS=0", "FERRY_DIRECT_GETS=256"}) {
     Job job(with_damage(3, 2, {direct_gets}));
     board->damage_one_send_in = 30;
-    job.on_all([] {
-      const int me = ferry_rank(), ranks = ferry_size();
-      for (int64_t round = 1; round <= 8; ++round) {
-        ferry_segment segment;
-        ASSERT_OK(ferry_alloc(2 * MiB, nullptr, &segment));
-        add_pattern({segment, (me + 2) % ranks, 0}, 2 * MiB, round);
-        ASSERT_OK(ferry_seal(segment));
-        ASSERT_TRUE(holds_pattern({segment, (me + 3) % ranks, 0}, 2 * MiB, round));
-        std::vector<uint64_t> values = pattern(100 * KiB, round << me);
-        ASSERT_OK(ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM));
-        ASSERT_TRUE(values == pattern(100 * KiB, round * ((1 << ranks) - 1)));
-        ASSERT_OK(ferry_free(segment));
-      }
-    });
+    job.on_all([] { run_large_transfers_and_collectives(8); });
     EXPECT_GT(board->damaged, 20u);
   }
 }

@@ -56,6 +56,21 @@ testing::AssertionResult holds_pattern(ferry_address at, size_t bytes, uint64_t 
   return testing::AssertionSuccess();
 }
 
+void run_large_transfers_and_collectives(int64_t rounds) {
+  const int me = ferry_rank(), ranks = ferry_size();
+  for (int64_t round = 1; round <= rounds; ++round) {
+    ferry_segment segment;
+    ASSERT_OK(ferry_alloc(2 * MiB, nullptr, &segment));
+    add_pattern({segment, (me + 2) % ranks, 0}, 2 * MiB, round);
+    ASSERT_OK(ferry_seal(segment));
+    ASSERT_TRUE(holds_pattern({segment, (me + 3) % ranks, 0}, 2 * MiB, round));
+    std::vector<uint64_t> values = pattern(100 * KiB, round << me);
+    ASSERT_OK(ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM));
+    ASSERT_TRUE(values == pattern(100 * KiB, round * ((1 << ranks) - 1)));
+    ASSERT_OK(ferry_free(segment));
+  }
+}
+
 uint32_t failed_ranks() {
   uint32_t failed = 0;
   for (int rank = 0; rank < ferry_size(); ++rank) failed |= (ferry_rank_failed(rank) ? 1u : 0u) << rank;

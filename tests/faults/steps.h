@@ -33,6 +33,9 @@ void put_pattern(ferry_address to, size_t bytes, uint64_t identity);
 void add_pattern(ferry_address to, size_t bytes, uint64_t identity);
 testing::AssertionResult holds_pattern(ferry_address at, size_t bytes, uint64_t identity);
 std::vector<uint64_t> pattern(size_t bytes, uint64_t identity);
+// Collective. In each round every rank adds to a new segment, reads it sealed, and reduces a long vector, and checks
+// both.
+void run_large_transfers_and_collectives(int64_t rounds);
 
 // Expects the call to give this status after FERRY_TIMEOUT=1s, and not many times later.
 void expect_timeout(ferry_status expected, auto call) {

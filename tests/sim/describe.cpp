@@ -1,5 +1,6 @@
 #include "sim/describe.h"
 
+#include <cxxabi.h>
 #include <fmt/format.h>
 
 namespace ferry::sim {
@@ -22,10 +23,17 @@ std::string describe(const Placement& placement) {
                                         : "");
 }
 
+static std::string name_of(const std::type_info& type) {
+  const std::unique_ptr<char, void (*)(void*)> name(abi::__cxa_demangle(type.name(), nullptr, nullptr, nullptr),
+                                                    std::free);
+  return std::strrchr(name.get(), ':') + 1;
+}
+
 // A message's name, and those of its fields that tell a story.
 template <class Body>
 static std::string describe_body(const Body& body) {
-  std::string text = Body::kName;
+  static const std::string kName = name_of(typeid(Body));
+  std::string text = kName;
   const auto add = [&](const char* name, auto value) { text += fmt::format(" {} {}", name, value); };
   const auto add_position = [&](const auto& at) {
     if constexpr (requires { at.epoch; }) add((describe(at.shard) + " epoch").c_str(), at.epoch);

@@ -58,7 +58,7 @@ void Repair::send_tail() {
   for (; tail_ != nullptr && tail_sent_ < tail_->size() && !omits; ++tail_sent_) {
     if (!has_room()) return;
     const auto& [write, payload] = (*tail_)[tail_sent_];
-    wire::LogTail entry{{}, write.origin, 0, write.sequence, write.acked, write.result, write.action};
+    wire::LogTail entry{write};
     // A local rank's sum has no result here, and a receiver that lacks its block cannot compute one.
     if (!write.action.receipt.is_empty() && replica_.receipts().is_inexact()) entry.action.receipt.inexact = true;
     send(entry, Payload(payload.bytes()));

@@ -39,16 +39,6 @@ class Shadow {
   std::vector<std::byte> bytes_;
 };
 
-// Calls visit(offset in the segment, offset in the packed data, size) for each row of a well-formed action.
-template <class Visit>
-void for_each_row(const Action& action, Bytes payload, Visit visit) {
-  std::size_t packed = 0;
-  for_each_run(action, payload, [&](const Run& run) {
-    for (std::uint32_t row = 0; row < run.count; ++row, packed += run.bytes)
-      visit(run.offset + row * run.stride, packed, run.bytes);
-  });
-}
-
 // Carries out one row of a write, or a part of one that cuts no number in two, on a copy of those bytes.
 Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row);
 

@@ -98,9 +98,8 @@ int ferry_node_of(int rank) {
 }
 
 int ferry_rank_failed(int rank) {
-  if (rank < 0 || rank >= ferry_size()) return 0;
-  const std::uint32_t failed_at = the_client->attachment.memory().entry(Rank(rank)).failed_at;
-  return failed_at != 0 && failed_at <= the_client->history.failures;
+  return rank >= 0 && rank < ferry_size() &&
+         the_client->attachment.has_failed(Rank(rank), the_client->history.failures);
 }
 
 ferry_status ferry_node_counters(ferry_counters* counters) {

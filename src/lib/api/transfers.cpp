@@ -1,27 +1,35 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
 #include "lib/api/client.h"
 #include "lib/partial_sums/redirect.h"
-#include "lib/rma/packed_copy.h"
 
 namespace ferry {
 namespace {
 
 thread_local RequestId interrupted_atomic;
 
+// A transfer whose two sides are the same memory must act as if it read all of its source before it wrote anything, as
+// memmove does. Left alone, its result would depend on how it is cut into pieces and on when each is copied, and so on
+// its route. So these two give it a private copy for its local side.
 [[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, const Target& target, const Patch& patch) {
-  const PackedCopy copy(patch);
-  const Status status = client.rma.reader.get(target, copy.patch(), nullptr);
-  if (status == FERRY_OK) copy.write_original();
-  return status;
+  const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
+  if (const Status status = client.rma.reader.get(target, patch.packed_in(copy.get()), nullptr)) return status;
+  patch.cut([next = copy.get()](const Piece& piece) mutable {
+    piece.unpack(std::exchange(next, next + piece.bytes));
+    return true;
+  });
+  return FERRY_OK;
 }
 
 // Calls write(const Patch&) with a source that the write itself cannot change.
 template <class Issue>
 [[gnu::noinline]] Status with_stable_source(Client& client, const Target& target, const Patch& patch, Issue write) {
   if (!client.accesses.may_overlap(target, patch)) return write(patch);
-  PackedCopy copy(patch);
-  copy.read_original();
-  return write(copy.patch());
+  const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
+  patch.cut([next = copy.get()](const Piece& piece) mutable {
+    piece.gather(std::exchange(next, next + piece.bytes));
+    return true;
+  });
+  return write(patch.packed_in(copy.get()));
 }
 
 // Inlined into each caller, where the form of the patch is known.
@@ -114,10 +122,7 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   if (request || id == RequestId::none) return status;
   status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
   if (status != FERRY_ERR_TIMEOUT) return status;
-  // Until it is resumed, nobody may be there to take the old value.
-  client.rma.requests.abandon(interrupted_atomic);
-  interrupted_atomic = id;
-  client.rma.requests.withhold_old(id);
+  client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
   return status;
 }
 

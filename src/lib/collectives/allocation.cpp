@@ -51,10 +51,8 @@ Status Allocation::admit(const Segment& segment) const {
   const NodeMemory& memory = attachment_.memory();
   std::uint64_t on_node = 0, on_machine = 0;
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank) {
-    const RankEntry& entry = memory.entry(Rank{rank});
     const std::uint64_t bytes = round_up(segment.sizes.of(Rank{rank}), kPageBytes);
-    for (NodeId holder :
-         {segment.unmirrored ? entry.home : entry.primary.load(), segment.unmirrored ? kNoNode : entry.mirror.load()}) {
+    for (const NodeId holder : attachment_.holders_of(shard_of(Rank{rank}, segment.unmirrored))) {
       if (holder == memory.shape().node) on_node += bytes;
       if (holder != kNoNode && memory.entry(holder).same_machine) on_machine += bytes;
     }

@@ -11,7 +11,8 @@ namespace ferry {
 InFlight::InFlight(const Attachment& attachment)
     : attachment_(attachment),
       pool_(attachment.memory(), attachment.local_rank()),
-      writes_(attachment.memory().shape().ops_per_rank) {
+      writes_(attachment.memory().shape().ops_per_rank),
+      relayed_writes_(attachment.memory().shape().ops_per_rank) {
   tracked_.reserve(attachment.memory().shape().ops_per_rank);  // Tracking follows the hand-over, so it must not fail.
 }
 
@@ -45,7 +46,6 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   pending->rows.clear();
   pending->handler = nullptr;
   pending->transport = nullptr;
-  pending->old = nullptr;
   pending->local_warning = FERRY_OK;
 
   Op& op = *pending->op;
@@ -71,7 +71,8 @@ void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request
   pending.serial = ++last_serial_;
   if (request != RequestId::none) ++requests_[request].unfinished_ops;
   if (pending.is_get()) ++gets_;
-  if (pending.is_write()) writes_.add(pending.slot.shard, pending.is_relayed_write());
+  if (pending.is_write()) writes_.add(raw(pending.slot.shard), 1);
+  if (pending.is_relayed_write()) relayed_writes_.add(raw(pending.slot.shard), 1);
   tracked_.push_back(&pending);
 }
 
@@ -94,11 +95,11 @@ void InFlight::finish(PendingOp& pending) {
   const Result result = pending.op->result;
   const auto status = static_cast<Status>(result.status);
   const ShardId shard = pending.slot.shard;
-  if (pending.old != nullptr && is_done(status)) *pending.old = result.value;
   if (status == FERRY_OK) deliver_data(pending);
   if (pending.is_get()) --gets_;
   if (pending.is_write()) {
-    writes_.remove(shard, pending.is_relayed_write());
+    writes_.remove(raw(shard), 1);
+    if (pending.is_relayed_write()) relayed_writes_.remove(raw(shard), 1);
     if (pending.kind != PendingOp::Kind::control) write_errors_.add(pending.destination, status);
     if (result.value == PendingOp::kAppliedHere) write_errors_.add(pending.destination, pending.local_warning);
   }
@@ -152,16 +153,10 @@ Status InFlight::report_silence(ShardId shard) const {
 
 // ---- What is in flight ----
 
-bool InFlight::has_writes(ShardId shard) {
-  if (!writes_.any(shard)) return false;
+bool InFlight::has_any(const Counts& counts, ShardId shard) {
+  if (counts.of(raw(shard)) == 0) return false;
   reap();
-  return writes_.any(shard);
-}
-
-bool InFlight::has_relayed_writes(ShardId shard) {
-  if (!writes_.any_relayed(shard)) return false;
-  reap();
-  return writes_.any_relayed(shard);
+  return counts.of(raw(shard)) > 0;
 }
 
 bool InFlight::last_write_is(ShardId shard, const Action& action) const {

@@ -8,7 +8,6 @@
 
 #include "lib/completion/pending_op.h"
 #include "lib/completion/shard_clocks.h"
-#include "lib/completion/write_counts.h"
 #include "lib/completion/write_errors.h"
 
 namespace ferry {
@@ -33,6 +32,7 @@ class InFlight {
   // Finishes what can be finished without waiting.
   void poll();
   // Waits until no op is left for which is_awaited(const PendingOp&) holds. The timeout counts for each shard apart.
+  // Ops that other threads issue meanwhile are not awaited, or it might never end.
   // It does not fail for lack of memory, since the ops go on whatever it says.
   template <class IsAwaited>
   Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited);
@@ -40,14 +40,13 @@ class InFlight {
   // ---- What is in flight ----
 
   std::span<PendingOp* const> ops() const { return tracked_; }  // Oldest first.
-  std::uint64_t last_serial() const { return last_serial_; }
   std::size_t gets() const { return gets_; }
   // These two count an op until it is reaped, which may be long after it is done. They need no lock.
-  bool may_have_writes() const { return writes_.any(); }
-  bool may_have_relayed_writes() const { return writes_.any_relayed(); }
+  bool may_have_writes() const { return writes_.total() > 0; }
+  bool may_have_relayed_writes() const { return relayed_writes_.total() > 0; }
   // These two reap before they say yes.
-  bool has_writes(ShardId shard);
-  bool has_relayed_writes(ShardId shard);
+  bool has_writes(ShardId shard) { return has_any(writes_, shard); }
+  bool has_relayed_writes(ShardId shard) { return has_any(relayed_writes_, shard); }
   // Whether the newest op is an unfinished write just like this one.
   bool last_write_is(ShardId shard, const Action& action) const;
 
@@ -57,6 +56,7 @@ class InFlight {
 
  private:
   std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes, OpUse use);
+  bool has_any(const Counts& counts, ShardId shard);
   void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
@@ -72,7 +72,7 @@ class InFlight {
   std::uint64_t last_serial_ = 0;
   std::size_t gets_ = 0;
   std::vector<Transport*> transports_;
-  WriteCounts writes_;
+  Counts writes_, relayed_writes_;  // By shard. Routes are chosen so that nothing overtakes them.
   RequestTable requests_;
   WriteErrors write_errors_;
 };
@@ -82,15 +82,15 @@ template <class IsAwaited>
 Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
   ShardClocks clocks(timeout.limit());
   Timeout elapsed = Timeout::never();
+  const auto awaits = [&, last = last_serial_](const PendingOp* op) { return op->serial <= last && is_awaited(*op); };
   for (;;) {
     reap();
-    const auto newest = std::find_if(tracked_.rbegin(), tracked_.rend(),
-                                     [&](const PendingOp* pending) { return is_awaited(*pending); });
+    const auto newest = std::find_if(tracked_.rbegin(), tracked_.rend(), awaits);
     if (newest == tracked_.rend()) return FERRY_OK;
     if (const Status status = elapsed.check(attachment_)) return status;
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
-        if (is_awaited(*pending)) clocks.count(pending->slot.shard);
+        if (awaits(pending)) clocks.count(pending->slot.shard);
       if (const auto silent = clocks.silent_shard(elapsed.waited())) return report_silence(*silent);
     }
     sleep_on(lock, **newest, clocks.interval());

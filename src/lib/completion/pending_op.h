@@ -63,7 +63,6 @@ struct PendingOp {
   std::vector<Rows> rows;  // Empty if nobody wants the data any more.
   GetHandler* handler;     // Or null, for a plain copy.
   Transport* transport;    // Or null, for the agent. It may have passed the op on to the agent since.
-  std::int64_t* old;       // For an atomic.
   // What a logged exact sum met. It counts only if the op comes back with kAppliedHere. Otherwise this node's copy had
   // been deposed and may have held anything, and the op's own status is the true one.
   Status local_warning;

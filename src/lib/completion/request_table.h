@@ -17,7 +17,7 @@ struct Request {
   Status status = FERRY_OK;  // The worst of its finished ops.
   bool open = false;
   std::int64_t value = 0;       // The old value of an atomic.
-  std::int64_t* old = nullptr;  // If set, a wait stores `value` there.
+  std::int64_t* old = nullptr;  // Only a wait stores `value` there, so a caller that never waits may free it.
 };
 
 class RequestTable {

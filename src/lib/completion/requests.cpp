@@ -34,12 +34,6 @@ bool Requests::is_complete(RequestId id) {
   return request.unfinished_ops == 0;
 }
 
-void Requests::withhold_old(RequestId id) {
-  const Lock lock = in_flight_.lock();
-  for (PendingOp* pending : in_flight_.ops())
-    if (pending->request == id) in_flight_.requests()[id].old = std::exchange(pending->old, nullptr);
-}
-
 void Requests::abandon(RequestId id) {
   const Lock lock = in_flight_.lock();
   if (in_flight_.requests().is_open(id)) abandon(lock, id);
@@ -54,7 +48,6 @@ void Requests::abandon(const Lock&, RequestId id) {
     if (pending->kind == PendingOp::Kind::get_in_place && !op.is_done())
       buffers_.withdraw(pending->rows[0].local, pending->rows[0].remote.bytes);
     pending->request = RequestId::none;
-    pending->old = nullptr;
     pending->rows.clear();
   }
   in_flight_.requests().close(id);

@@ -13,12 +13,10 @@ class Requests {
   RequestId open();
   bool is_open(RequestId id);
 
-  // These three need an open request.
+  // These two need an open request.
   // Unless it times out, this closes the request and gives the worst status of its ops.
   Status wait(RequestId id, Timeout timeout);
   bool is_complete(RequestId id);
-  // From now on only `wait` stores the old value of this atomic, so a caller that never waits may free that memory.
-  void withhold_old(RequestId id);
 
   // Closes the request if it is open. Its ops go on, but touch none of the caller's memory.
   void abandon(RequestId id);

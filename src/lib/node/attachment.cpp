@@ -58,9 +58,8 @@ bool Attachment::has_lost_agent() const {
 }
 
 std::string Attachment::describe(ShardId shard) const {
-  const RankEntry& entry = memory_->entry(owner_of(shard));
-  const NodeId primary = is_unmirrored(shard) ? entry.home : entry.primary.load();
-  std::string where = "on node " + std::to_string(raw(primary == kNoNode ? entry.home : primary));
+  const NodeId home = memory_->entry(owner_of(shard)).home, primary = holders_of(shard)[0];
+  std::string where = "on node " + std::to_string(raw(primary == kNoNode ? home : primary));
   if (const AgentInfo& agent = memory_->header().agent; Clock::now() - agent.heartbeat.load() > agent.lease / 4)
     where += "; this rank's own agent, on node " + std::to_string(raw(memory_->shape().node)) + ", is silent";
   return "rank " + std::to_string(raw(owner_of(shard))) + " (" + where + ")";

@@ -38,6 +38,17 @@ class Attachment {
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
   bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_unmirrored(shard)]; }
+  // Whether the rank is among the first so many failures.
+  bool has_failed(Rank rank, std::uint32_t failures) const {
+    const std::uint32_t failed_at = memory_->entry(rank).failed_at;
+    return failed_at != 0 && failed_at <= failures;
+  }
+  // The shard's primary and its mirror, as last published: for messages and estimates, never for safety.
+  std::array<NodeId, 2> holders_of(ShardId shard) const {
+    const RankEntry& entry = memory_->entry(owner_of(shard));
+    if (is_unmirrored(shard)) return {entry.home, kNoNode};
+    return {entry.primary.load(std::memory_order_relaxed), entry.mirror.load(std::memory_order_relaxed)};
+  }
 
   // "rank 5 (on node 1)", and whether this node's agent has stopped, which makes every target seem silent.
   std::string describe(ShardId shard) const;

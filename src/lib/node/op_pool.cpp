@@ -16,18 +16,6 @@ std::uint64_t account_of(Id id, OpUse use) {
   return std::uint64_t{raw(id)} << 1 | raw(use);
 }
 
-template <class Map, class Key>
-std::size_t held_by(const Map& map, Key key) {
-  const auto found = map.find(key);
-  return found == map.end() ? 0 : found->second;
-}
-
-template <class Map, class Key>
-void deduct(Map& map, Key key, std::size_t weight) {
-  const auto found = map.find(key);
-  if ((found->second -= weight) == 0) map.erase(found);
-}
-
 }  // namespace
 
 OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
@@ -38,14 +26,16 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
       free_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
       least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank),
-      kept_for_sealed_gets_(free_weight_ / 16) {
+      kept_for_sealed_gets_(free_weight_ / 16),
+      by_shard_(memory.shape().ops_per_rank),
+      by_node_(memory.shape().ops_per_rank) {
   for (std::uint32_t index = memory.shape().ops_per_rank; index-- > 0;) free_ops_.push_back(index);
 }
 
 // Lending from a huge page is cheaper, but only a rank that moves bulk data should pay for one. Pages can be gathered
 // only while none of them is lent.
 void OpPool::consider_huge_page(std::size_t bytes) {
-  if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || !by_shard_.empty()) return;
+  if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || by_shard_.total() > 0) return;
   huge_ = true;
   (void)reserve_pages(staging_, kHugePageBytes);
 }
@@ -68,19 +58,11 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) 
               .node = memory_.entry(owner_of(shard)).home,
               .use = use};
   const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
-  const std::size_t need = weight(slot), of_node = held_by(by_node_, node_account),
-                    of_shard = held_by(by_shard_, shard_account);
+  const std::size_t need = weight(slot), held = by_node_.of(node_account) + by_shard_.of(shard_account);
   const std::size_t kept = use == OpUse::sealed_get ? 0 : kept_for_sealed_gets_;
-  if (of_node + of_shard + need + kept > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
-  try {
-    by_node_.try_emplace(node_account);
-    by_shard_[shard_account] += need;
-  } catch (const std::bad_alloc&) {
-    if (of_node == 0) by_node_.erase(node_account);
-    give_back_pages(slot);
-    throw;
-  }
-  by_node_[node_account] += need;
+  if (held + need + kept > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+  by_node_.add(node_account, need);
+  by_shard_.add(shard_account, need);
   slot.index = free_ops_.back();
   free_ops_.pop_back();
   free_weight_ -= need;
@@ -103,16 +85,12 @@ bool OpPool::take_pages(OpSlot& slot) {
   return false;
 }
 
-void OpPool::give_back_pages(const OpSlot& slot) {
-  if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
-}
-
 void OpPool::give_back(const OpSlot& slot) {
-  give_back_pages(slot);
+  if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
   free_ops_.push_back(slot.index);
   free_weight_ += weight(slot);
-  deduct(by_node_, account_of(slot.node, slot.use), weight(slot));
-  deduct(by_shard_, account_of(slot.shard, slot.use), weight(slot));
+  by_node_.remove(account_of(slot.node, slot.use), weight(slot));
+  by_shard_.remove(account_of(slot.shard, slot.use), weight(slot));
 }
 
 }  // namespace ferry

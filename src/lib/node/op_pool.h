@@ -7,11 +7,10 @@
 // The first buffers lie in a LendablePage. The others alone are enough for the whole pool, so nothing waits for it.
 #pragma once
 
-#include <memory_resource>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
+#include "lib/node/counts.h"
 #include "memory/node/node_memory.h"
 
 namespace ferry {
@@ -43,7 +42,6 @@ class OpPool {
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const OpSlot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
   bool take_pages(OpSlot& slot);
-  void give_back_pages(const OpSlot& slot);
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
 
@@ -57,9 +55,7 @@ class OpPool {
   std::size_t free_weight_, least_weight_, kept_for_sealed_gets_;
   std::size_t staged_ = 0;
   bool huge_ = false;
-  // Only targets with something in flight have an entry.
-  std::pmr::unsynchronized_pool_resource entries_;
-  std::pmr::unordered_map<std::uint64_t, std::size_t> by_shard_{&entries_}, by_node_{&entries_};  // By account_of.
+  Counts by_shard_, by_node_;  // Weights, by account_of.
 };
 
 }  // namespace ferry

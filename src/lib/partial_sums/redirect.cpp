@@ -21,22 +21,19 @@ class Redirector {
 
   bool add_by_blocks(const Rows& row) {
     const std::uint64_t start = row.remote.offset, end = start + row.remote.bytes;
-    const auto part = [&](std::uint64_t from, std::uint64_t to) {
-      return Rows{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
-    };
     const auto write_of = [&](std::uint64_t from, std::uint64_t to) {
       Write some = write_;
       some.model.receipt = write_.model.receipt.of_blocks(start, from, to);
       return some;
     };
     const auto add_unchanged = [&](std::uint64_t from, std::uint64_t to) {
-      return from == to || out_.add(write_of(from, to), Piece(part(from, to)));
+      return from == to || out_.add(write_of(from, to), Piece(row.part(from, to)));
     };
     std::uint64_t added = start;  // Neighbouring blocks that have no slot stay in one piece.
     for (std::uint64_t at = start; at < end;) {
       const std::uint64_t next = std::min(end, round_up(at + 1, kBlockBytes));
       if (const auto slot = slot_at(at)) {
-        Rows hot = part(at, next);
+        Rows hot = row.part(at, next);
         if (!add_unchanged(added, at) || !add_to_slot(*slot, write_of(at, next), {&hot, 1}, hot.remote.bytes))
           return false;
         added = next;

@@ -13,11 +13,9 @@ constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
 std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team, std::uint32_t failures) {
   std::map<NodeId, Hosts> by_node;
   for (const RankRun& run : team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
-      const RankEntry& entry = attachment.memory().entry(Rank{rank});
-      if (const std::uint32_t failed_at = entry.failed_at; failed_at == 0 || failed_at > failures)
-        by_node[entry.home].push_back(Rank{rank});
-    }
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      if (!attachment.has_failed(Rank{rank}, failures))
+        by_node[attachment.memory().entry(Rank{rank}).home].push_back(Rank{rank});
   std::vector<Hosts> nodes;
   for (auto& [node, hosts] : by_node) nodes.push_back(std::move(hosts));
   return nodes;

@@ -39,13 +39,10 @@ void Flusher::report_later(ShardId shard, Status status) {
   in_flight_.write_errors().add(shard, status);
 }
 
-// Writes that other threads issue meanwhile are not awaited, or a flush might never end.
 Status Flusher::wait_for_writes(Lock& lock, std::optional<Rank> target) {
   if (!in_flight_.may_have_writes()) return FERRY_OK;
-  const std::uint64_t last = in_flight_.last_serial();
   return in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    const bool covered = !target || owner_of(pending.destination) == *target;
-    return pending.is_write() && covered && pending.serial <= last;
+    return pending.is_write() && (!target || owner_of(pending.destination) == *target);
   });
 }
 

@@ -49,10 +49,10 @@ Status Reader::get_piece(const Target& target, const Piece& piece, RequestId& re
   LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
   GetFacts facts = local_facts(target, path);
   facts.cacheable = piece.is_contiguous() || piece.lies_in_one(Cache::kLineBytes);
-  const MirrorPath mirror = routes_.local_mirror.path_to(target, piece.reach());
+  const MirrorPath mirror = routes_.shared_memory.path_to_mirror(target, piece.reach());
   facts.mirrored_here = bool(mirror);
   const GetRoute route = route_of_get(facts);
-  if (route == GetRoute::local_mirror && LocalMirrorRoute::get(mirror, piece)) return FERRY_OK;
+  if (route == GetRoute::local_mirror && SharedMemoryRoute::try_get(mirror, piece)) return FERRY_OK;
   if (route == GetRoute::cache) return get_by_lines(target, piece, request);
   if (route == GetRoute::shared_memory) {
     if (const auto status = routes_.shared_memory.get(path, target, piece)) return *status;
@@ -63,13 +63,9 @@ Status Reader::get_piece(const Target& target, const Piece& piece, RequestId& re
 Status Reader::get_by_lines(const Target& target, const Piece& piece, RequestId& request) {
   if (!piece.is_contiguous()) return get_from_line(target, piece, request);
   const Rows& row = piece.rows[0];
-  for (std::uint32_t done = 0; done < piece.bytes;) {
-    const std::uint64_t offset = row.remote.offset + done;
-    const std::uint64_t left_in_line = Cache::kLineBytes - offset % Cache::kLineBytes;
-    const std::uint32_t bytes = std::min<std::uint64_t>(piece.bytes - done, left_in_line);
-    const Rows part{{offset, 0, bytes, 1}, row.local + done, 0};
-    if (const Status status = get_from_line(target, Piece(part), request)) return status;
-    done += bytes;
+  for (std::uint64_t from = row.remote.offset, end = from + piece.bytes, to; from < end; from = to) {
+    to = std::min(end, round_up(from + 1, Cache::kLineBytes));
+    if (const Status status = get_from_line(target, Piece(row.part(from, to)), request)) return status;
   }
   return FERRY_OK;
 }

@@ -15,12 +15,9 @@ void write_payload(std::byte* payload, const Action& action, const Write& write,
   }
   piece.store_runs(payload);
   std::byte* data = payload + action.data_offset();
+  if (!write.scale) return piece.gather(data);
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
-    if (write.scale)
-      scale_elements(ferry_type(action.type), write.scale->data(), data, from, bytes);
-    else
-      copy_bytes(data, from, bytes);
-    data += bytes;
+    scale_elements(ferry_type(action.type), write.scale->data(), std::exchange(data, data + bytes), from, bytes);
   });
 }
 
@@ -79,10 +76,10 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
   PendingOp* pending;
   if (const Status status = in_flight_.reserve(lock, shard, sizeof operands, Timeout::usual(attachment_), pending))
     return status;
-  pending->old = old;
   pending->op->action = action;
   std::memcpy(pending->buffer, &operands, sizeof operands);
   request = in_flight_.requests().open();
+  in_flight_.requests()[request].old = old;
   send(*pending, request);
   return FERRY_OK;
 }
@@ -99,11 +96,8 @@ Action PieceWriter::stage(const Write& write, const Piece& piece, Action action,
 
 PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) const {
   const NodeMemory& memory = attachment_.memory();
-  const RankEntry& entry = memory.entry(owner_of(shard));
-  const NodeId primary = is_unmirrored(shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
-  const NodeId mirror = is_unmirrored(shard) ? kNoNode : entry.mirror.load(std::memory_order_relaxed);
   PackingFacts facts{.setting = attachment_.settings().pack, .bytes = action.bytes};
-  for (const NodeId holder : {primary, mirror}) {
+  for (const NodeId holder : attachment_.holders_of(shard)) {
     if (holder == kNoNode || holder == memory.shape().node) continue;
     facts.leaves_node = true;
     facts.leaves_machine |= !memory.entry(holder).same_machine.load(std::memory_order_relaxed);
@@ -119,18 +113,16 @@ Status PieceWriter::wait_for_other_shard(Lock& lock, ShardId shard) {
 
 Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
   if (!in_flight_.has_writes(shard)) return FERRY_OK;
-  const std::uint64_t last = in_flight_.last_serial();
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    return pending.is_write() && pending.slot.shard == shard && pending.serial <= last;
+    return pending.is_write() && pending.slot.shard == shard;
   });
   return refuse_if_timed_out(status, attachment_, shard);
 }
 
 // Bounce buffers limit how much work other writes can heap on a lane. Fills take none, so long ones go one at a time.
 Status PieceWriter::wait_for_long_fills(Lock& lock, ShardId shard) {
-  const std::uint64_t last = in_flight_.last_serial();
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    return pending.slot.shard == shard && pending.serial <= last && is_long_fill(pending.op->action);
+    return pending.slot.shard == shard && is_long_fill(pending.op->action);
   });
   return refuse_if_timed_out(status, attachment_, shard);
 }

@@ -48,7 +48,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   // These may be stale, or of different views. The lane then refuses the get, and it goes to the agent.
   const NodeMemory& memory = attachment_.memory();
   const RankEntry& entry = memory.entry(owner_of(op.shard));
-  const NodeId primary = is_unmirrored(op.shard) ? entry.home : entry.primary.load(std::memory_order_relaxed);
+  const NodeId primary = attachment_.holders_of(op.shard)[0];
   std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
   if (primary == memory.shape().node || epoch == kAnyEpoch) return false;
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "lib/routes/cache.h"
-#include "lib/routes/local_mirror.h"
 #include "lib/routes/own_socket.h"
 #include "lib/routes/shared_memory.h"
 #include "lib/routes/via_agent.h"
@@ -12,13 +11,11 @@ namespace ferry {
 struct Routes {
   Routes(const Attachment& attachment, const SegmentTable& segments, InFlight& in_flight)
       : shared_memory(attachment, in_flight),
-        local_mirror(attachment),
         cache(attachment, segments),
         own_socket(attachment, in_flight),
         via_agent(attachment, in_flight) {}
 
   SharedMemoryRoute shared_memory;
-  LocalMirrorRoute local_mirror;
   CacheRoute cache;
   OwnSocketRoute own_socket;
   AgentRoute via_agent;

@@ -7,11 +7,8 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
   if (try_get(path, segment, piece)) return FERRY_OK;
   // With a log, only the agent knows when the bytes are durable. Without, they need only be found at rest.
   if (path.is_logged()) return std::nullopt;
-  bool locked;
-  if (const Status status =
-          lock_or_wait(attachment_, path, target.shard, piece.stripes(segment.id), piece.range(segment.id), locked))
-    return status;
-  if (!locked) return std::nullopt;
+  const auto locked = lock_or_wait(attachment_, path, target.shard, piece.stripes(segment.id), piece.range(segment.id));
+  if (locked != FERRY_OK) return locked;
   const bool read = try_get(path, segment, piece);
   path.unlock();
   if (!read) return std::nullopt;
@@ -20,11 +17,9 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
 
 std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& write, const Piece& piece) const {
   const SegmentId segment = write.model.segment;
-  const ByteRange range = piece.range(segment);
-  bool locked;
-  if (const Status status = lock_or_wait(attachment_, path, write.shard, piece.stripes(segment), range, locked))
-    return status;
-  if (!locked || !write_locked(path, write, piece)) return std::nullopt;
+  const auto locked = lock_or_wait(attachment_, path, write.shard, piece.stripes(segment), piece.range(segment));
+  if (locked != FERRY_OK) return locked;
+  if (!write_locked(path, write, piece)) return std::nullopt;
   return FERRY_OK;
 }
 
@@ -43,10 +38,9 @@ bool SharedMemoryRoute::apply_scaled_row(const Write& write, std::byte* to, cons
 std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, const Action& action,
                                                 AtomicOperands operands, std::int64_t* old) const {
   const ByteRange range = range_of(action, {});
-  bool locked;
-  if (const Status status = lock_or_wait(attachment_, path, shard, stripes_of(action, {}), range, locked))
-    return status;
-  if (!locked || !path.begin_unlogged_write(range)) return std::nullopt;
+  const auto locked = lock_or_wait(attachment_, path, shard, stripes_of(action, {}), range);
+  if (locked != FERRY_OK) return locked;
+  if (!path.begin_unlogged_write(range)) return std::nullopt;
   Result result;
   const auto apply_atomic = [&](BeforeImage* before) {
     if (before != nullptr) before->save(path.base() + action.offset, action.bytes);
@@ -77,7 +71,7 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   attachment_.ring(attachment_.channel_of(pending.slot.shard));
   pending.local_warning = Status(result.status);
   if (planted(Bug::claim_without_mirror) && action.verb == Verb::claim)
-    *std::exchange(pending.old, nullptr) = result.value, request = RequestId::none;
+    in_flight_.requests()[std::exchange(request, RequestId::none)].value = result.value;
   in_flight_.track(pending, PendingOp::Kind::logged_write, request);
   return true;
 }

@@ -1,5 +1,5 @@
 // The route for a shard that this node serves: the rank loads and stores by itself, by the rules of
-// memory/shard/local_path.h.
+// memory/shard/local_path.h. And for sealed bytes of a shard that it mirrors, by those of memory/shard/mirror_path.h.
 //
 // Any attempt may find that the gate has closed or that somebody is in the way. It has then changed nothing in the
 // shard, and says so with false or an empty status. The caller takes another route.
@@ -9,6 +9,7 @@
 #include "lib/node/segment.h"
 #include "lib/routes/stripe_locks.h"
 #include "lib/write_spec.h"
+#include "memory/shard/mirror_path.h"
 
 namespace ferry {
 
@@ -21,8 +22,16 @@ class SharedMemoryRoute {
   LocalPath path_to(ShardId shard, SegmentId segment, std::uint64_t reach) const {
     return LocalPath(attachment_.memory(), shard, segment, reach, attachment_.local_rank());
   }
+  MirrorPath path_to_mirror(const Target& target, std::uint64_t reach) const {
+    return MirrorPath(attachment_.memory(), target.shard, target.segment->id, reach, target.segment->seal);
+  }
 
-  // One attempt, without any lock. If it fails, the caller's rows may hold anything.
+  // Each is one attempt, without any lock. If it fails, the caller's rows may hold anything.
+  static bool try_get(const MirrorPath& path, const Piece& piece) {
+    const sanitizer::OptimisticReads optimistic;
+    piece.copy_from(path.base(), 0);
+    return path.may_trust(Clock::now);
+  }
   static bool try_get(LocalPath& path, const Segment& segment, const Piece& piece) {
     if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
     const sanitizer::OptimisticReads optimistic;

@@ -22,14 +22,13 @@ inline bool try_lock_briefly(LocalPath& path, StripeSet stripes) {
 }
 
 // Until the timeout, if a holder has announced bytes of `range`. After a while even a waiting lane is passed, since it
-// may have been stopped. If a stalled holder only shares a stripe, this succeeds with `locked` false: the agent can
-// pass it.
-inline Status lock_or_wait(const Attachment& attachment, LocalPath& path, ShardId shard, StripeSet stripes,
-                           const ByteRange& range, bool& locked) {
-  locked = false;
+// may have been stopped. FERRY_OK means that the stripes are held. If a stalled holder only shares a stripe, this gives
+// no status: the agent can pass it.
+inline std::optional<Status> lock_or_wait(const Attachment& attachment, LocalPath& path, ShardId shard,
+                                          StripeSet stripes, const ByteRange& range) {
   Timeout timeout = Timeout::usual(attachment);
   for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
-    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_announced(range)) return FERRY_OK;
+    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_announced(range)) return std::nullopt;
     const Status status = timeout.check(attachment);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)
@@ -38,7 +37,6 @@ inline Status lock_or_wait(const Attachment& attachment, LocalPath& path, ShardI
     std::this_thread::sleep_for(nap);
     nap = std::min<Duration>(nap + nap / 4, 2ms);
   }
-  locked = true;
   return FERRY_OK;
 }
 

@@ -221,7 +221,7 @@ Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) 
 
   Fd lifeline;
   const auto start_agent = [&] {
-    lifeline = spawn_agent(settings, socket_name, bootstrap.ranks > 1 ? Binding::kLauncher : Binding::kOwn);
+    lifeline = spawn_agent(settings, socket_name, bootstrap.ranks > 1);
     if (!send_line(lifeline, json(charter, placement, all[bootstrap.rank].machine, listen, store)))
       throw std::runtime_error("ferry-agent did not start");
     store = receive_store(lifeline);

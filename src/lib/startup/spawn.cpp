@@ -31,9 +31,7 @@ std::string find_agent(const Settings& settings) {
     const fs::path folder = fs::path(library.dli_fname).parent_path();
     folders = {folder / "../bin", folder / "../../bin"};  // From lib, or from lib/ARCHITECTURE.
   }
-#ifdef FERRY_INSTALLED_PROGRAMS
   folders.emplace_back(FERRY_INSTALLED_PROGRAMS);
-#endif
 
   for (const fs::path& folder : folders)
     if (is_program(folder / "ferry-agent")) return fs::absolute(folder / "ferry-agent");
@@ -47,9 +45,9 @@ Fd out_of_the_way(Fd fd) { return Fd(or_throw(fcntl(fd.get(), F_DUPFD_CLOEXEC, k
 // A child inherits the processors of the thread that starts it.
 class WiderAffinity {
  public:
-  explicit WiderAffinity(Binding binding) {
+  explicit WiderAffinity(bool wanted) {
     cpu_set_t wider;
-    if (binding == Binding::kOwn || sched_getaffinity(0, sizeof own_, &own_) != 0 ||
+    if (!wanted || sched_getaffinity(0, sizeof own_, &own_) != 0 ||
         sched_getaffinity(getppid(), sizeof wider, &wider) != 0)
       return;
     CPU_OR(&wider, &wider, &own_);
@@ -104,12 +102,12 @@ void start_detached(const std::string& program, const Fd& lifeline, const Fd& li
 
 }  // namespace
 
-Fd spawn_agent(const Settings& settings, const std::string& socket_name, Binding binding) {
+Fd spawn_agent(const Settings& settings, const std::string& socket_name, bool on_parents_cores) {
   const std::string program = find_agent(settings);
   const Fd listener = out_of_the_way(listen_for_ranks(socket_name));
   auto [ours, far_end] = make_lifeline();
   const Fd theirs = out_of_the_way(std::move(far_end));
-  const WiderAffinity affinity(binding);
+  const WiderAffinity affinity(on_parents_cores);
   start_detached(program, theirs, listener);
   return std::move(ours);
 }

@@ -8,14 +8,8 @@
 
 namespace ferry {
 
-// Which processors the agent may use.
-enum class Binding {
-  kOwn,       // Those of the caller.
-  kLauncher,  // Those of the caller's parent too: MPI launchers bind each rank to a core, which is no place for an
-              // agent.
-};
-
 // Starts an agent whose ranks arrive at `socket_name`, and returns our end of its lifeline. Throws std::runtime_error.
-Fd spawn_agent(const Settings& settings, const std::string& socket_name, Binding binding);
+// It may also run `on_parents_cores`, since MPI launchers bind each rank to one core, which is no place for an agent.
+Fd spawn_agent(const Settings& settings, const std::string& socket_name, bool on_parents_cores);
 
 }  // namespace ferry

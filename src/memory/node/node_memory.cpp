@@ -1,7 +1,6 @@
 #include "memory/node/node_memory.h"
 
 #include <stdexcept>
-#include <utility>
 
 namespace ferry {
 

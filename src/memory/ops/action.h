@@ -109,6 +109,16 @@ void for_each_run(const Action& action, Bytes payload, Visit visit) {
   for (std::uint32_t i = 0; i < action.runs; ++i) visit(load<Run>(&payload[i * sizeof(Run)]));
 }
 
+// Calls visit(offset in the segment, offset in the rows laid end to end, size) for each row of a well-formed action.
+template <class Visit>
+void for_each_row(const Action& action, Bytes payload, Visit visit) {
+  std::size_t packed = 0;
+  for_each_run(action, payload, [&](const Run& run) {
+    for (std::uint32_t row = 0; row < run.count; ++row, packed += run.bytes)
+      visit(run.offset + row * run.stride, packed, run.bytes);
+  });
+}
+
 // Whether the action is consistent in itself and with its payload. Nothing else may be asked of one that is not.
 bool is_well_formed(const Action& action, Bytes payload);
 // One past the last byte that it touches.

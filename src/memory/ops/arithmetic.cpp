@@ -118,14 +118,8 @@ std::int64_t apply_atomic(const Action& action, AtomicOperands operands, std::by
 Result apply_packed(const Action& action, Bytes payload, std::byte* base) {
   Unpacker data(action, payload.subspan(action.data_offset()));
   bool in_range = true;
-  for_each_run(action, payload, [&](const Run& run) {
-    for (std::uint32_t row = 0; row < run.count; ++row) {
-      std::byte* to = base + run.offset + row * run.stride;
-      if (action.verb == Verb::put)
-        data.copy_to(to, run.bytes);
-      else
-        in_range &= data.add_to(to, run.bytes);
-    }
+  for_each_row(action, payload, [&](std::uint64_t offset, std::size_t, std::size_t size) {
+    in_range &= data.apply_to(base + offset, size);
   });
   return {0, in_range ? FERRY_OK : FERRY_ERR_INEXACT};
 }
@@ -184,17 +178,15 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
   if (action.packed_bytes != 0) return apply_packed(action, payload, base);
   const std::byte* data = payload.data() + action.data_offset();
   bool in_range = true;
-  for_each_run(action, payload, [&](const Run& run) {
-    for (std::uint32_t row = 0; row < run.count; ++row, data += run.bytes)
-      in_range &= apply_row(action, base + run.offset + row * run.stride, data, run.bytes);
+  for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+    in_range &= apply_row(action, base + offset, data + packed, size);
   });
   return {0, in_range ? FERRY_OK : FERRY_ERR_INEXACT};
 }
 
 void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to) {
-  for_each_run(action, payload, [&](const Run& run) {
-    for (std::uint32_t row = 0; row < run.count; ++row, to += run.bytes)
-      copy_bytes(to, base + run.offset + row * run.stride, run.bytes);
+  for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
+    copy_bytes(to + packed, base + offset, size);
   });
 }
 

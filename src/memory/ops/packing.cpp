@@ -1,7 +1,6 @@
 #include "memory/ops/packing.h"
 
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
 #include "memory/ops/arithmetic.h"
@@ -9,28 +8,18 @@
 
 namespace ferry {
 namespace packing {
-namespace {
-
-const InstructionSet* quickest() {
-#ifdef FERRY_WIDE_PACKING
-  if (__builtin_cpu_supports("avx512f")) return &avx512f;
-  if (__builtin_cpu_supports("avx2")) return &avx2;
-#endif
-  return &portable;
-}
-
-std::atomic<const InstructionSet*> chosen;
-
-}  // namespace
 
 std::vector<const InstructionSet*> supported_instruction_sets() {
   std::vector<const InstructionSet*> sets{&portable};
 #ifdef FERRY_WIDE_PACKING
+  __builtin_cpu_init();  // This runs before main.
   if (__builtin_cpu_supports("avx2")) sets.push_back(&avx2);
   if (__builtin_cpu_supports("avx512f")) sets.push_back(&avx512f);
 #endif
   return sets;
 }
+
+static const InstructionSet* chosen = supported_instruction_sets().back();
 
 void use(const InstructionSet& instructions) { chosen = &instructions; }
 
@@ -69,9 +58,7 @@ bool fits_mantissa(const Action& write, Frame frame) {
 }
 
 const packing::Kernels& kernels_for(const Action& write) {
-  const packing::InstructionSet* set = packing::chosen.load(std::memory_order_relaxed);
-  if (set == nullptr) set = packing::quickest();
-  return has_doubles(write) ? set->doubles : set->floats;
+  return has_doubles(write) ? packing::chosen->doubles : packing::chosen->floats;
 }
 
 std::uint64_t coarse_bits(const Action& write) {
@@ -232,34 +219,25 @@ Bytes Unpacker::take(std::size_t most) {
   return some;
 }
 
-void Unpacker::copy_to(std::byte* to, std::size_t bytes) {
-  const DefaultRounding rounding;
-  for (std::size_t done = 0; done < bytes && unread_bytes_ + buffered_.size() > 0;) {
-    if (has_whole_rows_for(bytes - done)) {
-      const Group group = next_group();
-      unpack(group, to + done);
-      done += group.bytes;
-    } else {
-      const Bytes some = take(bytes - done);
-      std::ranges::copy(some, to + done);
-      done += some.size();
-    }
-  }
-}
-
-bool Unpacker::add_to(std::byte* to, std::size_t bytes) {
+bool Unpacker::deliver(std::byte* to, std::size_t bytes, bool adds) {
   const DefaultRounding rounding;
   bool in_range = true;
   for (std::size_t done = 0; done < bytes && unread_bytes_ + buffered_.size() > 0;) {
     if (has_whole_rows_for(bytes - done)) {
       const Group group = next_group();
-      in_range &= is_packed(group.frame)
-                      ? kernels_.add(group.stored, rows_in(group.bytes), group.frame, coarse_, to + done)
-                      : add_elements(write_, to + done, group.stored, group.bytes);
+      if (!adds)
+        unpack(group, to + done);
+      else if (is_packed(group.frame))
+        in_range &= kernels_.add(group.stored, rows_in(group.bytes), group.frame, coarse_, to + done);
+      else
+        in_range &= add_elements(write_, to + done, group.stored, group.bytes);
       done += group.bytes;
     } else {
       const Bytes some = take(bytes - done);
-      in_range &= add_elements(write_, to + done, some.data(), some.size());
+      if (adds)
+        in_range &= add_elements(write_, to + done, some.data(), some.size());
+      else
+        std::memcpy(to + done, some.data(), some.size());
       done += some.size();
     }
   }

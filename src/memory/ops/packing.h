@@ -48,9 +48,9 @@ class Unpacker {
  public:
   Unpacker(const Action& write, Bytes packed);
 
-  void copy_to(std::byte* to, std::size_t bytes);
-  // As add_elements.
-  bool add_to(std::byte* to, std::size_t bytes);
+  void copy_to(std::byte* to, std::size_t bytes) { deliver(to, bytes, false); }
+  // As apply_row.
+  bool apply_to(std::byte* to, std::size_t bytes) { return deliver(to, bytes, write_.verb == Verb::accumulate); }
 
  private:
   friend bool is_well_packed(const Action&, Bytes);
@@ -64,6 +64,7 @@ class Unpacker {
   bool has_whole_rows_for(std::size_t room) const;
   void unpack(const Group& group, std::byte* to) const;
   Bytes take(std::size_t most);
+  bool deliver(std::byte* to, std::size_t bytes, bool adds);
 
   const Action& write_;
   const packing::Kernels& kernels_;

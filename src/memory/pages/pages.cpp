@@ -11,7 +11,7 @@
 
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
-#include "memory/node/node_memory.h"
+#include "memory/pages/address_range.h"
 
 namespace ferry {
 namespace {
