@@ -56,10 +56,11 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
 
 Task Process::manage(Segment segment, Verb verb, ferry_status& status) {
   const bool reserves = verb == Verb::reserve;
+  const std::uint64_t bytes = segment.bytes() + segment.extra;
   co_await fence();
   Slot& slot = prepare(segment.part(rank).shard, {.segment = segment.id,
-                                                  .offset = verb == Verb::define ? segment.bytes() : 0,
-                                                  .bytes = reserves ? std::uint32_t(segment.bytes()) : 0,
+                                                  .offset = verb == Verb::define ? bytes : 0,
+                                                  .bytes = reserves ? std::uint32_t(bytes) : 0,
                                                   .verb = verb,
                                                   .flags = std::uint8_t(model_.exact_sums ? Action::exact : 0),
                                                   .quantum_exponent = -1074});

@@ -34,6 +34,28 @@ TEST_P(Room, AFullJobIsProtectedSoonAfterAPause) {
   EXPECT_EQ(placement(r0).primary, n0);
 }
 
+// While n1 is paused, the large shard of r0 is written. The small one of r3 then takes half of its room on n1.
+TEST_P(Room, ASmallCopyMakesWayForALargeOneOnceAllNodesAreBack) {
+  const NodeId n3{3}, n4{4};
+  build({.node_of = {0, 1, 2, 3, 4},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+         .memory = {5 * kPageBytes, 3 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 4 * kPageBytes}});
+  const auto of_pages = [&](std::uint64_t pages) { return Segment{segment.id, false, 0, (pages - 1) * kPageBytes}; };
+  for (const auto& [rank, pages] : {std::pair{r0, 2}, {r1, 1}, {r2, 1}, {r3, 1}, {r4, 3}})
+    job->process(rank).give({alloc, of_pages(pages)});
+  pass(2 * kLease);
+  job->pause(n1, 8 * kLease);
+  pass(3 * kLease);
+  job->process(r0).give({put, of_pages(2), r0});
+  job->pause(n4, 10 * kLease);
+  pass(5 * kLease - kLease / 16);
+  job->pause(n0, kLease / 2);
+  pass(200 * kLease);
+  EXPECT_EQ(job->view().failures(), 0);
+  for (const Rank rank : {r0, r1, r2, r3, r4}) EXPECT_FALSE(placement(rank).is_unprotected()) << raw(rank);
+  EXPECT_FALSE(job->agent(n3).memory.header().unprotected);
+}
+
 TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
   start_with_pages({2, 3, 3}, false);
   job->pause(n0, 3 * kLease);

@@ -19,7 +19,7 @@ void Failover::on_view() {
     if (shard.led_by(self_) || shard.successor() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
     if (shard.state != PlacementState::lost &&
         (shard.successor() == kNoNode || shard.state == PlacementState::orphaned))
-      sole_holders_.insert(shard.state == PlacementState::orphaned ? shard.previous : shard.primary);
+      sole_holders_.emplace(shard.state == PlacementState::orphaned ? shard.previous : shard.primary, shard.lacks_room);
     if (shard.previous != self_ || shard.mirror == self_) continue;
     // A primary that serves alone trusts the store's word that it is in the job, for as long as a lease.
     if (shard.dormant && shard.state == PlacementState::orphaned) liveness_.assume_grant(shard.primary);
@@ -168,7 +168,8 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
                      .subject = mirror,
                      .rank = rank,
                      .epoch = shard.epoch,
-                     .status = out_of_touch ? kOutOfTouch : 0});
+                     .status = out_of_touch ? kOutOfTouch : 0,
+                     .too_large = memory_.entry(rank).copy_bytes});
   };
 
   if (!shard.led_by(self_)) {

@@ -64,7 +64,7 @@ class Failover {
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   std::set<std::tuple<NodeId, Incarnation, bool>> accused_;  // And whether that spared only copies.
-  std::set<NodeId> sole_holders_;                            // The primaries of all shards that have no second copy.
+  SoleHolders sole_holders_;
   Moves moves_{memory_, view_, liveness_, sole_holders_, outbox_};
   Instant doubt_from_ = kNever, doubt_until_;
   Instant suspect_until_;  // Until then, a blocked path may be this node's own fault.

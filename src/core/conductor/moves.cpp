@@ -59,6 +59,10 @@ bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
 }
 
 // Moving is optional, and protection is not. So a node's room goes first to any shard that it could protect.
-bool Moves::is_room_needed(NodeId node) const { return sole_holders_.size() > sole_holders_.count(node); }
+// One that is too large for it holds up no move, which may well be what frees the room for it elsewhere.
+bool Moves::is_room_needed(NodeId node) const {
+  return std::ranges::any_of(
+      sole_holders_, [&](const auto& sole) { return sole.first != node && sole.second < view_.node(node).too_large; });
+}
 
 }  // namespace ferry

@@ -8,16 +8,17 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "core/liveness/liveness.h"
 
 namespace ferry {
 
+// For each shard that has no second copy: its primary, and its Placement::lacks_room.
+using SoleHolders = std::multimap<NodeId, std::uint64_t>;
+
 class Moves {
  public:
-  // `sole_holders` are the primaries of all shards that have no second copy.
-  Moves(const NodeMemory& memory, const View& view, const Liveness& liveness, const std::set<NodeId>& sole_holders,
+  Moves(const NodeMemory& memory, const View& view, const Liveness& liveness, const SoleHolders& sole_holders,
         Outbox& outbox)
       : memory_(memory),
         self_(memory.shape().node),
@@ -52,7 +53,7 @@ class Moves {
   const NodeId self_;
   const View& view_;
   const Liveness& liveness_;
-  const std::set<NodeId>& sole_holders_;
+  const SoleHolders& sole_holders_;
   Outbox& outbox_;
   std::map<Rank, Attempt> attempts_;
 };

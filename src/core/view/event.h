@@ -77,7 +77,7 @@ struct Event {
   Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
   std::uint32_t epoch = 0;            // The shard's epoch or transfer, or for a join the node's earlier joins.
   std::int32_t status = 0;            // As each kind says; or one of the marks above.
-  std::uint64_t too_large = 0;        // For decline and offer: as NodeInfo::too_large.
+  std::uint64_t too_large = 0;        // As in NodeInfo; or for promote and remirror, the size of the copy.
   // For join.
   Endpoint endpoint;
   std::uint64_t machine = 0;  // Nodes with equal values fail together.

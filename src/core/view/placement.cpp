@@ -22,6 +22,7 @@ void Placement::lose_mirror() {
   was_alone = is_unprotected();
   frozen = rejoining = false;
   mirror = invited = kNoNode;
+  lacks_room = 0;
   call = 0;
   state = PlacementState::repairing;
   ++epoch;
@@ -37,7 +38,12 @@ void Placement::promote_successor() {
 }
 
 void Placement::forget_dormant_copy() {
-  *this = {.epoch = epoch + 1, .state = state, .primary = primary, .was_alone = true, .transfers = transfers};
+  *this = {.epoch = epoch + 1,
+           .state = state,
+           .primary = primary,
+           .was_alone = true,
+           .lacks_room = lacks_room,
+           .transfers = transfers};
 }
 
 void Placement::set_mirror(NodeId node) {

@@ -47,6 +47,7 @@ struct Placement {
   // equal, or else with `forget`.
   bool rejoining = false;
   bool was_alone = false;  // This repair began without a mirror, and the primary has not failed since.
+  std::uint64_t lacks_room = 0;  // While it serves alone: the size of the copy that no node had room for.
   // The primary's latest call before a move, and whether the mirror and the invited node have answered it.
   std::int32_t call = 0;
   bool mirror_is_ready = false, invited_is_ready = false;

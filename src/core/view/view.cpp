@@ -138,6 +138,7 @@ bool View::move_shard(const Event& event) {
     const bool comes_second = event.status == kOutOfTouch && is_live(rival) && holds_only_copy(rival);
     // A choice that has failed meanwhile leaves the shard waiting for another, and not unprotected.
     if (mirror == kNoNode ? !comes_second : mirror != author && is_live(mirror)) shard.set_mirror(mirror);
+    if (shard.state == PlacementState::serving) shard.lacks_room = event.too_large;
     // Even if there is a previous holder: it is silent, and may have crashed.
     if (rules_.waits_for_repairs != 0 && shard.mirror != kNoNode) shard.frozen = true;
   };
