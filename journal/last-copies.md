@@ -25,7 +25,7 @@ copied. If either has such a write the window remains. That write is about to be
 middle of an epoch, and two simulator seeds in 45,000 then hung. It is now decided when the epoch begins. One flag at first stood for
 a merge and for two harmless reasons to serve nothing during a repair. The simulator's audit of last copies then found that a
 pause of 1.1 leases still had an equal copy forgotten.
-`model/dormant.pml` has the rules, in 341 states, and fails without each of six safeguards.
+`model/dormant.pml` has the rules, in 341 states, and fails without each of six safeguards. [That window was closed later](dormant-copies.md).
 
 ## A death in an access
 

@@ -6,7 +6,7 @@
  *
  * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
  */
-mtype = { alone, rejoining, mirrored, forgotten, orphaned, taken_over };
+mtype = { alone, rejoining, turned, mirrored, forgotten, orphaned, taken_over };
 
 mtype newest = alone, seen = alone; /* The second is P's view. */
 bool in_p, in_d;                    /* The copy has the write. */
@@ -40,10 +40,10 @@ bool is_in_job, asked_to_forget, sent_entry;
 #define HAS_WAITED (!is_in_job)
 #endif
 
-#ifdef WITHOUT_THE_PRIMARY_CHECKING_ITS_TAIL
-#define P_HAS_MORE false
+#ifdef WITHOUT_THE_PRIMARY_SENDING_ITS_TAIL
+#define SENDS_TAIL false
 #else
-#define P_HAS_MORE p_tail
+#define SENDS_TAIL p_tail
 #endif
 
 #ifdef WITHOUT_THE_DORMANT_HOLDER_CHECKING_ITS_TAIL
@@ -66,19 +66,21 @@ end:
   /* The log. */
   :: d_step { newest == alone -> newest = rejoining }
   :: d_step { IS_DORMANT && asked_to_forget -> newest = forgotten }
-  :: d_step { IS_DORMANT -> newest = orphaned }
+  :: d_step { IS_DORMANT || newest == turned -> newest = orphaned }
   :: d_step { newest != seen && newest != orphaned && newest != taken_over -> seen = newest }
   :: d_step { !is_in_job && IS_DORMANT -> is_in_job = 1 }
   :: d_step { is_in_job -> is_in_job = 0 }
 
   /* P. */
-  :: d_step { seen == alone || seen == rejoining && P_HAS_MORE -> asked_to_forget = 1 }
-  :: d_step { seen == rejoining && !P_HAS_MORE -> sent_entry = 1 }
+  :: d_step { seen == alone -> asked_to_forget = 1 } /* The write has come. No get does this. */
+  :: d_step { seen == rejoining -> sent_entry = 1 }
   :: d_step { MAY_WRITE -> in_p = 1; shown = 1 }
   :: d_step { seen == alone && !WITHHOLDS && LEASED -> assert(in_p || !shown); shown = in_p }
 
   /* D. */
-  :: d_step { newest == rejoining && sent_entry -> newest = (D_HAS_MORE -> forgotten : mirrored) }
+  :: d_step { newest == rejoining && sent_entry && D_HAS_MORE -> newest = turned }
+  :: d_step { newest == rejoining && sent_entry && !D_HAS_MORE -> in_d = in_d || SENDS_TAIL; newest = mirrored }
+  :: d_step { newest == turned -> in_p = 1; newest = mirrored } /* D has sent its tail. */
   :: d_step { newest == orphaned && HAS_WAITED -> newest = taken_over }
   :: d_step { newest == taken_over -> assert(in_d || !shown); in_d = 1; shown = 1 }
   :: d_step { newest == mirrored && in_p != in_d -> assert(false) }

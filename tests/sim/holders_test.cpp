@@ -157,6 +157,39 @@ TEST_P(Holders, AnUnchangedCopyStaysWholeWhileItBecomesTheMirrorAgain) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+// The sum has reached only n0, and its origin has crashed, so nobody will ever ask for it to be confirmed.
+TEST_P(Holders, AWriteOfAFailedNodeCostsNoCopyWhenThePausedNodeReturns) {
+  const NodeId n3{3}, paused{seed() % 2u};
+  start({.node_of = {0, 1, 2, 3, 4},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+         .memory = std::vector<std::uint64_t>(5, 2 * kPageBytes)});
+  job->cut(n0, n1, kLease / 2);
+  issue(r3, accumulate);
+  pass(kLease / 16);
+  job->crash(n3, true);
+  job->pause(paused, 5 * kLease);
+  await([&] { return placement(r0).dormant; });
+  issue(r2, get);
+  job->on_placement = [&](const Placement&) { EXPECT_TRUE(placement(r0).needs(n0) && placement(r0).needs(n1)); };
+  await([&] { return is_idle(r2); });
+  job->on_placement = [](const Placement&) {};
+  job->crash(NodeId{seed() / 2 % 2u}, true);
+  complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, AnAccessThatIsOpenThroughAPauseCostsNoCopy) {
+  start_full();
+  job->process(r0).give({.what = access, .segment = segment, .target = r0, .duration = 12 * kLease});
+  pass(kLease / 4);
+  job->pause(n0, 5 * kLease);
+  await([&] { return placement(r0).dormant; });
+  job->on_placement = [&](const Placement&) { EXPECT_TRUE(placement(r0).needs(n0) && placement(r0).needs(n1)); };
+  await([&] { return !placement(r0).is_unprotected(); });
+  EXPECT_FALSE(is_idle(r0));
+  if (seed() % 2 == 0) job->kill(r0);
+}
+
 TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
   begin_slow_repair(12 * kLease);
   job->pause(n2, 10 * kLease);

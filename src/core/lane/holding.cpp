@@ -60,7 +60,9 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
   if (placement_.led_by(context_.self))
     primary_ = std::make_unique<Primary>(context_, shard_, placement_, *replica_, tail_, own());
-  if (placement_.mirror == context_.self && !placement_.rejoining) {
+  if (placement_.mirror == context_.self && placement_.rejoining) {
+    mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::rejoiner, *replica_);
+  } else if (placement_.mirror == context_.self) {
     Replica& copy = placement_.state == PlacementState::serving ? *replica_ : begin_fresh_copy();
     mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, copy);
   }
@@ -118,10 +120,9 @@ Mirror* Holding::follower_of(NodeId from, std::uint32_t epoch) const {
 
 bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) {
   const std::uint32_t epoch = position_of(entry).epoch;
-  if (placement_.rejoining && is_from_primary(from, epoch)) {
-    // The primary sends an entry only if its copy has nothing that this one lacks.
-    const bool has_more = !tail_.empty() || replica_->has_merged_write() || has_stores();
-    propose(has_more ? EventKind::forget : EventKind::rejoin, epoch);
+  if (placement_.rejoining && is_from_primary(from, epoch) && may_be_ahead()) {
+    // The entry shows that the primary has stopped serving, so the two can change places without a wait.
+    propose(EventKind::turn, epoch);
     return true;
   }
   Mirror* follower = follower_of(from, epoch);
@@ -138,7 +139,10 @@ bool Holding::on_invalid_entry(NodeId from, const wire::LogPosition& at) {
 
 void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes) {
   const bool as_mirror = epoch == placement_.epoch;
-  if (step == Mirror::Step::failed) {
+  if (as_mirror && placement_.rejoining) {
+    if (step != Mirror::Step::none)
+      propose(step == Mirror::Step::joined ? EventKind::rejoin : EventKind::forget, epoch);
+  } else if (step == Mirror::Step::failed) {
     fresh_.reset();
     // Only room that was refused tells what would fit. After any other failure nothing is known to.
     propose(EventKind::decline, epoch, wanted_bytes > 0 ? std::min(wanted_bytes, context_.heap.room().least() + 1) : 0);

@@ -67,12 +67,24 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
 }
 
 bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
+  if (is_node(write.origin) && role_ == Role::rejoiner) return catch_up(write, payload);
   if (!is_node(write.origin) || state_ != State::filling) return false;
   if (role_ == Role::merger)
     merge(write, payload);
   else if (touches_bytes(write.action.verb) && !is_refusal(write.result.status))
     replica_.partial().keep_for_a_merge(write, payload);
   return true;
+}
+
+// This copy has a prefix of the log that the tail ends. But it may have refused an allocation that the primary made.
+bool Mirror::catch_up(const wire::LogTail& write, Bytes payload) {
+  const Progress& progress = replica_.filter()[write.origin];
+  if (write.sequence > progress.applied) {
+    const wire::LogWrite entry{write.at, write.origin, 0, write.sequence, write.acked, write.result, write.action};
+    return write.sequence == progress.applied + 1 && apply(entry, payload);
+  }
+  const auto saved = std::ranges::lower_bound(progress.results, write.sequence, {}, &SavedResult::sequence);
+  return saved == progress.results.end() || saved->sequence != write.sequence || saved->result == write.result;
 }
 
 // The write is in the previous holder's blocks. If the filter has it, the primary carried it out too, so it is in the

@@ -13,6 +13,7 @@ class Mirror {
     mirror,      // Of the shard, in one epoch. The replica is whole, or else empty and about to be repaired.
     third_copy,  // The replica is empty. Nobody waits for this log.
     merger,      // The replica is partial, and the previous holder sends the rest.
+    rejoiner,    // The replica was dormant, and may lack some of the tail.
   };
   // What an entry has brought about. After `failed`, nothing is applied or acknowledged any more.
   enum class Step { none, joined, whole, failed };
@@ -48,12 +49,13 @@ class Mirror {
   bool apply(const wire::LogImage& image, Bytes payload);
   bool apply(const wire::LogFilter& filter, Bytes results);
   bool apply(const wire::LogTail& write, Bytes payload);
-  bool apply(const wire::LogJoin&, Bytes) { return state_ == State::filling; }
+  bool apply(const wire::LogJoin&, Bytes) { return state_ == State::filling || role_ == Role::rejoiner; }
   bool apply(const wire::LogChunk& chunk, Bytes bytes) {
     return replica_.fill(chunk, wire::unpack_image(bytes, chunk.format).bytes());
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
+  bool catch_up(const wire::LogTail& write, Bytes payload);
   void merge(const wire::LogTail& write, Bytes payload);
   bool finish_merge();
   bool refuse_allocation(const wire::LogWrite& write);

@@ -64,7 +64,10 @@ bool Primary::poll() {
 void Primary::start() {
   state_ = State::waiting;
   if (placement_.rejoining) {
-    may_be_ahead() ? forget_dormant_copy() : log_.append(wire::LogJoin{});
+    if (may_be_ahead() && (placement_.apart || replica_.has_merged_write()))
+      forget_dormant_copy();
+    else
+      repair_.emplace(context_, shard_, replica_, log_, Repair::To::dormant_copy, tail_);
   } else if (placement_.is_being_repaired() && is_logged()) {
     const bool has_partner = placement_.previous != kNoNode && !placement_.frozen;
     repair_.emplace(context_, shard_, replica_, log_,

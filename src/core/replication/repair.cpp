@@ -28,6 +28,7 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
       to_(to),
       progress_(context.memory.entry(owner_of(shard)).repair),
       tail_(to == To::new_copy ? nullptr : &tail) {
+  if (to == To::dormant_copy) return;
   const std::vector<wire::TableRow> table = replica.table();
   unsent_ = BlockSet(table, limits_.block_bytes());
   progress_.total_kib = unsent_.bytes() / KiB;
@@ -64,7 +65,7 @@ void Repair::send_tail() {
     send(entry, Payload(payload.bytes()));
   }
   if (to_ != To::partial_copy) send(wire::LogJoin{});
-  stage_ = Stage::filling;
+  stage_ = to_ == To::dormant_copy ? Stage::sent : Stage::filling;
 }
 
 // A shard that waits for its repair has nothing to gain from a rest.

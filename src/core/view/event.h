@@ -39,6 +39,7 @@ enum class EventKind : std::uint32_t {
   merged,    // The author's copy alone has every durable write, so it becomes the previous holder.
   forget,    // The author, its primary or the dormant holder, gives up the dormant copy.
   rejoin,    // The author's dormant copy equals the primary's, so it is the mirror again.
+  turn,      // It may have more than the primary's instead, so the two change places and try again.
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
   reoccupy,  // That reason no longer holds.
   // Appended by launchers for each other, and no part of the view.

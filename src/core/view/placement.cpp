@@ -1,5 +1,7 @@
 #include "core/view/placement.h"
 
+#include <utility>
+
 #include "base/debug/plant.h"
 
 namespace ferry {
@@ -20,7 +22,7 @@ void Placement::lose_mirror() {
   }
   if (!dormant) previous = successor();
   was_alone = is_unprotected();
-  frozen = rejoining = false;
+  frozen = rejoining = has_turned = false;
   mirror = invited = kNoNode;
   lacks_room = 0;
   call = 0;
@@ -44,6 +46,14 @@ void Placement::forget_dormant_copy() {
            .was_alone = true,
            .lacks_room = lacks_room,
            .transfers = transfers};
+}
+
+void Placement::turn_round() {
+  if (apart || has_turned) return forget_dormant_copy();
+  std::swap(primary, mirror);
+  previous = mirror;
+  has_turned = true;
+  ++epoch;
 }
 
 void Placement::set_mirror(NodeId node) {

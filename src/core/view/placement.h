@@ -43,9 +43,10 @@ struct Placement {
   bool frozen = false;
   // The primary may be answering gets without a lease from any mirror, so `previous` must wait for it to fail.
   bool dormant = false;
-  // That copy is the new mirror. Nothing is copied or served in such an epoch, which ends with `rejoin` if the two are
-  // equal, or else with `forget`.
+  // That copy is the new mirror. Nothing is served in such an epoch, and only the primary's tail is sent. It ends with
+  // `rejoin`, or with `forget` if that does not make the two equal.
   bool rejoining = false;
+  bool has_turned = false;  // The two have changed places for this rejoin, so this primary has answered no get.
   bool was_alone = false;  // This repair began without a mirror, and the primary has not failed since.
   std::uint64_t lacks_room = 0;  // While it serves alone: the size of the copy that no node had room for.
   // The primary's latest call before a move, and whether the mirror and the invited node have answered it.
@@ -56,7 +57,7 @@ struct Placement {
   // The one node whose copy can stand in for the primary's, perhaps after a merge.
   NodeId successor() const {
     if (state == PlacementState::serving) return mirror;
-    return dormant && state != PlacementState::orphaned ? kNoNode : previous;
+    return dormant && !has_turned && state != PlacementState::orphaned ? kNoNode : previous;
   }
   bool may_take_over(NodeId node) const {
     return successor() == node && state != PlacementState::copying && partial == kNoNode;
@@ -83,6 +84,8 @@ struct Placement {
   // The successor becomes the primary, as yet without a mirror.
   void promote_successor();
   void forget_dormant_copy();
+  // The rejoining mirror becomes the primary. If no tail can make the two equal, its copy is forgotten instead.
+  void turn_round();
 
   // Right after lose_mirror or promote_successor. Without a node, the primary serves alone.
   void set_mirror(NodeId node);

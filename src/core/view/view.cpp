@@ -50,6 +50,7 @@ bool View::apply(const Event& event) {
     case EventKind::remirror:
     case EventKind::forget:
     case EventKind::rejoin:
+    case EventKind::turn:
     case EventKind::invite:
     case EventKind::ready:
     case EventKind::quiesced:
@@ -160,8 +161,9 @@ bool View::move_shard(const Event& event) {
       shard.forget_dormant_copy();
       return true;
     case EventKind::rejoin:
+    case EventKind::turn:
       if (!shard.rejoining || shard.mirror != author) return false;
-      shard.serve_on(shard.primary, author);
+      event.kind == EventKind::turn ? shard.turn_round() : shard.serve_on(shard.primary, author);
       return true;
     case EventKind::invite:
       if (!serves_with_mirror || shard.invited != kNoNode) return false;
