@@ -67,6 +67,14 @@ size_t room_of(int rank) {
   return fits;
 }
 
+// Collective.
+void fill_node_of(int rank, size_t left) {
+  const ferry_alloc_options unmirrored{.size = sizeof unmirrored, .unmirrored = 1};
+  const size_t bytes = room_of(rank) - left;
+  ferry_segment filler;
+  ASSERT_EQ(ferry_alloc(ferry_rank() == rank ? bytes : 0, &unmirrored, &filler), FERRY_OK);
+}
+
 ferry_tasks pool;
 
 void add_to_all(ferry_segment output) {
@@ -141,6 +149,72 @@ void expect_room_to_be_set_aside(bool crashes_first) {
 
 TEST(Room, ACopyThatIsMadeDuringAPoolHasRoomForItsReceipts) { expect_room_to_be_set_aside(false); }
 TEST(Room, TheShardOfAFailedRankHasRoomForItsReceipts) { expect_room_to_be_set_aside(true); }
+
+// Node 1 has no rank left that could say how full it is.
+TEST(Room, APoolMakesDoWithLessIfItsRoomIsRefused) {
+  Job job({3, 1, {"FERRY_MEMORY=4MiB"}});
+  const ferry_segment output = job.allocate(8);
+  job.on_all([] { fill_node_of(1, 32 * KiB); });
+  job.crash_rank(1);
+  job.expect_failures_reported();
+  job.on_all([=] {
+    ASSERT_EQ(ferry_tasks_begin(10, &output, 1, &pool), FERRY_OK) << ferry_last_error();
+    work(output);
+    EXPECT_OK(ferry_tasks_end(pool));
+    for (int rank = 0; rank < 3; ++rank) EXPECT_TRUE(holds_pattern({output, rank, 0}, 8, 10));
+  });
+}
+
+// The pool has four cells for each rank, and a rank would like to keep five tasks that it has given back.
+TEST(Room, ARankOfOneThreadIsNeverRefusedForTheTasksThatItGaveBack) {
+  constexpr int kTasks = 200;
+  Job job({2, 8, {"FERRY_MEMORY=1MiB"}});
+  const ferry_segment output = job.allocate(8);
+  job.on_all([=] { ASSERT_EQ(ferry_tasks_begin(kTasks, &output, 1, &pool), FERRY_OK); });
+  for (const int rank : job.survivors())
+    job.on(rank, [=] {
+      for (int i = 0; i < 6; ++i) {
+        int64_t task;
+        ASSERT_EQ(ferry_tasks_next(pool, &task), FERRY_OK) << ferry_last_error();
+        add_to_all(output);
+        if (++board->claims[task] == 1 || i == 5) {
+          EXPECT_OK(ferry_tasks_give_back(pool));
+        }
+      }
+    });
+  job.on_all([=] {
+    work(output);
+    EXPECT_OK(ferry_tasks_end(pool));
+    EXPECT_TRUE(holds_pattern({output, ferry_rank(), 0}, 8, kTasks));
+  });
+}
+
+// The host dies while it waits for room on the shard of a rank that failed earlier, whose node is paused. If that
+// request came after the next host's, it would clear the tallies that keep a task from counting twice.
+TEST(Room, TheHostDiesWhileItMakesRoomForAFailedRank) {
+  Job job({5, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=100"}});
+  const ferry_segment output = job.allocate(8);
+  job.crash_rank(3), job.crash_rank(4);
+  job.expect_failures_reported();
+  job.pause_agent(4);
+  job.start_all([=] { EXPECT_STATUS(ferry_tasks_begin(10, &output, 1, &pool), FERRY_ERR_RANKS_FAILED); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  job.crash_rank(0);
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  job.resume(4);
+  job.finish_all();
+  job.on(1, [=] {
+    int64_t task;
+    EXPECT_OK(ferry_tasks_next(pool, &task));
+    add_to_all(output);
+    EXPECT_OK(ferry_tasks_give_back(pool));
+  });
+  job.on_all([=] {
+    work(output);
+    EXPECT_OK(ferry_tasks_end(pool));
+    for (int rank = 0; rank < 5; ++rank) EXPECT_TRUE(holds_pattern({output, rank, 0}, 8, 10));
+  });
+}
 
 }  // namespace
 }  // namespace ferry::test

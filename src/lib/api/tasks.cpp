@@ -48,6 +48,19 @@ Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Pl
   }
 }
 
+// The cells were only offered: a node with no rank left has had no say, and a repair may have begun since.
+Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
+  const std::uint64_t fewest = client.attachment.ranks();
+  for (;; plan.cells = std::max(fewest, plan.cells / 4)) {
+    const Status refusal = create_segment(client, rounds, kind, plan);
+    if (refusal != FERRY_ERR_NO_MEMORY) return refusal;
+    if (plan.cells == fewest) return elaborate(refusal, "that was for the pool's counter and receipts");
+    rounds.withdraw_refusal();
+    if (const Status status = rounds.fence()) return status;  // After the next round, all parts of that try are gone.
+    if (const Status status = rounds.run()) return status;
+  }
+}
+
 Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
@@ -55,8 +68,7 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   kind.has_tallies = !kind.unmirrored && !plan.outputs.empty();
   plan.cells = Ledger::affordable_cells(client.attachment, kind.has_tallies);
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&plan.cells, 1)))) return status;
-  if (const Status status = create_segment(client, rounds, kind, plan))
-    return status == FERRY_ERR_NO_MEMORY ? elaborate(status, "that was for the pool's counter and receipts") : status;
+  if (const Status status = create_segment_that_fits(client, rounds, kind, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
   plan.failures_before_claims = rounds.failures();
   if (plan.outputs.empty()) {  // Otherwise the rounds of a phase confirm the counter.

@@ -113,8 +113,15 @@ Status Pool::advance(Worker& me) try {
   return FERRY_ERR_NO_MEMORY;
 }
 
+// Once the pool is out of cells, those of the tasks that this rank has given back must do.
 Status Pool::enrol(Worker& me) {
-  if (const Status status = ledger_.take_extra_cell(me.pending)) return status;
+  if (const Status status = ledger_.take_extra_cell(me.pending)) {
+    const std::lock_guard lock(mutex_);
+    if (status != FERRY_ERR_NO_MEMORY || given_back_.empty()) return status;
+    is_out_of_cells_ = true;
+    retire(me);
+    return FERRY_OK;
+  }
   me.held.cell = me.pending.old;
   me.step = Worker::claiming;
   return FERRY_OK;
@@ -218,7 +225,7 @@ void Pool::retire(Worker& me) {
 bool Pool::hire() {
   for (auto at = workers_.begin(); at != workers_.end();)
     if (Worker& other = *at++; *other.has_exited) give_back(other);
-  const bool retakes = may_claim() && given_back_.size() > kMostGivenBack;
+  const bool retakes = may_claim() && given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack);
   if (retakes && (plan_.hidden->unmirrored || !given_back_.front().value.may_be_repeated())) stopped_ = true;
   if (meeting_ || (!may_claim() && share_.empty())) return false;
   if (!earlier_inexact_sums_) earlier_inexact_sums_ = rma_.flusher.inexact_sums();

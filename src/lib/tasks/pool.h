@@ -97,7 +97,7 @@ class Pool {
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable changed_;
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
-  bool own_cell_taken_ = false;
+  bool own_cell_taken_ = false, is_out_of_cells_ = false;
   std::deque<HeldTask> given_back_;  // Since the last meeting.
   std::deque<HeldTask> share_;       // What a meeting has given this rank to run again.
   bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
