@@ -463,6 +463,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Pools, afresh | The same, the fold, tallies in repairs and merges, and four changes to tests | Two lost warnings, and a hang | **Yes: a wrong sum without its warning,** in two ways. No task counted twice or not at all, and no loss |
 | Pools, a third time | The same; the inexact flag in repairs, moves, merges and reused gates; deferred and blocked writes; the short path; Python's loop; five changes to tests | A lost warning | **Yes: a wrong sum without its warning,** after a pause and two crashes. No task counted twice or not at all, and no loss |
 | Pools, a fourth time | The same; every way in which the inexact flag travels, the fold, deferred writes, undoing on one node, claims of distant cells. The simulator's pools now leave the exact range | A hang, a needless warning, and a blind spot of the simulator | One wrong status. No wrong sum, no lost warning, and no loss that the model does not state |
+| Pools, a fifth time | The room for tallies, a pool's beginning and end, the last two fixes, tallies in a rejoin's tail, and Python's loop. 10,000 new simulator seeds, and 395 real jobs with crashes | [Two needless refusals, and a repair that waits](#pools-a-fifth-time) | No |
 | Warnings and leaving | `launcher`, `store/movable_log`, the early expulsion, `inspect/inquiry`, `lib/saves`, Python's `saves.py`, and the changed tests. The history check gained leaving | Two hangs, a second log, a lost event, a signature that could be borrowed, and a needless warning | One wrong status. No wrong data and no loss, though the second log could have led to either |
 | Flow control | `net/flow_control`, `budget`, `links`, what relied on order, refusals, trials, the choice of mirrors. 105,000 inputs of the links' fuzzer, and ten real machines on loopback | A stall of a lease, a false sign of a full link, and a grant that could be lost | No |
 | Lent replies | `replication/lender`, every writer of a mirror's copy and every end of its role, repayments, ranks that read a mirror, kept checksums | A long recall | No |
@@ -691,6 +692,37 @@ A separate review then read three changes to tests.
 | `LastCopies` counts a get of receipts as a read | Right: a primary withholds it like any get, and it counts only after an earlier failure. The change also covers the drop of receipts with which a pool begins on a failed rank's shard. That is a write, so it is right too. The model named neither, and now does |
 | A late `FERRY_ERR_INEXACT` is excused after a pool that ended with an error | Justified by `ferry.h`, but **too wide.** It excused any number of warnings, from any call of any later pool, and so could hide the needless warning above. Now a rank's excuse ends with its first collective that gives neither an error nor failed ranks. Seed 1,043,074 and the 12,000 around it pass. The audit still does not demand that the late warning comes |
 | The stories of lent replies say that the mirror's link is not full | Right: a mirror with a full link may refuse a get, and then nothing is lent. No assertion changed, and the set-up still fails unless a reply is lent. With the copy of a lent page taken out, both stories that write to it fail in 20 runs of 20 |
+
+### Pools, a fifth time
+
+No wrong sum, hang or ended agent was found. [Setting room aside](task-pools.md#room-for-tallies) had brought two needless refusals.
+Each has a test that failed before its fix.
+
+- **A pool was refused although a smaller one would have fitted.** Ranks say how much room their own nodes can give, so a full node whose
+  ranks had failed had no say. Every later pool then failed too. A refused pool now tries again with a quarter of the cells, down to one
+  for each rank (`Room.APoolMakesDoWithLessIfItsRoomIsRefused`). Letting ranks speak for such nodes would have missed a repair that takes
+  the room between the offer and the allocation.
+- **A rank of one thread got `FERRY_ERR_NO_MEMORY` for giving tasks back.** It keeps up to five in their cells, and a pool on full nodes may
+  have two for each rank. Once it is refused a cell, it now runs them again at once
+  (`Room.ARankOfOneThreadIsNeverRefusedForTheTasksThatItGaveBack`). Five cells for each rank would have refused more pools, and other
+  ranks' threads could still have taken them. The price is that a task which such a rank keeps giving back uses up its three runs there.
+
+The three tests that came with the room fail on the code from before it, each at the assertion that is its point.
+
+A late `define` would clear a shard's tallies, but none can come: a live rank waits for its own, and a failed one is cut off before the
+round that tells the next host to send another. `Room.TheHostDiesWhileItMakesRoomForAFailedRank` has that story, and passed from the start.
+A late `drop` names an older segment, and does nothing. Rounds that are decided afresh after an earlier failure were only read.
+
+The real jobs ran short pools one after another on 5 × 2, with give-backs, and checked every sum while ranks and a node were killed at random.
+In 180 of them a full node had no ranks left, each rank had three threads, and an agent could be paused.
+
+These stay.
+
+- **A repair that would only just fit waits for the pool's end.** On three nodes of 4 MiB, with 76 KiB to spare after the repair, two shards stayed
+  unprotected until then. `ferry status` said so, and the model now does.
+- A node without ranks may give a pool more than a sixteenth of what it has left. By reading.
+- Partial sums, and any allocation while a pool is open, find up to a sixteenth less room than before. By reading.
+- A repair's images of tallies are not counted. They are as large as the tallies in use, and last until they are acknowledged. By reading.
 
 ### Warnings and leaving
 
