@@ -473,6 +473,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | A copy that is being made, a fourth time | `core/view`, failover, merges and rejoins, `lane/holding`, the way of `FERRY_ERR_UNPROTECTED` to a fence, and two changes to tests. 4,800 random stories of pauses, cuts, writes and accesses, with both copies compared at each rejoin | A missing warning | One wrong status. No wrong data, no unequal rejoin, and no loss that the model does not state |
 | A copy that is being made, a fifth time | `core/view`, failover and moves, `lane/holding`, primary, mirror, repair and merge, accesses, and the last fix. 10,500 new simulator seeds | A shard that stays unprotected although all nodes are back | No. Its warning is true |
 | Saves, afresh | `lib/saves`, its C interface, Python's saves and exports, and Fortran's calls. Real sizes, 16 types in 5 shapes, and 19 jobs with two failures around a restore | [Three kinds of save that could not be read back, a save that was missed, and a file that was replaced](#saves-afresh) | **Yes: no confirmed save of 2 GiB a rank could be read,** one wrong "no save", and a user's file lost to an export. No wrong bytes, and no save removed |
+| Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -834,6 +835,41 @@ These stay, all found by reading but the last.
 - A relative path is resolved at each read, so after `chdir` an open save gives `FERRY_ERR_DISK`.
 - An export checks its name and then renames, so a file that appears just between the two is still replaced.
 - Python loads a big-endian array in the machine's order, with the right values, and refuses to save a record whose fields are out of order.
+
+### Saves and the bindings, a third time
+
+A good save could be replaced by half-done work, and another could be unreadable. Each fix has a test that failed without it.
+
+| Finding | Outcome |
+|---|---|
+| A save replaced the last one although its own barrier found failed ranks, and Python raised nothing | Fixed: `AreNotReplacedUntilTheProgramHasHeardOfFailedRanks`, and rules in the history check |
+| So did one whose opening fence found a loss, which hides the failed ranks | Fixed: `AreNotReplacedWhenALossOutranksTheFailedRanks` |
+| A stranger's `save-3` that cannot be searched made every later save unreadable | Fixed: `AreFoundAboveAFolderThatCannotBeSearched` |
+| Only the folders that ferry had made were synced in their parents | Fixed: `SyncTheFoldersThatTheUserHasMadeForThem` |
+| An export replaced a file that came between its check and its rename | Fixed with a hard link. On a file system without links the gap stays. Zarr's folder can replace only an empty one |
+| Python cut a path at a null byte, and so replaced another folder's save | Fixed: it raises |
+
+**Which status refuses a save.** We weighed three, and built the last.
+
+- `FERRY_ERR_RANKS_FAILED` means "done" everywhere else, and must go on meaning that for a rank that fails in the middle of a save.
+  Halcyon, the history check and Python's `collective` all pass over it, so each would have taken a refused save for a confirmed one.
+- `FERRY_ERR_STATE` would need a barrier before the next try, since a refusal reports no failed ranks, and it looks like a mistake in the program.
+- `FERRY_ERR_NOT_SAVED` is new. It reports the failed ranks, so the next call saves. The price is that a program of pools, which had
+  no recovery code, needs a loop around its save, as in [slurm.md](../docs/slurm.md). The library cannot tell that no work is undone.
+
+Three tests expected the old behaviour. Two now expect the refusal first, and `OfLostMemoryReportTheFailedRanksOnce` crashes its node
+during the save. The test of `to_hdf5` now kills a rank after the link and another after the unlink, in place of one after the rename.
+
+Nothing was found in `newest_save` and `remove_obsolete` under a concurrent save, by reading. Nor in 42 kinds of Fortran argument at `-O0` and
+`-O2`, among them results of intrinsics, polymorphic arrays and remapped pointers: each was right, but for one that was refused. Nor in
+46 NumPy expressions on a `ReadOnlyArray`, or in saves of 17 odd types and arithmetic on 10 of them. Nothing of 2 GiB was run again.
+
+These stay.
+
+- Python's other collectives on global arrays pass over failed ranks. If one comes between the half-done work and the save, the save goes
+  ahead, so the program must look at `failed_ranks()`, as the guide says.
+- `accumulate` and `allreduce` take all elements of a masked array, as `np.asarray` does.
+- The sum of a global array of `timedelta64` raises `TypeError`.
 
 ### Saves, short writes, allocation and the bindings
 

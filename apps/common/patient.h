@@ -88,6 +88,14 @@ bool collective(auto&& call) {
   return true;
 }
 
+// For a program that has no work of failed ranks left to finish.
+void save(auto&& call) {
+  ferry_status status;
+  do status = repeat(call);
+  while (status == FERRY_ERR_NOT_SAVED);
+  if (status != FERRY_ERR_RANKS_FAILED) require(status);
+}
+
 inline bool barrier() { return collective(ferry_barrier); }
 
 inline bool allreduce(std::span<std::int64_t> values, ferry_reduction reduction) {

@@ -50,7 +50,7 @@ void Arrays::fill_input(const Problem& problem) {
 }
 
 void Arrays::save_input(const std::string& path) const {
-  patient::collective([&] { return ferry_save(input_, path.c_str()); });
+  patient::save([&] { return ferry_save(input_, path.c_str()); });
 }
 
 void Arrays::restore_input(const std::string& path) {

@@ -26,7 +26,7 @@ void Checkpoint::save_input() {
 
 void Checkpoint::save_progress(std::int64_t iterations_done) {
   const Progress progress{seed_, arrays_.blocks(), iterations_done};
-  patient::collective(
+  patient::save(
       [&] { return ferry_save_all(nullptr, 0, &progress, sizeof progress, (folder_ + "/progress").c_str()); });
 }
 

@@ -4,7 +4,7 @@ from .history import DONE, NEVER, Call, History, Violation, group
 
 
 def carried_out(call: Call) -> bool:
-    return call.status in DONE or call.status in ("LOST", "TASK")
+    return call.status in DONE or call.status in ("LOST", "TASK", "NOT_SAVED")
 
 
 def first_reports(history: History) -> dict[int, Call]:
@@ -39,6 +39,7 @@ def check(history: History):
                 yield from _check_failed_set(call, failed_before.get(call.rank, set()))
                 yield from _check_participants(history, call, entered)
                 yield from _check_results(history, call, entered, failed_before.get(call.rank, set()))
+                yield from _check_half_done(history, call, entered, failed_before.get(call.rank, set()))
                 failed_before[call.rank] = set(call.failed)
 
     ids = group((call for call in history.of("collective") if call.id), lambda call: call.id)
@@ -63,8 +64,14 @@ def _check_failed_set(call, before):
     failed = set(call.failed)
     if not before <= failed or call.rank in failed:
         yield Violation("failed-set", f"the failed ranks were {sorted(before)} before", (call,))
-    elif call.status in DONE and (call.status == "RANKS_FAILED") != (failed != before):
+    elif call.status in DONE | {"NOT_SAVED"} and (call.status in ("RANKS_FAILED", "NOT_SAVED")) != (failed != before):
         yield Violation("failed-set", f"the status does not fit: the failed ranks were {sorted(before)}", (call,))
+
+
+def _check_half_done(history, call, entered, before):
+    if call.name == "save" and call.status in DONE:
+        for rank in (history.whole & set(call.failed)) - before - set(entered):
+            yield Violation("save", f"it went ahead, though nobody knew that rank {rank} had failed before it", (call,))
 
 
 def _check_participants(history, call, entered):

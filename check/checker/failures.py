@@ -33,6 +33,8 @@ def check_statuses(history: History):
                 yield Violation("status", "there was room for it", (call,))
         elif call.status == "TASK" and (call.op == "tasks_next" or call.name == "tasks_end"):
             pass  # The rule `task-error` asks for its reason.
+        elif call.status == "NOT_SAVED" and call.name == "save":
+            pass  # The rule `failed-set` asks for its reason.
         elif call.status == "DISK" and call.op == "read_part" and history.doomed(call.rank, call.end):
             pass  # The others may have gone on without this rank, and replaced the save.
         elif call.status not in ALWAYS_POSSIBLE:

@@ -11,6 +11,7 @@ def _which(call) -> tuple:
 def check(history: History):
     saves = [call for call in history.of("collective") if call.name == "save" and call.status not in TIMED_OUT]
     confirmed = {save.save: save for save in saves if save.status in DONE}
+    refused = {save.save for save in saves if save.status == "NOT_SAVED"} - set(confirmed)
     parts = [call for call in history.of("saved_part", "restored_part", "read_part") if call.status in DONE]
     for part in parts:
         if part.holds[3]:
@@ -32,6 +33,7 @@ def check(history: History):
         oldest = max((number for number in confirmed if number <= latest), default=latest)
         opening = opened.get((rank, latest))
         possible = [number for number in range(oldest, latest + 1) if not opening or number == opening.values[0]]
+        possible = [number for number in possible if number not in refused]
 
         def differing(number):
             return [part for part in found if saved.get((number, _which(part)), part).holds != part.holds]

@@ -26,6 +26,29 @@ class Saves(Story):
         self.look("restored_part", 9, 2, 1, 1)
         self.breaks()
 
+    def save_without_rank_0(self, status, restored):
+        self.faults = [{"note": "settings", "records_kept": True}]
+        self.crash(0, 3.5)
+        self.collective(4, index=2, failed=[0], name="save", save=2, status=status)
+        self.look("saved_part", 5, 2, 2, 2)
+        self.look("restored_part", 9, 2, restored, restored)
+
+    def test_one_that_finds_failed_ranks_is_refused(self):
+        self.save_without_rank_0("NOT_SAVED", restored=1)
+        self.breaks()
+
+    def test_it_is_not_confirmed(self):
+        self.save_without_rank_0("RANKS_FAILED", restored=2)
+        self.breaks("save")
+
+    def test_it_replaces_nothing(self):
+        self.save_without_rank_0("NOT_SAVED", restored=2)
+        self.breaks("save")
+
+    def test_no_other_is_refused(self):
+        self.save(2, "NOT_SAVED")
+        self.breaks("failed-set")
+
     def test_but_the_two_are_never_mixed(self):
         self.save(2, "LOST")
         self.look("restored_part", 9, 2, 1, 2)

@@ -30,6 +30,7 @@ constexpr Words kWords[] = {
     {"FERRY_ERR_EXPELLED", "this node's agent has ended, or the job has gone on without it; this rank should exit"},
     {"FERRY_ERR_DISK", "any earlier save is still whole, and no segment was made"},
     {"FERRY_ERR_TASK", "the sums of the pool are not to be trusted"},
+    {"FERRY_ERR_NOT_SAVED", "ranks have failed, so the earlier save stays: finish their work, and save again"},
 };
 
 // One thread's messages. A status must be reported even with no memory left, so they have fixed sizes, and a longer

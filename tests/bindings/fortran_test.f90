@@ -463,6 +463,7 @@ contains
     integer :: stat
     call ferry_put(ferry_at(segment, next, 4096), 1, stat=stat)
     call expect(ferry_status_name(stat) == 'FERRY_ERR_BOUNDS' .and. len(ferry_last_error()) > 0, 'bounds')
+    call expect(ferry_status_name(FERRY_ERR_NOT_SAVED) == 'FERRY_ERR_NOT_SAVED', 'the last status')
     call ferry_put(there, [1, 2, 3], within=[2], stat=stat)
     call expect(stat == FERRY_ERR_ARGUMENT, 'a section larger than its array')
     call ferry_seal(segment)

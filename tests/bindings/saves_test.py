@@ -46,6 +46,7 @@ def save_everything():
     square = ferry.array(SQUARE, sums="exact", quantum=0.25)
     odd = [ferry.array(RECORDS), ferry.array(3), ferry.zeros((0, 4))]
     assert_raises(TypeError, ferry.save, "save", history=collections.deque())
+    assert_raises(ValueError, ferry.save, "save\0d")
     assert_raises(ferry.ArgumentError, ferry.save, "save", rank=ferry.rank())
     ferry.save("save", cube=cube, square=square, odd=odd, again={"cube": cube}, **STATE)
 
@@ -73,8 +74,11 @@ def save_through_crashes():
     if ferry.rank() == 0:
         os.killpg(0, signal.SIGKILL)
     square = ferry.array(SQUARE)
+    ferry.save("save", earlier=True)
     if ferry.rank() == 2:
         os.kill(os.getpid(), signal.SIGKILL)
+    assert_raises(ferry.NotSaved, square.save, "save")
+    assert ferry.load("save") == {"earlier": True} and ferry.failed_ranks() == [0, 2]
     square.save("save")
 
 
@@ -131,11 +135,11 @@ def write_hdf5_through_crashes():
 
     square.get = get_a_piece
     crash_in(h5py.Dataset, "__setitem__", rank=0)
-    if ferry.rank() == 1:  # It takes over, and fails with the file in place. Its node stays.
-        replace = os.replace
-        os.replace = lambda *paths: (replace(*paths), os.kill(os.getpid(), signal.SIGKILL))
+    if name := {1: "link", 2: "unlink"}.get(ferry.rank()):  # Each takes over, and fails with the file in place.
+        call = getattr(os, name)
+        setattr(os, name, lambda *paths: (call(*paths), os.kill(os.getpid(), signal.SIGKILL)))  # Its node stays.
     ferry.to_hdf5(square, "square.h5", "square", compression="gzip")
-    assert ferry.failed_ranks() == [0, 1]
+    assert ferry.failed_ranks() == [0, 1, 2]
 
 
 def write_hdf5_while_the_name_is_taken():
@@ -225,7 +229,7 @@ class Saves(unittest.TestCase):
     @unittest.skipUnless(importlib.util.find_spec("h5py"), "needs h5py")
     def test_writing_hdf5(self):
         import h5py
-        run(3, write_hdf5_through_crashes)
+        run(4, write_hdf5_through_crashes)
         for name, model in ("square", SQUARE), ("scalar", 3), ("empty", np.zeros((0, 4))), ("records", RECORDS):
             with h5py.File(f"{name}.h5", "r") as file:
                 assert (file[name].shape, file[name].dtype) == (np.shape(model), np.asarray(model).dtype)
@@ -235,6 +239,20 @@ class Saves(unittest.TestCase):
     def test_hdf5_replaces_no_file(self):
         run(2, write_hdf5_while_the_name_is_taken)
         self.assertEqual(pathlib.Path("taken.h5").read_text(), "the user's")
+
+    def test_an_export_replaces_no_file_that_comes_after_its_last_look(self):
+        draft, taken = pathlib.Path("draft"), pathlib.Path("taken")
+        draft.write_text("ours")
+        taken.write_text("the user's")
+        with mock.patch.object(os.path, "lexists", return_value=False):
+            self.assertRaises(FileExistsError, datasets._publish, "draft", "taken")
+        with mock.patch.object(os, "link", side_effect=PermissionError):
+            self.assertRaises(FileExistsError, datasets._publish, "draft", "taken")
+            for _ in range(2):
+                datasets._publish("draft", "free")
+        self.assertRaises(FileNotFoundError, datasets._publish, "draft", "nowhere")
+        self.assertEqual({file.name: file.read_text() for file in pathlib.Path().iterdir()},
+                         {"taken": "the user's", "free": "ours"})
 
 
 if __name__ == "__main__":

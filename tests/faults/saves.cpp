@@ -21,8 +21,11 @@ static void take_step() {
   if (steps_before_stopping >= 0 && steps_before_stopping-- == 0) std::raise(SIGSTOP);
 }
 
+static std::set<ino_t> synced;
+
 extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
   take_step();
+  if (struct stat status; fstat(fd, &status) == 0) synced.insert(status.st_ino);
   return syscall(SYS_fsync, fd);
 }
 
@@ -185,9 +188,64 @@ TEST_F(Saves, IncludeThePartsOfFailedRanksAndRestoreThem) {
   write(job, segment, 10);
   job.on(0, [] { EXPECT_OK(ferry_fence()); });
   job.crash_node(2);
-  EXPECT_EQ(save(job, segment), FERRY_ERR_RANKS_FAILED);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
   const ferry_segment restored = expect_restored(job, 10);
   job.on_all([=] { EXPECT_OK(ferry_free(restored)); });
+}
+
+TEST_F(Saves, AreNotReplacedUntilTheProgramHasHeardOfFailedRanks) {
+  Job job({.nodes = 4, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  write(job, segment, 20);
+  job.crash_node(2);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  job.on_all([] { EXPECT_TRUE(ferry_rank_failed(2)); });
+  expect_restored(job, 10);
+
+  job.crash_node(3);  // A call that is refused for another reason does not tell it.
+  job.on_all([=] { EXPECT_STATUS(ferry_save(segment, ""), FERRY_ERR_ARGUMENT); });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  EXPECT_THAT(names_in(""), testing::ElementsAre("save-1"));
+}
+
+TEST_F(Saves, AreNotReplacedWhenALossOutranksTheFailedRanks) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job), scratch = allocate(job, {.unmirrored = 1});
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.pause_agent(2);
+  job.on(0, [=] { EXPECT_OK(ferry_put({scratch, 2, 0}, "lost", 4, nullptr)); });
+  job.crash_node(2);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_LOST);
+  EXPECT_THAT(names_in(""), testing::ElementsAre("save-1"));
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+}
+
+TEST_F(Saves, SyncTheFoldersThatTheUserHasMadeForThem) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  fs::create_directories(file("new/newer"));
+  job.on(0, [path = path] {
+    const fs::path top = path.text;
+    EXPECT_PRED1(is_done, ferry_save_all(nullptr, 0, "state", 5, (top / "new/newer/newest/").c_str()));
+    for (const char* folder : {"", "new", "new/newer", "new/newer/newest"}) {
+      struct stat status;
+      EXPECT_TRUE(stat((top / folder).c_str(), &status) == 0 && synced.contains(status.st_ino)) << folder;
+    }
+  });
+}
+
+// A link to itself stands for another user's folder, since root may search any.
+TEST_F(Saves, AreFoundAboveAFolderThatCannotBeSearched) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  fs::create_symlink("save-3", file("save-3"));
+  expect_refused(job, FERRY_ERR_DISK, {"save-3"});
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  expect_restored(job, 10);
 }
 
 // The first rank also numbers the attempt, and commits it.
@@ -239,6 +297,7 @@ TEST_F(Saves, AreSafeFromARankThatWakesWhileItRemovesAFailedAttempt) {
   job.pause_agent(0);
   job.note_crash(0);
   EXPECT_EQ(finish_alike(job), FERRY_ERR_DISK);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);  // The refusal has not reported rank 0.
   EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
 
   job.on(2, [] { disk = Disk::works; });
@@ -576,8 +635,11 @@ TEST_F(Saves, AreRestoredAfterAWriteToOtherMemoryWasLost) {
 TEST_F(Saves, OfLostMemoryReportTheFailedRanksOnce) {
   Job job({.nodes = 3, .ranks_per_node = 1});
   const ferry_segment segment = allocate(job, {.unmirrored = 1});
+  job.on(2, [] { disk = Disk::stops_process; });
+  start_saving(job, segment);
+  job.await_paused(2);
   job.crash_node(2);
-  EXPECT_EQ(save(job, segment), FERRY_ERR_LOST);
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_LOST);
   job.on_all([] {
     EXPECT_TRUE(ferry_rank_failed(2));
     EXPECT_OK(ferry_barrier());

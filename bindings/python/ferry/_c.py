@@ -2,6 +2,7 @@
 
 import ctypes
 import operator
+import os
 import pathlib
 from ctypes import POINTER, Structure, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint64, c_void_p
 
@@ -13,6 +14,13 @@ lib = ctypes.CDLL(str(pathlib.Path(__file__).parent / PATH))
 
 DIMENSIONS = 8
 TYPES = [np.dtype(name) for name in ("int32", "int64", "float32", "float64", "complex64", "complex128")]
+
+
+def path(name):
+    """C would stop at a null byte, and so use another folder."""
+    if b"\0" in (encoded := os.fsencode(name)):
+        raise ValueError("a path cannot hold a null byte")
+    return encoded
 
 
 def integer(value, ctype=ctypes.c_int):

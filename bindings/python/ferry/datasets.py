@@ -98,10 +98,21 @@ def _draft(path: str, token: int) -> str:
 
 
 def _publish(draft: str, path: str) -> None:
-    """All ranks have agreed on the draft, so one that was expelled here and wakes later finds it gone."""
-    if os.path.exists(draft) or not os.path.exists(path):  # Or else a rank did it, and then failed.
-        _require_absent(path)
-        os.replace(draft, path)
+    """A link, unlike a rename, replaces nothing. Another rank may have done any part of this and then failed, or may
+    wake later and do it again: all have agreed on the draft."""
+    try:
+        try:
+            os.link(draft, path)
+        except FileExistsError:
+            if not os.path.samestat(os.lstat(draft), os.lstat(path)):
+                raise
+        except OSError:  # A file system without links, or a folder, whose rename can replace only an empty one.
+            os.lstat(draft)
+            _require_absent(path)
+            os.rename(draft, path)
+        os.unlink(draft)
+    except FileNotFoundError:  # The draft has gone.
+        os.lstat(path)
 
 
 def _require_absent(path: str) -> None:

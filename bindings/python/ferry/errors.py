@@ -63,8 +63,12 @@ class TaskError(Error):
     """Some task of a pool could not be made to count exactly once, so the pool's sums are not to be trusted."""
 
 
+class NotSaved(Error):
+    """Refused: ranks have failed since the last collective. The earlier save stays. Finish their work, and save again."""
+
+
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
-              RanksFailed, Lost, Expelled, DiskError, TaskError]
+              RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved]
 UNREACHABLE = _BY_STATUS.index(Unreachable)
 
 

@@ -166,7 +166,8 @@ class GlobalArray(Arithmetic):
         survival.collective(self._segment.unseal)
 
     def save(self, path: str | os.PathLike) -> None:
-        """Writes the array under a folder that all machines share, in place of its last save. load() reads it."""
+        """Writes the array under a folder that all machines share, in place of its last save. load() reads it.
+        It may raise NotSaved, as ferry.save() does."""
         from .saves import write  # It imports this file.
         write(path, self)
 

@@ -37,7 +37,7 @@ class OpenSave:
     @staticmethod
     def open(path: str | os.PathLike, optional: bool, alone: bool) -> OpenSave | None:
         pointer = ctypes.POINTER(_c.Saved)()
-        status = lib.ferry_saved_open(os.fsencode(path), optional * OPTIONAL | alone * ALONE, pointer)
+        status = lib.ferry_saved_open(_c.path(path), optional * OPTIONAL | alone * ALONE, pointer)
         return check(status, OpenSave(pointer) if pointer else None)
 
 

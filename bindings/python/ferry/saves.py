@@ -33,7 +33,8 @@ ANY_HEADER = {"max_header_size": 2**32} if "max_header_size" in inspect.signatur
 
 def save(path: str | os.PathLike, /, **items: Any) -> None:
     """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
-    happens, the folder holds all of the old items or all of the new.
+    happens, the folder holds all of the old items or all of the new. If ranks have failed since the last collective,
+    their work may be half done: the old items stay, and every rank gets NotSaved, once.
 
     An item is a global array, a segment, or state that is the same on every rank: None, a number, a string, bytes or
     a NumPy array. Lists, tuples and dicts of all these will do too.
@@ -77,7 +78,7 @@ def write(path: str | os.PathLike, contents: Any) -> None:
     tree = _encode(contents, stored)
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
     handles = (_c.Handle * len(stored))(*(getattr(item, "_segment", item)._handle for item in stored))
-    survival.collective(lambda: check(lib.ferry_save_all(handles, len(stored), state, len(state), os.fsencode(path))))
+    survival.collective(lambda: check(lib.ferry_save_all(handles, len(stored), state, len(state), _c.path(path))))
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:

@@ -61,7 +61,7 @@ class Segment(NoValue):
 
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save."""
-        check(lib.ferry_save(self._handle, os.fsencode(path)))
+        check(lib.ferry_save(self._handle, _c.path(path)))
 
     def free(self) -> None:
         """Collective."""
@@ -109,7 +109,7 @@ def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTyp
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
     shape[0] does not matter, since each rank's follows from the size of its part."""
     segment = Segment(*layout(shape, dtype)[:2])
-    return check(lib.ferry_restore(os.fsencode(path), segment._handle), segment)
+    return check(lib.ferry_restore(_c.path(path), segment._handle), segment)
 
 
 def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:

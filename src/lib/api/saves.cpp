@@ -60,6 +60,9 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       segments.push_back(segment);
     }
     if (const Status status = rounds.run()) return status;
+    // Work may be half done, and the program has not been told yet. A loss is reported as the call's warning.
+    if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
+    if (rounds.warning() == FERRY_ERR_RANKS_FAILED) return FERRY_ERR_NOT_SAVED;
     return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
   });
 }

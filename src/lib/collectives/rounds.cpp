@@ -30,8 +30,8 @@ Status Rounds::conclude(Status status) {
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
     rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
   if (status == FERRY_OK) return warning_;
-  // A loss outranks failed ranks, and is no refusal: the caller has been shown them.
-  if (status != FERRY_ERR_LOST || warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
+  const bool shows_failed_ranks = status == FERRY_ERR_LOST || status == FERRY_ERR_NOT_SAVED;
+  if (!shows_failed_ranks || warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
   return status;
 }
 

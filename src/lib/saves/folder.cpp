@@ -1,6 +1,8 @@
 #include "lib/saves/folder.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -13,15 +15,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Gives false if the name was taken already. A folder that this makes outlasts a power cut.
+// Gives false if the name was taken already.
 bool make_folder(const fs::path& folder) {
   if (fs::exists(fs::symlink_status(folder))) return false;
-  make_folder(folder.parent_path());
   std::error_code error;
-  const bool is_new = fs::create_directory(folder, error);
+  const bool is_new = fs::create_directories(folder, error);
   if (error) throw std::system_error(error, "cannot make the folder " + folder.string());
-  sync_folder(folder.parent_path());
   return is_new;
+}
+
+// Any folder on the way may be new, whoever made it. Other file systems, and folders that we may not read, are not
+// ours.
+void sync_upwards(const fs::path& folder) {
+  struct stat here, above;
+  if (access(folder.c_str(), R_OK) == 0) sync_folder(folder);
+  if (stat(folder.c_str(), &here) != 0 || stat((folder / "..").c_str(), &above) != 0) return;
+  if (above.st_dev == here.st_dev && above.st_ino != here.st_ino) sync_upwards(folder / "..");
 }
 
 // Of a name that is exactly the prefix and a number.
@@ -53,13 +62,14 @@ std::set<std::uint64_t> SaveFolder::numbers() const {
 }
 
 // A job may be saving meanwhile. The save only moves up, so a search upwards meets it, unless it moves to a new folder.
+// A folder that cannot be searched may be the save, so reading it reports that, unless a higher one is saved.
 std::uint64_t SaveFolder::newest_save() const {
   if (!fs::exists(path_)) return 0;
   for (;;) {
     const std::set<std::uint64_t> listed = numbers();
     std::uint64_t newest = 0;
     for (const std::uint64_t number : listed)
-      if (fs::exists(manifest(number))) newest = number;
+      if (std::error_code error; fs::exists(manifest(number), error) || error) newest = number;
     if (numbers() == listed) return newest;
   }
 }
@@ -74,12 +84,12 @@ std::uint64_t SaveFolder::highest_number() const {
 // A folder may be listed late, so only making one shows that its number is free. And only the highest is sure to be
 // new: a lower one may have been used and discarded while this rank slept, and its first owner may still commit it.
 std::uint64_t SaveFolder::begin_attempt() const {
-  make_folder(fs::absolute(path_));
+  make_folder(path_);
   std::uint64_t attempt = 0;
   do attempt = std::max(attempt, highest_number()) + 1;
-  while (!make_folder(fs::absolute(folder_of(attempt))) || highest_number() > attempt);
+  while (!make_folder(folder_of(attempt)) || highest_number() > attempt);
   File::write(proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
-  sync_folder(folder_of(attempt));  // Or a power cut could leave parts that nobody may remove.
+  sync_upwards(folder_of(attempt));  // Now, or a power cut could leave parts that nobody may remove.
   return attempt;
 }
 
