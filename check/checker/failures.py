@@ -1,7 +1,7 @@
 """Errors need a reason: ranks fail, and memory and mirrors run out, only where the faults explain it."""
 
 from .collectives import first_reports
-from .history import DONE, UNHEARD, History, Violation
+from .history import DONE, NEVER, UNHEARD, History, Violation
 from .repairs import has_room
 
 ALWAYS_POSSIBLE = {None, "OK", "UNREACHABLE", "TIMEOUT", "UNPROTECTED", "LOST", "EXPELLED"}
@@ -35,11 +35,19 @@ def check_statuses(history: History):
             pass  # The rule `task-error` asks for its reason.
         elif call.status == "NOT_SAVED" and call.name == "save":
             pass  # The rule `failed-set` asks for its reason.
-        elif call.status == "DISK" and call.op == "read_part" and history.doomed(call.rank, call.end):
-            pass  # The others may have gone on without this rank, and replaced the save.
+        elif call.status == "DISK" and call.op == "read_part" and saved_without(history, call):
+            pass
         elif call.status not in ALWAYS_POSSIBLE:
             if not (call.status == "RANKS_FAILED" and call.op in ("collective", "group", "lock")):
                 yield Violation("status", "nothing that the client did can explain this status", (call,))
+
+
+def saved_without(history, read) -> bool:
+    """Whether the others may have gone on without the reader, and replaced the save."""
+    collectives = history.of("collective")
+    entered = max((c.index for c in collectives if c.rank == read.rank and c.start < read.start), default=-1)
+    later = (c for c in collectives if c.name == "save" and c.index > entered and not history.before(read.end, c))
+    return history.doomed(read.rank, read.end) and any(c.end == NEVER or read.rank in (c.failed or ()) for c in later)
 
 
 def maybe_gone(history, call) -> set[int]:

@@ -1,6 +1,7 @@
 """Moves that no failure forces: a drain and its undoing, a machine's leaving, a return, and shedding."""
 
-from .history import SLACK, History, Violation
+from .collectives import first_reports
+from .history import HARMLESS, SLACK, History, Violation, group
 
 
 def check_drains(history: History):
@@ -19,12 +20,28 @@ def check_drains(history: History):
 
 def check_leaving(history: History):
     """Nobody waits FERRY_EXPEL for a machine that was emptied. That it takes nothing along is `needless-loss`."""
+    limit = history.settings.lease + 2 * SLACK
+    reports, attempts = first_reports(history), group(history.of("collective"), lambda call: call.index)
     for note in history.notes["given_up"]:
-        if note["t"] - note["from"] > history.settings.lease + 2 * SLACK:
+        if note["t"] - note["from"] > limit:
             yield Violation("leave", "the others waited for a machine that held nothing", (note,))
+        # A collective that returns without reporting them breaks `barrier`, and one that never returns `progress`.
+        for report in {call for rank, call in reports.items() if history.node_of[rank] in note["nodes"]}:
+            ready = max(note["from"], *(call.start for call in attempts[report.index] if call.start < report.end))
+            if report.end > ready + limit and not _held_up(history, ready, report.end):
+                yield Violation("leave", "a collective waited for a machine that held nothing", (note, report))
     for note in history.notes["departed"]:
         if note["code"] != 143:
             yield Violation("exit-code", "a launcher that had left after a warning did not exit with 143", (note,))
+
+
+def _held_up(history: History, start: float, end: float) -> bool:
+    """By another fault. A node that has crashed may be waited for until it is expelled."""
+    return any(
+        fault.start < end and start < fault.noticed_over + (history.settings.expel if history.destroys(fault) else 0)
+        for fault in history.faults
+        if not fault.emptied and fault.effect not in HARMLESS | {"kill_ranks", "restart"}
+    )
 
 
 def check_returns(history: History):

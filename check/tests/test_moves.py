@@ -48,6 +48,22 @@ class Leaving(Story):
         self.note("given_up", 42, nodes=[3], **{"from": 12e9})
         self.breaks("leave")
 
+    def test_nor_does_a_collective_that_all_others_have_entered(self):
+        self.leave(3, 2)
+        self.note("given_up", 3, nodes=[3], **{"from": 2e9})
+        for rank in range(3):
+            self.call(rank, "collective", 2 + rank, 32, "RANKS_FAILED", name="barrier", index=0, failed=[3])
+        self.keep_reading(1, 33)
+        self.breaks("leave")
+        self.fault("stop_ranks", 3, 31, ranks=[1])
+        self.breaks()
+
+    def test_but_the_program_may_be_busy_before_it(self):
+        self.leave(3, 2)
+        self.note("given_up", 3, nodes=[3], **{"from": 2e9})
+        self.collective(32, failed=[3], status="RANKS_FAILED")
+        self.breaks()
+
     def test_it_does_not_count_towards_a_loss(self):
         self.leave(3, 2)
         self.crash(2, 2.1)

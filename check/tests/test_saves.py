@@ -81,3 +81,11 @@ class Saves(Story):
     def test_no_fault_excuses_a_bad_file(self):
         self.collective(4, index=2, name="restore", status="DISK")
         self.breaks("status")
+
+    def test_a_reader_loses_its_save_only_to_a_later_one_that_went_on_without_it(self):
+        self.call(1, "read_part", 5, 9, "DISK", segment="saved", save=1, target=0)
+        self.faults = [{"note": "settings"}]
+        self.crash(1, 4)
+        self.breaks("status")
+        self.collective(6, index=2, name="save", save=2, failed=[1], status="RANKS_FAILED")
+        self.breaks()

@@ -28,28 +28,33 @@ def _warn(n: Nemesis, machines: list[int]) -> None:
         struck()
 
 
-def _await_expulsion(n: Nemesis, nodes: list[int]) -> None:
-    """Asks `ferry status`, since the ranks may be busy for long before their next collective."""
-    since, ranks = time.monotonic_ns(), set(n.cluster.ranks_on(nodes))
+def _note_given_up(n: Nemesis, gone: dict[int, int]) -> None:
+    """Asks `ferry status` once. `gone` says since when each node has been away, and loses those that have failed."""
+    status = gone and n.cluster.status()
+    for entry in status["nodes"] if status else ():
+        node = entry["node"]
+        if node in gone and entry["state"] == "failed" and {*n.cluster.ranks_on([node])} <= {*status["failed_ranks"]}:
+            n.log(note="given_up", nodes=[node], **{"from": gone.pop(node)})
 
-    def have_failed():
-        status = n.cluster.status() or {"nodes": (), "failed_ranks": ()}
-        failed = {entry["node"] for entry in status["nodes"] if entry["state"] == "failed"}
-        return failed >= set(nodes) and set(status["failed_ranks"]) >= ranks
 
-    n.expect(f"nodes {nodes} to be given up", have_failed)
-    n.log(note="given_up", nodes=nodes, **{"from": since})
+def _await_expulsion(n: Nemesis, gone: dict[int, int]) -> None:
+    n.expect(f"nodes {[*gone]} to be given up", lambda: _note_given_up(n, gone) or not gone)
 
 
 def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) -> None:
     """The launchers exit by themselves. The fault begins when all these nodes were last seen to be up."""
+    up, gone = set(nodes), {}
 
     def have_left():
         nonlocal last_seen
         now = time.monotonic_ns()
-        if all(map(n.cluster.agent, nodes)):
+        have_exited = all(n.cluster.launchers[machine].poll() is not None for machine in machines)
+        gone.update({node: now for node in up if have_exited or not n.cluster.agent(node)})
+        up.difference_update(gone)
+        if up == set(nodes):
             last_seen = now
-        return all(n.cluster.launchers[machine].poll() is not None for machine in machines)
+        _note_given_up(n, gone)
+        return have_exited
 
     n.expect(f"machines {machines} to leave", have_left)
     with n.fault("leave", "destroy", nodes=nodes, emptied=True, t=last_seen) as struck:
@@ -57,7 +62,7 @@ def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) 
     for machine in machines:
         if set(n.cluster.nodes_on(machine)) <= set(nodes):
             n.log(note="departed", machine=machine, code=n.cluster.launchers[machine].returncode)
-    _await_expulsion(n, nodes)
+    _await_expulsion(n, gone)
 
 
 def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
@@ -73,7 +78,7 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
     with n.fault("take_away", "destroy", nodes=nodes, emptied=True) as struck:
         n.cluster.network.cut("power", links)
         struck()
-        _await_expulsion(n, nodes)
+        _await_expulsion(n, dict.fromkeys(nodes, time.monotonic_ns()))
         n.await_rounds(f"the job to go on without machines {machines}")
         send(old, SIGSTOP)
         send(old, SIGKILL)
