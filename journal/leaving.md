@@ -44,6 +44,7 @@ needed. Each machine that stays proposes itself, and the first wins. The old kee
 
 A member goes only after every leaving node is empty, and gives up the leadership first. A move stops its shard until the log
 answers, and an election takes over a second.
+It also first asks whether three others answer, since [the view may not know](reviews.md#the-meeting-the-log-and-leaving-afresh).
 
 ## Seeing the whole job
 

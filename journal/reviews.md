@@ -766,6 +766,43 @@ are as strict: each refusal that went is of something that now works and is test
 - Saves: two expelled ranks and the present one might discard each other's saves. [A later review](#saves-short-writes-allocation-and-the-bindings) reproduced and mended that.
 - A restore may take another thread's `FERRY_ERR_LOST` for its own, and fail. It gives no wrong data.
 
+### The meeting, the log and leaving, afresh
+
+No second log and no lost event was found. But a warning could cost a job its log. Each fix has a test, and its fault was reproduced first.
+
+- **A member of etcd withdrew a vote that was needed.** It counted the members that stay by the view. That has a crashed machine until it is
+  expelled, and knows nothing of a member that died alone. With two of five dead, a warned machine said that nobody needed it, and left
+  two of four, so the job could not even end. Now it calls the members first. If fewer than three answer, three times, it announces that, and the log moves.
+- **A leader handed over to a dead member,** again and again, and had not left after a minute. Its heir is now one that has just answered.
+- **After a machine's second `--rejoin`, the keeper waited 10 s** at the end of the job, for the launcher of the first.
+- **`--interface 0.0.0.0` was published as the machine's address,** so each would have called itself. It is refused now.
+
+For the first there were other ways. etcd's own check of a removal only refuses it, so the log would still go with the machine.
+Launchers could announce their member's death, but a crashed machine announces nothing. The price of calling is that members which are only slow,
+for 1.5 s three times over, make the log move to one launcher without need.
+
+By hand, these ended well: a job of the same name on fewer machines, after one that was killed while it ran and one killed while it met; machines
+that left, rejoined and took over the log, twice; a warning as the keeper started; and two crashes before a warning. The signed address was only read: every
+caller takes it from the server's own socket or from the keeper's offer, and host names are refused. So were outages of etcd during a meeting,
+NFS, and the proof of the secret, whose replay needs the right to write in etcd.
+
+These stay, all found by reading.
+
+- A launcher that is killed while it waits for the others leaves its answer. If it alone is started again, the job is refused: two have that number.
+- A keeper's slow note of a move could overwrite its successor's in the folder. No machine could then rejoin.
+- A crash just after the members have answered can still leave two of four.
+
+| Changed test | Verdict |
+|---|---|
+| The teardown of the fault tests' rig | As strict. Its checks come first, and a folder that cannot be removed still ends the test |
+| `ConnectionsCutAtAnyByteLoseNothing` | As strict. The handshake counts against the same budgets, so it is still cut anywhere, and both signatures are now checked |
+| `ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog` | Stricter. The keeper must now end too, with 0 and leaving nothing |
+| The excuse for `DISK` | Wider than its reason: any fault that might fail the reader was enough. Now the others must also have begun a save without it |
+| The rule `leave` | Both gaps are closed. Each node's time counts from its agent's end, and a collective that all others have entered has the same limit, unless another fault holds it up |
+
+Six jobs of the history check with 37 faults, four of them leavings, broke neither of those two rules. Three broke `needless-timeout` or `lock-timeout`, all in the same 26 s.
+The load average was near 150 on 32 cores, a measurement had priority, and a get took 0.1 to 0.3 s on average. That is the likely cause, but it is not proven.
+
 ### Flow control and lent replies
 
 - **A refused get waited for a silent holder.** A busy holder left it to the other, and was never asked again. If the other was

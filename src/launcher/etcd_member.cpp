@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <future>
 
 #include "base/sys/programs.h"
 #include "launcher/process.h"
@@ -63,6 +64,23 @@ EtcdMember::EtcdMember(const Keeper& self, const std::vector<Keeper>& members, c
 void EtcdMember::end() {
   if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
   pid_ = 0;
+}
+
+std::vector<Keeper> EtcdMember::those_who_answer(const std::vector<Keeper>& members) const {
+  std::vector<std::future<void>> calls;
+  for (const Keeper& member : members) {
+    EtcdAccess access = access_;
+    access.urls = {etcd_url(member, member.port)};
+    calls.push_back(std::async(std::launch::async, [access] { EtcdClient(access, 0).get("/"); }));
+  }
+  std::vector<Keeper> answering;
+  for (std::size_t i = 0; i < members.size(); ++i) try {
+      calls[i].get();
+      answering.push_back(members[i]);
+    } catch (const EtcdError& error) {
+      spdlog::debug("{}", error.what());
+    }
+  return answering;
 }
 
 // It would linger for a second, with clients that hear no news from it.

@@ -23,6 +23,7 @@ class EtcdMember {
              const std::string& folder);
   ~EtcdMember() { end(); }
 
+  std::vector<Keeper> those_who_answer(const std::vector<Keeper>& members) const;  // And are in touch with a majority.
   // Takes it out of the cluster, which then needs one vote less, and ends it. Returns false if that must be tried
   // again.
   bool retire(const Keeper& heir);

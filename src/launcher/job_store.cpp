@@ -50,7 +50,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
   if (!plan.meets_others()) return;
   respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
   if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact()).dump());
-  announce();
+  announce(Intent::stays);
 }
 
 Endpoint JobStore::port_after_agents(std::uint32_t index) const {
@@ -109,22 +109,18 @@ JobStore::News JobStore::take_news() {
   return news;
 }
 
-void JobStore::announce() {
+void JobStore::announce(Intent intent) {
+  intent_ = intent;
   append({.kind = EventKind::launcher,
           .epoch = moves(),
-          .status = is_leaving_,
+          .status = raw(intent),
           .endpoint = respondent_->contact().endpoint,
           .machine = plan_.machine});
 }
 
-void JobStore::announce_leaving() {
-  is_leaving_ = true;
-  announce();
-}
-
 // The machine offers itself, so the log never goes to one that had died before.
 void JobStore::offer_to_keep(const View& view) {
-  if (!own_ || is_leaving_ || is_given_up_ || offer_.epoch > moves() || !view.started()) return;
+  if (!own_ || intent_ != Intent::stays || is_given_up_ || offer_.epoch > moves() || !view.started()) return;
   if (!roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
   offer_ = {.kind = EventKind::log_moves, .epoch = moves() + 1, .endpoint = endpoint(), .machine = plan_.machine};
   offer_.incarnation = load<Incarnation>(random_nonce().data());  // Unlike that of an earlier launcher here.
@@ -139,12 +135,15 @@ void JobStore::follow(const Event& move) {
     return connect_to_log(move.endpoint, Secret(secret_, plan_.job), listener, taken_);
   });
   own_->on_move(move);
-  announce();
+  announce(intent_);
 }
 
 bool JobStore::let_go(const View& view, bool may_retire) {
-  if (own_ && own_->is_kept_here() && !(may_retire && own_->retire(roster_, view))) return false;
-  return roster_.have_all_followed(moves(), view);
+  if (own_ && may_retire && intent_ == Intent::leaves) {
+    own_->retire(roster_, view);
+    if (own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
+  }
+  return !(own_ && own_->is_kept_here()) && roster_.have_all_followed(moves(), view);
 }
 
 bool JobStore::is_needed_by_others(const View& view) {

@@ -36,7 +36,7 @@ class JobStore {
   News take_news();
 
   const Roster& roster() const { return roster_; }
-  void announce_leaving();
+  void announce(Intent intent);
   void offer_to_keep(const View& view);  // Called again and again. It does so when the keepers are leaving.
   // Asked again and again by a machine that is leaving. Returns whether the others can do without it, as to the log.
   bool let_go(const View& view, bool may_retire);
@@ -51,7 +51,6 @@ class JobStore {
 
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
-  void announce();
   void follow(const Event& move);
   std::uint32_t moves() const { return own_ ? own_->moves() : 0; }
   Endpoint port_after_agents(std::uint32_t index) const;
@@ -64,7 +63,7 @@ class JobStore {
   EtcdRun run_;
   std::optional<inspect::Respondent> respondent_;
   Roster roster_{plan_.nodes};
-  bool is_leaving_ = false;
+  Intent intent_ = Intent::stays;
   Event offer_{};            // The last move of the log that this launcher has proposed.
   std::uint64_t taken_ = 0;  // Events.
   std::deque<Event> unlanded_;

@@ -27,7 +27,7 @@ void Supervisor::on_signal(int signal) {
     warning_ = {.signal = signal, .at = Clock::now()};
     spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
     pass_on(SIGTERM);
-    if (may_leave) store_.announce_leaving();
+    if (may_leave) store_.announce(Intent::leaves);
   } else if (is_warning && warning_ && Clock::now() < warning_->at + kSameWarning) {
     return;
   } else if (is_warning && may_leave) {

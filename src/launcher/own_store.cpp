@@ -136,8 +136,10 @@ std::vector<Keeper> OwnStore::staying(const Roster& roster, const View& view) co
 
 // Two members would need both their machines, and the embedded store needs only one.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
-  return std::ranges::any_of(keepers_, [&](const Keeper& keeper) { return roster.is_leaving(keeper.machine); }) &&
-         staying(roster, view).size() < 3;
+  return std::ranges::any_of(keepers_, [&](const Keeper& keeper) {
+    const Intent intent = roster.intent(keeper.machine);
+    return intent == Intent::leaves_with_a_vote || (intent == Intent::leaves && staying(roster, view).size() < 3);
+  });
 }
 
 void OwnStore::on_move(const Event& move) {
@@ -156,9 +158,14 @@ void OwnStore::on_move(const Event& move) {
   }
 }
 
-bool OwnStore::retire(const Roster& roster, const View& view) {
-  if (is_keeper_ && !should_move(roster, view)) is_keeper_ = !member_->retire(staying(roster, view).front());
-  return !is_keeper_;
+// The view is not enough: it has a crashed machine until that is expelled, and knows nothing of a member's own death.
+void OwnStore::retire(const Roster& roster, const View& view) {
+  if (!is_keeper_ || should_move(roster, view)) return;
+  const std::vector<Keeper> heirs = member_->those_who_answer(staying(roster, view));
+  if (heirs.size() < 3)
+    ++roll_calls_missed_;
+  else
+    is_keeper_ = !member_->retire(heirs.front());
 }
 
 // The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.

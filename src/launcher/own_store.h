@@ -33,8 +33,9 @@ class OwnStore {
   // Whether keepers are leaving, and too few members of etcd stay to outlive another.
   bool should_move(const Roster& roster, const View& view) const;
   void on_move(const Event& move);
-  // For a machine that is leaving. Returns whether it has no part in keeping the log any more.
-  bool retire(const Roster& roster, const View& view);
+  // Tried again and again by a machine that is leaving, until the log is not kept here or its vote proves to be needed.
+  void retire(const Roster& roster, const View& view);
+  bool is_vote_needed() const { return roll_calls_missed_ >= 3; }
 
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
   // Whether agents on other machines still run. Asked again and again by a keeper, once its own have gone.
@@ -56,6 +57,7 @@ class OwnStore {
   std::optional<EtcdMember> member_;
   bool is_keeper_ = false;
   std::uint32_t moves_ = 0;
+  std::uint32_t roll_calls_missed_ = 0;  // How often too few of the members that stay have answered.
 
   std::vector<Fd> calls_;  // To the other machines' agents.
   Instant called_at_;

@@ -7,6 +7,13 @@
 
 namespace ferry {
 
+// The `status` of a launcher's announcement.
+enum class Intent : std::int32_t {
+  stays,
+  leaves,
+  leaves_with_a_vote,  // It runs a member of etcd, and too few of the others answer to go on without it.
+};
+
 class Roster {
  public:
   explicit Roster(std::uint32_t nodes_per_machine) : nodes_(nodes_per_machine) {}
@@ -15,7 +22,10 @@ class Roster {
     if (event.epoch >= latest_[event.machine].epoch) latest_[event.machine] = event;
   }
 
-  bool is_leaving(std::uint32_t machine) const { return latest_.contains(machine) && latest_.at(machine).status != 0; }
+  Intent intent(std::uint32_t machine) const {
+    return latest_.contains(machine) ? Intent{latest_.at(machine).status} : Intent::stays;
+  }
+  bool is_leaving(std::uint32_t machine) const { return intent(machine) != Intent::stays; }
   bool stays(std::uint32_t machine, const View& view) const { return !is_leaving(machine) && is_live(machine, view); }
   bool has_anybody_staying(const View& view) const {
     return std::ranges::any_of(latest_, [&](const auto& entry) { return stays(entry.first, view); });

@@ -99,7 +99,9 @@ std::string to_string(Endpoint endpoint) {
 }
 
 std::uint32_t interface_address(const std::string& name) {
-  if (in_addr literal; inet_pton(AF_INET, name.c_str(), &literal) == 1) return ntohl(literal.s_addr);
+  // Others are told to call this address, so it cannot be 0.0.0.0.
+  if (in_addr literal; inet_pton(AF_INET, name.c_str(), &literal) == 1 && literal.s_addr != INADDR_ANY)
+    return ntohl(literal.s_addr);
   ifaddrs* first = nullptr;
   or_throw(getifaddrs(&first), "cannot list the network interfaces");
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);

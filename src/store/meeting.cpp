@@ -105,9 +105,9 @@ Meeting::Json Meeting::rejoin() {
     throw std::runtime_error(fmt::format("no job named {} is running, so there is nothing to rejoin", terms_.job));
   if (const std::string objection = objection_to(0, call->shape, call->proof); !objection.empty())
     throw std::runtime_error(objection);
+  for (const std::string& ticket : place_.tickets(call->run))
+    if (machine_of(ticket) == terms_.machine) place_.remove_answer(call->run, ticket);
   answer(call->run, nullptr);
-  for (const std::string& ticket : call->tickets)
-    if (machine_of(ticket) == terms_.machine) place_.remove_answer(run_, ticket);
   return call->decision;
 }
 

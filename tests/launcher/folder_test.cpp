@@ -64,6 +64,12 @@ TEST_F(Folder, IsPrivateAndLeftEmpty) {
   expect_success_on({0, 1, 2});
 }
 
+// Each machine would call itself in place of the others.
+TEST_F(Folder, AnAddressThatNamesNoMachineIsRefused) {
+  Launcher(fmt::format("--meet-in {} --interface 0.0.0.0 --job job --machines 1 --machine 0", shared.path()), "true")
+      .expect_end(1, "no interface 0.0.0.0");
+}
+
 TEST_F(Folder, ThatOthersCanEnterIsRefused) {
   const Scratch elsewhere;
   fs::create_directory_symlink(elsewhere.path(), private_folder);

@@ -65,6 +65,18 @@ class Leaving : public testing::Test {
     for (int machine : leavers) warn_every_process_of(machine);
     for (int machine : leavers) machines[machine].expect_end(143, "nothing is left here that the others need");
   }
+  void signal_member(int machine, int number) const {
+    kill(std::stoi(shell(fmt::format("pgrep -x etcd -P {}", machines[machine].pid()))), number);
+  }
+  bool leads_etcd(int machine) const {
+    const json decision = json::parse(shell("cat " + shared / ".ferry-*/*/.call"))["decision"];
+    const Scratch files;
+    const json member = json::parse(shell(
+        fmt::format("curl -sk --noproxy '*' --cert {} --key {} -d {{}} https://127.0.0.1:{}/v3/maintenance/status",
+                    files.write("certificate", decision["certificate"]), files.write("key", decision["key"]),
+                    decision["keepers"][machine]["port"].get<int>())));
+    return member.value("leader", "") == member.at("header").at("member_id");
+  }
   json status() const { return json::parse(shell(FERRY_PROGRAM " status --json " + job)); }
   void await_leaving(int node) const {
     await("a node to be leaving", [&] { return !status()["nodes"][node].value("vacating", json()).empty(); });
@@ -219,6 +231,26 @@ TEST_F(Leaving, EtcdOutlivesACrashAfterTwoOfFiveMembersHaveLeft) {
   machines[3].await_output("node 2 has died");
   machines[2].signal(SIGKILL);
   expect_success_on({3, 4});
+}
+
+// Their machines are still in the view, as are those that crashed a moment ago.
+TEST_F(Leaving, TheLogMovesIfTheMembersThatStayAreDead) {
+  start_all(5, "FERRY_LEASE=3s");
+  for (int machine : {3, 4}) signal_member(machine, SIGKILL);
+  expect_to_leave({0});
+  expect_success_on({1, 2, 3, 4});
+}
+
+TEST_F(Leaving, EtcdsLeaderHandsOverToAMemberThatAnswers) {
+  start_all(5, "FERRY_LEASE=3s");
+  int leader = 0;
+  await("a leader", [&] { return leads_etcd(leader = (leader + 1) % count); });
+  signal_member(leader == 0 ? 1 : 0, SIGKILL);
+  expect_to_leave({leader});
+  program.finish();
+  for (int machine = 0; machine < count; ++machine)
+    if (machine != leader) machines[machine].expect_end(0);
+  for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("taken over")));
 }
 
 TEST_F(Leaving, AJobThatIsWarnedAsAWholeKeepsItsAgentsAndItsLog) {

@@ -31,5 +31,17 @@ TEST(FolderMeeting, ThatIsSlowToClearUpLeavesTheNextJobOfItsNameAlone) {
   EXPECT_EQ(Meeting(*place, terms).rejoin(), "next");
 }
 
+// The keeper would wait for their launchers at the end of the job.
+TEST(FolderMeeting, AMachineThatRejoinsAgainTakesAllItsEarlierAnswersAway) {
+  const Scratch shared;
+  const auto place = make_folder_place(shared.path(), "job");
+  const MeetingTerms terms{.job = "job", .limit = 10s};
+  Meeting first(*place, terms), second(*place, terms), third(*place, terms);
+  first.meet({}, [](auto&) { return "decision"; });
+  second.rejoin();
+  third.rejoin();
+  EXPECT_EQ(place->tickets(third.run()).size(), 1u);
+}
+
 }  // namespace
 }  // namespace ferry::test
