@@ -24,6 +24,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [last-copies](last-copies.md) | Keeping a copy that may be the last, a death in an access, moves without the store, and fair turns |
 | [dormant-copies](dormant-copies.md) | Why a get waits for a paused node on full nodes, how its copy catches up, and room for unequal parts |
+| [handover](handover.md) | Moves that never stop for the view store: serving until the event is seen, and news from agent to agent |
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |

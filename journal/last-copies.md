@@ -57,6 +57,7 @@ alone, the shard served nothing until it was back.
 | **Call the holders through the log, and stop when all have answered** | It proves that each can read and append, a few round trips earlier. It costs two or three more events for each move. |
 
 **This narrows the gap, and does not close it.** A holder that loses the store between its answer and the move still stalls the shard.
+[The handover](handover.md) has since replaced it.
 
 The suspicion about third copies was right as well. Such a copy may be taken while an access is open. The put that ends the access
 could be refused by the quiescing primary, and die with it, so the two new holders differed. The primary now waits for those puts.

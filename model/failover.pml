@@ -5,6 +5,7 @@
  * A failed node carries on with its old view until it is restarted, empty.
  *
  * A repair is one step here, during which nothing is served. filling.pml shows that serving meanwhile keeps that picture.
+ * A move is one step too, taken when the copies are equal. handover.pml has the steps that it really takes.
  * A primary that goes on alone forgets the previous holder at once. dormant.pml has the time in between.
  *
  * Time is abstract: a holder gives a lease up at any moment, and a grantor's wait ends only after that. Reads are

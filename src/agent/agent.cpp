@@ -83,6 +83,7 @@ int Agent::run() {
     const Instant now = Clock::now();
     file_.memory().header().agent.heartbeat.store(now, std::memory_order_relaxed);
     if (take_descriptor_refusal()) conductor_.on_descriptor_refused();
+    if (conductor_.is_in_job() && shown_version_ != conductor_.view().version()) show_view();  // Another agent's news.
     conductor_.poll(now);
     if (conductor_.take_roll_call())
       for (const auto& lane : lanes_) lane->ring();
@@ -109,6 +110,10 @@ void Agent::send(NodeId to, const Message& message, Bytes payload) {
 
 void Agent::on_events(const std::vector<Event>& events) {
   conductor_.on_events(events);
+  show_view();
+}
+
+void Agent::show_view() {
   const View& view = conductor_.view();
   post_view(file_.memory(), view);
   if (!config_.supervised && view.is_live(name_.node, name_.incarnation) && !told_of_joining_) {

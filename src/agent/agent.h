@@ -25,6 +25,7 @@ class Agent final : public Worker {
  private:
   Event join_event() const;
   void on_events(const std::vector<Event>& events);
+  void show_view();
   void on_confirmed(Instant asked);
   void start_lanes(const std::shared_ptr<const View>& view);
   void end_lanes(int status);

@@ -1,6 +1,6 @@
 add_library(ferry_core STATIC
   collectives/collectives.cpp collectives/contribution.cpp
-  conductor/conductor.cpp conductor/failover.cpp
+  conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
   conductor/moves.cpp conductor/room.cpp
   conductor/shedding.cpp lane/link_meter.cpp
   lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp

@@ -14,7 +14,7 @@ struct Ping {
   Flag is_repeat;             // The lease is overdue.
   // Unless 0, the sender is examining itself, and wants the path to it tried with at least this many bytes.
   std::uint32_t wanted_probe_bytes = 0;
-  std::uint32_t unused = 0;
+  std::uint32_t events_known = 0;  // See Rumour.
 
   Handling handling() const { return {.is_datagram = is_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
@@ -67,6 +67,17 @@ struct Speed {
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+// The payload is a stretch of the event log. Without one, `first` is the first event that the sender lacks.
+// See core/conductor/gossip.h.
+struct Rumour {
+  static constexpr const char* kName = "rumour";
+  std::uint32_t first = 0;
+  std::uint32_t last_move = 0;  // How long the log was with the last move that the sender knows of.
+
+  Handling handling() const { return {}; }
+  bool is_valid(Bytes) const { return true; }
 };
 
 }  // namespace ferry::wire

@@ -84,7 +84,8 @@ struct LogFilter {
 // In a repair: a write of the sender's tail, which its filter and its blocks already have. The payload is the action's.
 struct LogTail : LogWrite {};
 
-// In a repair: the receiver has all that it needs to follow the log.
+// In a repair: the receiver has all that it needs to follow the log. To a whole third copy: from here on, the sender
+// waits for it as for the mirror.
 struct LogJoin {
   LogPosition at;
 
@@ -135,8 +136,32 @@ struct LogEnd {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-using LogEntry =
-    std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd>;
+// While a move has two nodes follow the log: one of them had no room for this allocation, so it has failed on all.
+struct LogUndo {
+  static constexpr const char* kName = "log_undo";
+  LogPosition at;
+  std::uint64_t sequence = 0;
+  SegmentId defined{};  // None for a reserve.
+  NodeId origin{};
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {.in_order_for = at.shard}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+// The last entry of a log whose sender has moved the shard. The receiver has acknowledged all others, so the two copies
+// are equal, and it may start on `next_epoch`.
+struct LogHandOver {
+  static constexpr const char* kName = "log_hand_over";
+  LogPosition at;
+  std::uint32_t next_epoch = 0, unused = 0;
+
+  Handling handling() const { return {.in_order_for = at.shard}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+using LogEntry = std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest,
+                              LogEnd, LogUndo, LogHandOver>;
 
 inline LogPosition position_of(const LogEntry& entry) {
   return std::visit([](const auto& body) { return body.at; }, entry);

@@ -44,8 +44,8 @@ struct BodyList {
 using Bodies = BodyList<
     Write, Get, Data, Repay, Durable, Retry,
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
-    Logged, LogRetry,
-    Ping, Pong, Probe, Echo, AskSpeed, Speed,
+    LogUndo, LogHandOver, Logged, LogRetry,
+    Ping, Pong, Probe, Echo, AskSpeed, Speed, Rumour,
     Arrive, Query, Outcome,
     Want, Grant>;
 // clang-format on

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "faults/job.h"
@@ -13,9 +14,7 @@ namespace {
 constexpr size_t kPart = 16 * MiB;
 
 std::pair<int, std::string> run_ferry(Job& job, const std::string& command, const std::string& arguments) {
-  const pid_t launcher = job.on(job.survivors()[0], [] { return getppid(); });
-  const std::string line =
-      BINARY_DIRECTORY "/ferry " + command + " local-" + std::to_string(launcher) + " " + arguments + " 2>&1";
+  const std::string line = BINARY_DIRECTORY "/ferry " + command + " " + job.name() + " " + arguments + " 2>&1";
   FILE* pipe = popen(line.c_str(), "r");
   std::string output;
   for (int letter; (letter = fgetc(pipe)) != EOF;) output += letter;
@@ -93,6 +92,26 @@ TEST(Drain, IsNotOverWhileTheNodeHasACopyThatIsStillNeeded) {
   EXPECT_EQ(run_ferry(job, "drain", "3 --force").first, 0);
   job.crash_node(3);
   job.on(0, [=] { EXPECT_TRUE(holds_pattern({segment, 2, 0}, kPart, 1)); });
+}
+
+// A node reaches the store through its launcher. Node 1 is the mirror of rank 0, and hears of the swap only from
+// agents.
+TEST(Drain, SwapsWithAMirrorThatHasLostTheStore) {
+  Job job({.nodes = 3, .ranks_per_node = 1, .settings = {"FERRY_EXPEL=10min"}, .apart = true});
+  const ferry_segment segment = job.allocate(8);
+  static void* access;  // It holds the swap up until the store is lost.
+  job.on(0, [=] { EXPECT_OK(ferry_access_begin({segment, 0, 0}, 8, FERRY_WRITE, &access)); });
+  const auto [status, output] = run_ferry(job, "drain", "0 --force --no-wait");
+  ASSERT_EQ(status, 0) << output;
+  job.on(1, [] { kill(getppid(), SIGSTOP); });
+  job.on(0, [] { EXPECT_OK(ferry_access_end(access)); });
+  await("node 1 to serve rank 0", [&] {
+    const uint64_t served = job.counter(1, &ferry_counters::requests_served);
+    job.on(2, [=] { put({segment, 0, 0}, 7), flush(0); });
+    return job.counter(1, &ferry_counters::requests_served) > served;
+  });
+  job.on_all([=] { EXPECT_EQ(get({segment, 0, 0}), 7); });
+  job.on(1, [] { kill(getppid(), SIGCONT); });
 }
 
 TEST(Drain, CanBeUndone) {

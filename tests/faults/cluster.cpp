@@ -201,8 +201,12 @@ int Cluster::await_exit() {
   return *exit_code_;
 }
 
+std::string Cluster::name() const {
+  return shape_.apart ? std::filesystem::path(directory_).filename().string() : "local-" + std::to_string(launcher_);
+}
+
 std::string Cluster::status(const std::string& options) const {
-  const std::string job = "local-" + std::to_string(launcher_);
+  const std::string job = name();
   FILE* const pipe = popen((BINARY_DIRECTORY "/ferry status " + job + " " + options).c_str(), "r");
   std::string text;
   for (int letter; (letter = fgetc(pipe)) != EOF;) text += char(letter);

@@ -52,7 +52,8 @@ class Cluster {
   void await_restart(int node, pid_t old_agent) const;
 
   bool has_ended();
-  int await_exit();  // The launcher's exit code.
+  int await_exit();          // The launcher's exit code.
+  std::string name() const;  // As the commands of `ferry` know the job.
   std::string output() const;
   std::string status(const std::string& options) const;  // What `ferry status` prints.
 

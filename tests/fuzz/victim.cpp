@@ -77,6 +77,8 @@ void Victim::propose(Event event) {
 }
 
 void Victim::deliver(NodeId from, const Message& message, Payload payload) {
+  // Whole events in a rumour are the log's word, which events.cpp covers.
+  if (message.is<wire::Rumour>() && payload.bytes().size() >= sizeof(Event)) return;
   conductor_->on_message(from, message, payload.bytes());
   lane->on_message(from, message, std::move(payload));
 }

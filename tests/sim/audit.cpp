@@ -32,7 +32,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     // A move never costs a shard its service or its mirror, whether it ends well or not.
     const Placement was = before.placement(shard);
     const bool is_about_a_move =
-        event.kind == EventKind::invite || event.kind == EventKind::ready || event.kind == EventKind::quiesced ||
+        event.kind == EventKind::invite || event.kind == EventKind::move || event.kind == EventKind::handed_over ||
         (was.invited != kNoNode && (event.author == was.invited || event.subject == was.invited) &&
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
@@ -111,6 +111,7 @@ bool Cluster::is_at_rest(Rank rank) {
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
     all_are_mirrored &= !view().serves_alone(NodeId{node});
   }
+  if (shard.giver != kNoNode) return false;
   if (is_kept_in_place(rank)) return true;
   if (view().should_swap(rank) || shard.invited != kNoNode) return false;
   if (!all_are_mirrored || shard.mirror == kNoNode) return true;

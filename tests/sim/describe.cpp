@@ -64,7 +64,7 @@ std::string describe(const Message& message) {
 
 std::string describe(const Event& event) {
   constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote",  "remirror",
-                                    "ready",        "invite",    "quiesced",    "repaired",  "decline",  "offer",
+                                    "move",         "invite",    "handed_over", "repaired",  "decline",  "offer",
                                     "agent_exited", "node_gone", "abort",       "deserted",  "joined",   "merged",
                                     "forget",       "rejoin",    "vacate",      "reoccupy",  "launcher", "log_moves"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),

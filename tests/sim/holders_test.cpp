@@ -421,7 +421,7 @@ TEST_P(Holders, AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks) {
   const NodeId third = placement(r0).invited;
   ASSERT_NE(note_on(third), note_on(n1));
   bool has_moved = false;
-  when([&](const Event& event) { return event.kind == EventKind::quiesced && event.rank == r0; },
+  when([&](const Event& event) { return event.kind == EventKind::move && event.rank == r0; },
        [&] {
          has_moved = true;
          EXPECT_EQ(note_on(third), note_on(n1));

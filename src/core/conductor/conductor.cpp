@@ -20,11 +20,22 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
 }
 
 void Conductor::on_events(std::span<const Event> events) {
+  apply(gossip_.news_in(events, events_from_store_));
+  events_from_store_ += events.size();
+}
+
+void Conductor::apply(std::span<const Event> events) {
   const Instant now = outbox_.now();
   for (const Event& event : events) {
     const NodeId concerned = event.kind == EventKind::join ? event.author : event.subject;
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
-    if (!view_.apply(event)) continue;
+    const bool is_effective = view_.apply(event), is_move = is_effective && event.kind == EventKind::move;
+    gossip_.record(event, is_move);
+    if (!is_effective) continue;
+    if (is_move && published_version_ != 0) {
+      const Placement shard = view_.placement(shard_of(event.rank, false));
+      if (shard.needs(self_)) gossip_.announce(shard.primary == self_ ? shard.mirror : shard.primary);
+    }
     if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
     if (event.kind == EventKind::decline && event.status != kOutOfTouch) {
       failover_.on_lack_of_room(event.rank);
@@ -54,7 +65,19 @@ void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
   });
 }
 
+void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
+  std::vector<Event> events;
+  for (; payload.size() >= sizeof(Event); payload = payload.subspan(sizeof(Event)))
+    events.push_back(load<Event>(payload.data()));
+  if (events.empty()) gossip_.help(from, rumour.first);
+  const std::span news = gossip_.news_in(events, rumour.first);
+  apply(news);
+  // Of several helpers, only the quickest is asked for more.
+  if (gossip_.known() < rumour.last_move && (events.empty() || !news.empty())) gossip_.announce(from);
+}
+
 void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
+  if (!ping.is_repeat) gossip_.help(from, ping.events_known);
   paths_.on_ping(from, ping, outbox_.now());
   if (!watchdog_.is_unfit() && paths_.may_answer(from))
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
@@ -97,6 +120,7 @@ void Conductor::poll(Instant now) {
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
     memory_.header().round_trip = round_trip;
   }
+  liveness_.set_events_known(gossip_.known());
   liveness_.poll(now, lanes_at);
   if (tick) failover_.poll(now, store_is_up(now));
   if (tick) room_offers_.poll(now);

@@ -5,6 +5,7 @@
 
 #include "core/collectives/collectives.h"
 #include "core/conductor/failover.h"
+#include "core/conductor/gossip.h"
 #include "core/conductor/room.h"
 #include "core/conductor/shedding.h"
 #include "core/liveness/store_monitor.h"
@@ -39,6 +40,7 @@ class Conductor {
   // One for each kind of message that concerns the conductor. The message is valid, and its sender is live.
   void handle(NodeId from, const wire::Ping& ping, Bytes payload);
   void handle(NodeId from, const wire::Pong& pong, Bytes payload);
+  void handle(NodeId from, const wire::Rumour& rumour, Bytes payload);
   void handle(NodeId from, const wire::AskSpeed&, Bytes) { shedding_.on_ask_speed(from, outbox_.now()); }
   void handle(NodeId from, const wire::Speed& speed, Bytes) { shedding_.on_speed(from, speed); }
   void handle(NodeId from, const wire::Arrive& arrive, Bytes payload) { collectives_.on_arrive(from, arrive, payload); }
@@ -49,6 +51,7 @@ class Conductor {
   template <class Body>
   void handle(NodeId, const Body&, Bytes) {}  // The others are a lane's.
 
+  void apply(std::span<const Event> events);
   std::uint64_t lanes_version() const;
   bool store_is_up(Instant now) const { return now - confirmed_at_ < view_.rules().lease; }
   bool follows_log() const;
@@ -71,7 +74,9 @@ class Conductor {
   RoomOffers room_offers_;
   Shedding shedding_;
   Collectives collectives_;
+  Gossip gossip_{outbox_};
 
+  std::size_t events_from_store_ = 0;
   bool joined_ = false, done_ = false;
   Instant confirmed_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
   std::uint64_t published_version_ = 0;

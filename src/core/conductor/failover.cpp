@@ -31,7 +31,7 @@ void Failover::on_view() {
   }
   std::erase_if(proposed_, [&](const auto& entry) {
     const auto& [rank, proposal] = entry;
-    const Placement shard = view_.placement(shard_of(rank, false));
+    const Placement shard = view_.placement(shard_of(rank, false)).seen_by(self_);
     const bool takeover = proposal.deposes != kNoNode;
     if (shard.epoch == proposal.epoch && (!takeover || shard.may_take_over(self_))) return false;
     if (takeover) liveness_.took_shard_from(proposal.deposes);
@@ -78,7 +78,7 @@ void Failover::poll(Instant now, bool store_is_up) {
   alone_for_good_ |= watchdog_.is_hopeless();
   if (alone_for_good_) return expel(self_, false);
   for (Rank rank : shards_)
-    if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)), now, trusted);
+    if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)).seen_by(self_), now, trusted);
   // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
   for (NodeId node : liveness_.watched())
     if (view_.is_leaving(node) && liveness_.is_silent(node, now) && store_is_up && view_.roles_of(node) == 0)

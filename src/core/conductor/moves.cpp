@@ -5,7 +5,7 @@
 namespace ferry {
 
 void Moves::consider(Rank rank, const Placement& shard, Instant now) {
-  if (view_.should_swap(rank)) return;  // The lane sees to that.
+  if (view_.should_swap(rank) || shard.giver != kNoNode) return;  // The lane sees to those.
   const NodeId buddy = view_.buddy(rank);
   NodeId node = kNoNode;
   if (may_go_home(rank, now))

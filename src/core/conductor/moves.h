@@ -2,9 +2,8 @@
 // is vacating.
 //
 // The primary invites a node and makes a third copy there, while the mirror follows the log as ever. So a move that
-// fails costs nothing. Only when all three copies are equal does the view choose the best two. A primary that should
-// leave first swaps roles with its mirror, which needs no copy, so a third copy never comes from a node that is leaving
-// unless both holders are.
+// fails costs nothing. When that copy is whole, it replaces the mirror. A primary that should leave swaps roles with
+// its mirror, which needs no copy, so a third copy never comes from a node that is leaving unless both holders are.
 #pragma once
 
 #include <map>

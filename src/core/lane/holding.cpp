@@ -1,6 +1,7 @@
 #include "core/lane/holding.h"
 
 #include "base/debug/check.h"
+#include "base/debug/plant.h"
 #include "core/replication/sealed_copy.h"
 
 namespace ferry {
@@ -28,7 +29,18 @@ bool Holding::involves(const Placement& placement, NodeId node) {
 void Holding::on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own) {
   const NodeId self = context_.self;
   const Placement old = std::exchange(placement_, placement);
-  const bool new_epoch = old.epoch != placement.epoch, new_transfer = old.transfer() != placement.transfer();
+  const bool new_epoch = old.epoch != placement.epoch || is_in_handover_;
+  const bool new_transfer = old.transfer() != placement.transfer() || is_in_handover_;
+  // Neither holder can have skipped the epoch before a move, which waits for a round trip between the two.
+  is_in_handover_ = new_epoch && placement.giver != kNoNode && placement.needs(self);
+  if (planted(Bug::move_without_draining)) is_in_handover_ = false;
+  if (is_in_handover_) {
+    FERRY_CHECK(placement.giver == self ? primary_ != nullptr
+                                        : follower_of(placement.giver, placement.handed_log) != nullptr);
+    own_ = &own();
+    if (primary_) primary_->hand_over();
+    return;
+  }
   if (new_epoch) {
     primary_.reset();
     mirror_.reset();
@@ -52,9 +64,6 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   else if (primary_)
     primary_->on_view();
   if (new_transfer) begin_transfer(own);
-  if (placement.call > (new_epoch ? 0 : old.call) && (placement.mirror == self || placement.invited == self))
-    context_.outbox.propose(
-        {.kind = EventKind::ready, .rank = owner_of(shard_), .epoch = placement.epoch, .status = placement.call});
 }
 
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
@@ -66,6 +75,26 @@ void Holding::begin_epoch(const std::function<Stream&()>& own) {
     Replica& copy = placement_.state == PlacementState::serving ? *replica_ : begin_fresh_copy();
     mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, copy);
   }
+}
+
+// The entry comes again if its acknowledgement is lost, and by then nobody follows that log.
+bool Holding::on_hand_over(NodeId from, const wire::LogHandOver& last) {
+  if (placement_.epoch < last.next_epoch) return false;
+  context_.send(from, wire::Logged{.shard = shard_, .epoch = last.at.epoch, .index = last.at.index});
+  if (!is_in_handover_ || from != placement_.giver || last.at.epoch != placement_.handed_log) return true;
+  propose(EventKind::handed_over, placement_.handed_log);
+  end_handover();
+  return true;
+}
+
+void Holding::end_handover() {
+  is_in_handover_ = false;
+  replica_->close_mirror();
+  primary_.reset();
+  mirror_.reset();
+  transferee_.reset();
+  tail_.clear();
+  begin_epoch([this]() -> Stream& { return *own_; });
 }
 
 void Holding::begin_transfer(const std::function<Stream&()>& own) {
@@ -119,6 +148,7 @@ Mirror* Holding::follower_of(NodeId from, std::uint32_t epoch) const {
 }
 
 bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) {
+  if (const auto* last = std::get_if<wire::LogHandOver>(&entry)) return on_hand_over(from, *last);
   const std::uint32_t epoch = position_of(entry).epoch;
   if (placement_.rejoining && is_from_primary(from, epoch) && may_be_ahead()) {
     // The entry shows that the primary has stopped serving, so the two can change places without a wait.
@@ -166,6 +196,7 @@ void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t want
 
 void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (primary_) primary_->on_logged(from, logged, listed);
+  if (primary_ && primary_->has_handed_over()) end_handover();
   if (merge_ && merge_->log.listens_to(from, logged.epoch)) merge_->on_logged(logged, listed);
 }
 

@@ -45,6 +45,8 @@ class Holding {
 
  private:
   void begin_epoch(const std::function<Stream&()>& own);
+  [[nodiscard]] bool on_hand_over(NodeId from, const wire::LogHandOver& last);
+  void end_handover();
   void begin_transfer(const std::function<Stream&()>& own);
   bool has_stores() const { return replica_->has_writer() || replica_->is_damaged(); }
   bool may_be_ahead() const { return !tail_.empty() || replica_->has_merged_write() || has_stores(); }
@@ -70,7 +72,9 @@ class Holding {
   std::unique_ptr<Mirror> mirror_;
   std::unique_ptr<Transfer> merge_;  // These two last for a transfer: as the previous holder, and as its receiver.
   std::unique_ptr<Mirror> transferee_;
-  const Stream* own_ = nullptr;  // Set with merge_.
+  // The view has moved the shard, but the roles above are still those of the epoch before, until its log has ended.
+  bool is_in_handover_ = false;
+  Stream* own_ = nullptr;  // Set with merge_, and for a handover.
 };
 
 }  // namespace ferry

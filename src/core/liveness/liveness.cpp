@@ -65,8 +65,11 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
 }
 
 void Liveness::ping(NodeId node, Instant now, bool repeat) {
-  const wire::Ping ping{
-      .sent_at = now, .stalled = peer(node).stalled, .is_repeat = repeat, .wanted_probe_bytes = examining_};
+  const wire::Ping ping{.sent_at = now,
+                        .stalled = peer(node).stalled,
+                        .is_repeat = repeat,
+                        .wanted_probe_bytes = examining_,
+                        .events_known = events_known_};
   outbox_.send(node, ping, {});
 }
 

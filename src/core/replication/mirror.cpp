@@ -100,6 +100,19 @@ bool Mirror::apply(const wire::LogCutOff& cut_off, Bytes) {
   return true;
 }
 
+bool Mirror::apply(const wire::LogJoin&, Bytes) {
+  if (state_ == State::filling || role_ == Role::rejoiner) return true;
+  if (role_ != Role::third_copy) return false;
+  role_ = Role::mirror;
+  return true;
+}
+
+bool Mirror::apply(const wire::LogUndo& undo, Bytes) {
+  if (!is_node(undo.origin) || state_ != State::following) return false;
+  replica_.undo_allocation(undo);
+  return true;
+}
+
 bool Mirror::apply(const wire::LogBegin& begin, Bytes table) {
   if (applied_ != 0 || role_ == Role::merger || !replica_.segments().empty()) return false;
   std::vector<wire::TableRow> rows;

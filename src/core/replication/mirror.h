@@ -11,7 +11,7 @@ class Mirror {
  public:
   enum class Role {
     mirror,      // Of the shard, in one epoch. The replica is whole, or else empty and about to be repaired.
-    third_copy,  // The replica is empty. Nobody waits for this log.
+    third_copy,  // The replica is empty. Nobody waits for this log, until a second LogJoin makes this node a mirror.
     merger,      // The replica is partial, and the previous holder sends the rest.
     rejoiner,    // The replica was dormant, and may lack some of the tail.
   };
@@ -49,13 +49,15 @@ class Mirror {
   bool apply(const wire::LogImage& image, Bytes payload);
   bool apply(const wire::LogFilter& filter, Bytes results);
   bool apply(const wire::LogTail& write, Bytes payload);
-  bool apply(const wire::LogJoin&, Bytes) { return state_ == State::filling || role_ == Role::rejoiner; }
+  bool apply(const wire::LogJoin&, Bytes);
+  bool apply(const wire::LogUndo& undo, Bytes);
   bool apply(const wire::LogChunk& chunk, Bytes bytes) {
     return replica_.fill(chunk, wire::unpack_image(bytes, chunk.format).bytes());
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
   bool catch_up(const wire::LogTail& write, Bytes payload);
+  bool apply(const wire::LogHandOver&, Bytes) { return false; }  // Its holding deals with that.
   void merge(const wire::LogTail& write, Bytes payload);
   bool finish_merge();
   bool refuse_allocation(const wire::LogWrite& write);
@@ -66,7 +68,7 @@ class Mirror {
   const ShardId shard_;
   const NodeId sender_;
   const std::uint32_t epoch_;
-  const Role role_;
+  Role role_;
   Replica& replica_;
   Lender lender_{context_, replica_};
   State state_;

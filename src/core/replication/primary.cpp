@@ -1,5 +1,6 @@
 #include "core/replication/primary.h"
 
+#include "base/debug/check.h"
 #include "base/debug/plant.h"
 
 namespace ferry {
@@ -44,6 +45,7 @@ bool Primary::poll() {
     lock_backoff_.reset();
     gate_.wanted = 0;
   }
+  settle_held_acks();
   send_confirmations();
   poll_at_ = kNever;
   follow_invitation();
@@ -51,14 +53,17 @@ bool Primary::poll() {
   if (repair_) repair_->advance();
   if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
+  if (move_.step == Move::Step::draining) end_log();
+  if (move_.step >= Move::Step::proposed) return worked;
   if (should_move()) poll_at_ = move_backoff_.after(context_.outbox.now());
   if (should_move() && context_.is_in_job()) {
-    move();
+    prepare_move();
   } else {
+    if (waits_for_third_copy()) abandon_third_copy();  // It would go on refusing allocations, which nobody could undo.
     move_ = {};
     open_to_ranks();
   }
-  return worked;
+  return worked || (!held_acks_.empty() && !waits_for_third_copy());
 }
 
 void Primary::start() {
@@ -148,7 +153,8 @@ void Primary::forget_dormant_copy() {
 // short.
 void Primary::mend() {
   if (!is_logged() && !placement_.dormant) return replica_.accept_damage();
-  abandon_third_copy();  // It may have been sent those stores.
+  if (move_.step >= Move::Step::proposed) return replica_.accept_damage();  // It found the gate closed.
+  abandon_third_copy();                                                     // It may have been sent those stores.
   bar_gate();
   if (placement_.state == PlacementState::serving && is_logged() && parked_.empty() && log_.weight() == 0)
     poll_at_ = refetch_.advance();
@@ -157,7 +163,7 @@ void Primary::mend() {
 // ---- Moving ----
 
 void Primary::follow_invitation() {
-  if (third_copy_ && third_copy_->name != placement_.transfer()) third_copy_.reset();
+  if (third_copy_ && third_copy_->name != placement_.transfer()) drop_third_copy();
   if (placement_.invited == kNoNode || last_transfer_ == placement_.transfer()) return;
   last_transfer_ = placement_.transfer();
   bar_gate();
@@ -165,7 +171,13 @@ void Primary::follow_invitation() {
 }
 
 void Primary::abandon_third_copy() {
+  FERRY_CHECK(!move_.to_third_copy || move_.step < Move::Step::proposed);  // It may be the mirror already.
   if (third_copy_) propose(EventKind::decline, third_copy_->name, kOutOfTouch);
+  drop_third_copy();
+}
+
+void Primary::drop_third_copy() {
+  if (move_.to_third_copy) move_ = {};
   third_copy_.reset();
 }
 
@@ -174,41 +186,41 @@ bool Primary::should_move() const {
   return has_third_copy() || context_.view->should_swap(owner_of(shard_));
 }
 
-// Makes all copies equal, and stops. That comes before the proposal, so that the successor need not wait out our lease.
-void Primary::move() {
+// With the gate closed, no write access can begin once none has been seen.
+void Primary::prepare_move() {
+  using enum Move::Step;
   gate_.opening = 0;
-  move_.is_quiescing = move_.is_quiescing || may_quiesce();
-  if (!move_.is_quiescing) return;
-  bar_gate();
-  if (!parked_.empty() || log_.weight() > 0) return;
-  if (has_third_copy() && third_copy_->log.weight() > 0 && !planted(Bug::move_without_draining)) return;
-  stop();
-  propose(EventKind::quiesced, placement_.epoch, has_third_copy() ? third_copy_->name : 0);
+  if (move_.step == none) {
+    if (replica_.has_writer()) return;
+    move_ = {.step = marked, .to_third_copy = !context_.view->should_swap(owner_of(shard_))};
+    // Without the mark a third copy could answer no sealed get until its own mirror had been heard from.
+    takers_log().append(wire::LogCutOff{.failures = move_.to_third_copy ? replica_.cut_off() : failures_marked_});
+    move_.due = takers_log().end();
+  }
+  // The puts that ended those accesses have reached the stream by now. Some copies have their stores, and some do not.
+  if (move_.step == marked && takers_log().durable() >= move_.due) move_.step = flushing, move_.due = own_.puts_begun();
+  if (move_.step == flushing && own_.puts_finished() >= move_.due) {
+    if (move_.to_third_copy) third_copy_->log.append(wire::LogJoin{});
+    move_.step = joint, move_.due = takers_log().end();
+  }
+  if (move_.step != joint || takers_log().durable() < move_.due || !has_lease_from(takers_log().awaited_node())) return;
+  move_.step = proposed;
+  propose(EventKind::move, placement_.epoch, move_.to_third_copy ? third_copy_->name : 0);
 }
 
-// The move is optional, so requests are served until nothing can hold it up. With the gate closed, no write access can
-// begin once none has been seen. Only the store can end a stop, so every holder must just have shown that it can use
-// it.
-bool Primary::may_quiesce() {
-  if (const Instant now = context_.outbox.now(); now >= move_.call_ends) {
-    if (replica_.has_writer()) return false;
-    move_.call_ends = now + context_.view->rules().lease;
-    move_.third_due.reset();
-    propose(EventKind::ready, placement_.epoch, ++calls_);
-  }
-  if (placement_.call != calls_ || !placement_.mirror_is_ready) return false;
-  // The puts that ended those accesses have reached the stream by now. Some copies have their stores, and some do not.
-  if (!move_.puts_due) move_.puts_due = own_.puts_begun();
-  if (own_.puts_finished() < *move_.puts_due) return false;
-  if (!has_third_copy()) return true;
-  // Nobody has waited for that copy so far, so it may be far behind, or out of reach.
-  if (!move_.third_due) {
-    // Without the mark it could answer no sealed get until its own mirror had been heard from.
-    third_copy_->log.append(wire::LogCutOff{.failures = replica_.cut_off()});
-    move_.third_due = third_copy_->log.end();
-  }
-  const bool has_caught_up = third_copy_->log.durable() >= *move_.third_due || planted(Bug::move_without_draining);
-  return placement_.invited_is_ready && has_caught_up;
+// The taker starts as soon as it has the last entry, so it need not wait out our lease.
+void Primary::hand_over() {
+  FERRY_CHECK(move_.step >= Move::Step::proposed);
+  if (move_.step != Move::Step::proposed) return;
+  move_.step = Move::Step::draining;
+  if (move_.to_third_copy) held_acks_.clear();
+  bar_gate();
+}
+
+void Primary::end_log() {
+  if (!parked_.empty() || takers_log().weight() > 0) return;
+  move_.step = Move::Step::ended;
+  takers_log().append(wire::LogHandOver{.next_epoch = placement_.epoch + 1});
 }
 
 // ---- The ranks of this node ----
@@ -258,7 +270,7 @@ void Primary::take_local_writes(Place newest) {
 // Every node gets its turn: the local log gives way to another node's writes once it has used up a stream's window, and
 // the quota never keeps out a node that has no write in the log.
 bool Primary::admit(const Request& request) {
-  if (state_ != State::serving || move_.is_quiescing) return false;
+  if (state_ != State::serving || move_.step >= Move::Step::draining) return false;
   const auto* write = std::get_if<wire::Write>(&request.message);
   const bool is_write = write != nullptr;
   if (is_write && placement_.dormant) {
@@ -407,7 +419,8 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
 
 // A dormant copy serves again only after this node has failed, so membership of the job is then the lease.
 bool Primary::holds_lease() const {
-  if (is_logged()) return context_.outbox.now() < context_.memory.entry(placement_.mirror).lease.load();
+  if (waits_for_third_copy() && !has_lease_from(third_copy_->log.awaited_node())) return false;
+  if (is_logged()) return has_lease_from(placement_.mirror);
   return !placement_.dormant || context_.is_in_job() || planted(Bug::alone_without_lease);
 }
 
@@ -431,24 +444,50 @@ void Primary::commit(NodeId origin, const wire::Write& write, Result result, Pay
   if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
   if (!is_logged()) return;
   // Nobody waits for a third copy, so it keeps bytes of its own, and is given up if it falls far behind.
-  if (third_copy_ && third_copy_->log.weight() >= context_.limits.third_copy_backlog) abandon_third_copy();
+  if (third_copy_ && !waits_for_third_copy() && third_copy_->log.weight() >= context_.limits.third_copy_backlog)
+    abandon_third_copy();
   if (third_copy_) third_copy_->log.append(entry, Payload(payload.bytes()));
   log_.append(entry, std::move(payload), stripes);
 }
 
 void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (state_ == State::stopped) return;
-  if (third_copy_ && third_copy_->log.listens_to(from, logged.epoch)) return third_copy_->on_logged(logged, listed);
+  if (third_copy_ && third_copy_->log.listens_to(from, logged.epoch)) {
+    if (!waits_for_third_copy()) return third_copy_->on_logged(logged, listed);
+    return third_copy_->log.advance(logged.index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {
+      if (const auto* write = std::get_if<wire::LogWrite>(&entry.message); write && is_listed) undo_allocation(*write);
+    });
+  }
   if (!log_.listens_to(from, logged.epoch)) return;
-  log_.advance(logged.index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {
+  if (!waits_for_third_copy() && held_acks_.empty()) return settle(logged.index, listed);
+  if (move_.step >= Move::Step::draining && move_.to_third_copy) return;  // That node is the mirror no longer.
+  held_acks_.push_back({third_copy_ ? third_copy_->log.end() : 0, logged.index, Payload(listed).keep()});
+}
+
+// A third copy has carried the allocation out, unless it is the one that refused.
+void Primary::undo_allocation(const wire::LogWrite& write) {
+  const SegmentId defined = write.action.verb == Verb::define ? write.action.segment : SegmentId{};
+  const wire::LogUndo undo{.sequence = write.sequence, .defined = defined, .origin = write.origin};
+  replica_.undo_allocation(undo);
+  if (!waits_for_third_copy()) return abandon_third_copy();
+  for_each_log([&](ReplicationLog& log) { log.append(undo); });
+}
+
+void Primary::settle_held_acks() {
+  for (; !held_acks_.empty(); held_acks_.pop_front()) {
+    const HeldAck& ack = held_acks_.front();
+    if (waits_for_third_copy() && third_copy_->log.durable() < ack.due) return;
+    settle(ack.index, ack.listed.bytes());
+  }
+}
+
+void Primary::settle(std::uint64_t index, Bytes listed) {
+  log_.advance(index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {
     if (repair_) repair_->on_logged(entry.message, is_listed);
     if (const auto* mark = std::get_if<wire::LogCutOff>(&entry.message)) replica_.set_cut_off(mark->failures);
     const auto* write = std::get_if<wire::LogWrite>(&entry.message);
     if (write == nullptr) return;
-    if (is_listed) {
-      replica_.undo_allocation(*write);
-      abandon_third_copy();  // It has carried the allocation out.
-    }
+    if (is_listed) undo_allocation(*write);
     if (write->at.index > uncounted_index_) gate_.settle(entry.stripes);
     confirm(write->origin, write->sequence);
   });

@@ -1,6 +1,6 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (quiesced or deposed)
+//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (it has handed over, or been deposed)
 //
 // While it serves, it may be repairing its mirror, or making a third copy (core/replication/repair.h). Local ranks then
 // write through the lane, like remote ones.
@@ -29,7 +29,9 @@ class Primary {
   Primary(const Primary&) = delete;
   ~Primary() { stop(); }
 
-  void on_view();  // The epoch is unchanged.
+  void on_view();    // The epoch is unchanged.
+  void hand_over();  // The view has made the move that this primary proposed.
+  bool has_handed_over() { return move_.step == Move::Step::ended && takers_log().weight() == 0; }
   void on_request(Request request);
   void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
   template <class Visit>
@@ -72,10 +74,13 @@ class Primary {
   void mend();
   void follow_invitation();
   void abandon_third_copy();
+  void drop_third_copy();
   bool has_third_copy() const { return third_copy_ && third_copy_->repair.is_complete(); }
   bool should_move() const;
-  void move();
-  bool may_quiesce();
+  void prepare_move();
+  void end_log();
+  ReplicationLog& takers_log() { return move_.to_third_copy ? third_copy_->log : log_; }
+  bool waits_for_third_copy() const { return move_.to_third_copy && move_.step >= Move::Step::joint; }
   void unbar_gate();
   void open_to_ranks();
   void take_local_writes(Place newest);
@@ -91,9 +96,13 @@ class Primary {
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
                                  Bytes payload);
   bool holds_lease() const;
+  bool has_lease_from(NodeId node) const { return context_.outbox.now() < context_.memory.entry(node).lease.load(); }
   bool is_durable(StripeSet stripes) const;
 
   void commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes);
+  void settle(std::uint64_t index, Bytes listed);
+  void settle_held_acks();
+  void undo_allocation(const wire::LogWrite& write);
   void confirm(NodeId origin, std::uint64_t sequence);
   void send_confirmations();
   void refuse(const Request& request);
@@ -135,13 +144,28 @@ class Primary {
   Instant retry_lock_at_ = kNever;
   Backoff lock_backoff_{2us, 2ms};
 
+  // The taker is the holder that will share the next epoch with this node. The gate is closed throughout, but requests
+  // are served until the move is in the view, however long the store takes. Nothing tells when it lands there. So from
+  // before it is proposed, the taker has every durable write, and no get is answered without its lease.
   struct Move {
-    Instant call_ends{};                     // Later answers to the last call prove nothing.
-    std::optional<std::uint64_t> puts_due;   // As Stream::puts_finished.
-    std::optional<std::uint64_t> third_due;  // In the log of the third copy.
-    bool is_quiescing = false;  // No rank can log a write, and requests are refused, so the log can only shrink.
+    enum class Step {
+      none,
+      marked,    // The taker is to catch up, as far as `due`.
+      flushing,  // The puts that ended the last write accesses are to finish, as far as `due`.
+      joint,     // Nothing more becomes durable without the taker, and it is to get what has, as far as `due`.
+      proposed,
+      draining,  // Requests are refused, so the log can only shrink.
+      ended,
+    } step = Step::none;
+    bool to_third_copy = false;
+    std::uint64_t due = 0;
   } move_;
-  std::int32_t calls_ = 0;
+  // An acknowledgement of the mirror, which counts once the third copy's log is durable as far as `due`.
+  struct HeldAck {
+    std::uint64_t due, index;
+    Payload listed;
+  };
+  std::deque<HeldAck> held_acks_;
   Backoff move_backoff_{20us, 20ms};
   Instant poll_at_ = kNever;
 };

@@ -51,7 +51,7 @@ class Replica {
   Result execute(const Action& action, Bytes payload, Result elsewhere = {});
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
   // Makes a logged define or reserve one that failed for lack of memory. Its result must not have been confirmed.
-  void undo_allocation(const wire::LogWrite& entry);
+  void undo_allocation(const wire::LogUndo& undo);
   void clear_slot_of(SegmentId segment) { drop(gate_.extents[slot_of(segment)].segment); }
 
   // Of the nodes among this many failures, the copy has exactly those writes that the shard keeps for good.

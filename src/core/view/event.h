@@ -20,10 +20,10 @@ enum class EventKind : std::uint32_t {
   node_done,    // Every rank of the author has gone. The job is over once every live node has said so.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
-  ready,        // The author, its primary, is about to move it; or another holder answers that call. Both in `status`.
+  move,         // The author, its primary, swaps roles with the mirror. Or, if `status` names a transfer, that third
+                // copy replaces the mirror. The author serves on until it hears of this, and then hands over.
   invite,       // The author, its primary, wants a third copy on `subject`. The shard goes on serving.
-  quiesced,     // The author, its primary, has stopped serving, and the mirror's copy equals its own. So does the
-                // third one, if `status` names its transfer. The best two of them become the holders.
+  handed_over,  // The author has the whole log of the epoch before the move, so the two copies are equal.
   repaired,     // The author, its mirror, now holds a whole copy.
   decline,      // The author, its mirror, has no room for it, or no longer hears the primary that was sending it.
                 // With a transfer as its epoch: the invited node or the primary gives up the third copy.

@@ -6,6 +6,12 @@
 
 namespace ferry {
 
+Placement Placement::seen_by(NodeId node) const {
+  Placement seen = *this;
+  if (is_swapping() && primary == node) std::swap(seen.primary, seen.mirror);
+  return seen;
+}
+
 void Placement::serve_on(NodeId new_primary, NodeId new_mirror) {
   *this = {.epoch = epoch + 1,
            .state = PlacementState::serving,
@@ -23,9 +29,8 @@ void Placement::lose_mirror() {
   if (!dormant) previous = successor();
   was_alone = is_unprotected();
   frozen = rejoining = has_turned = false;
-  mirror = invited = kNoNode;
+  mirror = invited = giver = kNoNode;
   lacks_room = 0;
-  call = 0;
   state = PlacementState::repairing;
   ++epoch;
 }
@@ -66,6 +71,7 @@ void Placement::set_mirror(NodeId node) {
 }
 
 bool Placement::lose_holder(NodeId node) {
+  if (is_swapping() && mirror == node) std::swap(primary, mirror);
   const bool was_primary = led_by(node), was_mirror = mirror == node;
   if (was_primary || was_mirror) lose_mirror();
   if (was_primary) state = PlacementState::orphaned, was_alone = false;

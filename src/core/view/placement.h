@@ -9,6 +9,9 @@
 //
 // If no new mirror can be had, the primary serves alone, and the previous holder's copy is `dormant`. It stays on
 // record until a write is to be confirmed that it may lack, and serves again if the primary fails before that.
+//
+// A move that nothing forces goes from `serving` to `serving`, and keeps the old primary as one of the two holders.
+// Both have every durable write. They start on the new epoch once the old primary has handed over the rest of its log.
 #pragma once
 
 #include "base/job/ids.h"
@@ -49,9 +52,9 @@ struct Placement {
   bool has_turned = false;  // The two have changed places for this rejoin, so this primary has answered no get.
   bool was_alone = false;  // This repair began without a mirror, and the primary has not failed since.
   std::uint64_t lacks_room = 0;  // While it serves alone: the size of the copy that no node had room for.
-  // The primary's latest call before a move, and whether the mirror and the invited node have answered it.
-  std::int32_t call = 0;
-  bool mirror_is_ready = false, invited_is_ready = false;
+  // This epoch began with a move, and the handover may be unfinished: the old primary, and the name of that log.
+  NodeId giver = kNoNode;
+  std::uint32_t handed_log = 0;
   std::uint32_t transfers = 0;  // How often `partial` or `invited` has been set. They are never set together.
 
   // The one node whose copy can stand in for the primary's, perhaps after a merge.
@@ -73,6 +76,12 @@ struct Placement {
   bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node || partial == node; }
   // Names the copying to `partial` or `invited`, or is 0. Its messages and events carry this in place of an epoch.
   std::uint32_t transfer() const { return partial != kNoNode || invited != kNoNode ? kTransferBit | transfers : 0; }
+  NodeId taker() const { return giver == kNoNode ? kNoNode : giver == primary ? mirror : primary; }
+  // Either holder may be answering gets under the other's lease, so each can go on without the other only by a
+  // takeover.
+  bool is_swapping() const { return giver != kNoNode && giver == mirror; }
+  // The same placement, but in a swap `node` is the successor.
+  Placement seen_by(NodeId node) const;
   bool operator==(const Placement&) const = default;
 
   // ---- Each of these begins an epoch. ----

@@ -52,14 +52,14 @@ bool View::apply(const Event& event) {
     case EventKind::rejoin:
     case EventKind::turn:
     case EventKind::invite:
-    case EventKind::ready:
-    case EventKind::quiesced:
+    case EventKind::move:
+    case EventKind::handed_over:
     case EventKind::repaired:
     case EventKind::joined:
     case EventKind::merged:
     case EventKind::decline:
       if (!authorised || !names_rank || !started()) return false;
-      effective = (event.epoch & Placement::kTransferBit) != 0 ? end_transfer(event) : move_shard(event);
+      effective = end_handover(event) || end_transfer(event) || move_shard(event);
       break;
     case EventKind::vacate:
     case EventKind::reoccupy:
@@ -130,8 +130,8 @@ bool View::move_shard(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   const NodeId author = event.author, mirror = event.subject;
   if (event.epoch != shard.epoch) return false;
-  const bool serves_with_mirror =
-      shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode;
+  const bool may_move = shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode &&
+                        shard.giver == kNoNode;
   const auto take_choice = [&] {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
@@ -145,13 +145,14 @@ bool View::move_shard(const Event& event) {
   };
   switch (event.kind) {
     case EventKind::promote:
-      if (!shard.may_take_over(author)) return false;
+      if (!shard.seen_by(author).may_take_over(author)) return false;
+      shard = shard.seen_by(author);
       failovers_ += shard.state != PlacementState::orphaned;
       shard.promote_successor();
       take_choice();
       return true;
     case EventKind::remirror:
-      if (!shard.led_by(author)) return false;
+      if (!shard.led_by(author) || shard.is_swapping()) return false;
       failovers_ += shard.mirror != kNoNode && mirror != layout_->home(event.rank);
       shard.lose_mirror();
       take_choice();
@@ -166,23 +167,21 @@ bool View::move_shard(const Event& event) {
       event.kind == EventKind::turn ? shard.turn_round() : shard.serve_on(shard.primary, author);
       return true;
     case EventKind::invite:
-      if (!serves_with_mirror || shard.invited != kNoNode) return false;
+      if (!may_move || shard.invited != kNoNode) return false;
       if (!is_live(mirror) || mirror == author || mirror == shard.mirror) return false;
       shard.invited = mirror;
-      shard.invited_is_ready = false;
       ++shard.transfers;
       return true;
-    case EventKind::ready:
-      if (author == shard.mirror) return event.status == shard.call && !std::exchange(shard.mirror_is_ready, true);
-      if (author == shard.invited) return event.status == shard.call && !std::exchange(shard.invited_is_ready, true);
-      if (!serves_with_mirror || event.status <= shard.call) return false;
-      shard.call = event.status;
-      shard.mirror_is_ready = shard.invited_is_ready = false;
+    case EventKind::move: {
+      const std::uint32_t transfer = event.status;
+      if (!may_move || (transfer != 0 && transfer != shard.transfer())) return false;
+      const NodeId invited = shard.invited;
+      transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
+      if (transfer == 0 && invited == layout_->home(event.rank)) shard.invited = invited, ++shard.transfers;
+      shard.giver = author;
+      shard.handed_log = transfer == 0 ? event.epoch : transfer;
       return true;
-    case EventKind::quiesced:
-      if (!serves_with_mirror) return false;
-      choose_holders(event.rank, std::uint32_t(event.status) == shard.transfer() ? shard.invited : kNoNode);
-      return true;
+    }
     case EventKind::joined:
       if (shard.mirror != author || shard.state != PlacementState::repairing || shard.frozen) return false;
       shard.state = PlacementState::copying;
@@ -204,10 +203,22 @@ bool View::move_shard(const Event& event) {
   }
 }
 
+bool View::end_handover(const Event& event) {
+  Placement& shard = placements_[raw(event.rank)];
+  if (event.author != shard.taker() || event.epoch != shard.handed_log) return false;
+  if (event.kind == EventKind::handed_over) return shard.giver = kNoNode, true;
+  if (event.kind != EventKind::decline) return false;
+  // It could not follow that log to its end, so it has served nothing, and is a mirror that gives up.
+  nodes_[raw(event.author)].too_large = event.too_large;
+  shard = shard.seen_by(event.author);
+  shard.lose_mirror();
+  return true;
+}
+
 bool View::end_transfer(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   const NodeId author = event.author;
-  if (event.epoch != shard.transfer()) return false;
+  if (event.epoch == 0 || event.epoch != shard.transfer()) return false;
   if (shard.partial != kNoNode) {
     if (event.kind != EventKind::merged || (author != shard.partial && author != shard.previous)) return false;
     // The old copy goes now, so its node is worth asking again, before the merged one is risked in a rejoin.
@@ -229,28 +240,19 @@ bool View::set_vacancy(const Event& event) {
   return std::exchange(reasons, wanted) != wanted;
 }
 
-// Higher is better. A shard is best at home, where its rank reaches it through shared memory.
+// Higher is better. A shard is best at home, where its rank reaches it through shared memory. It gets there by way of
+// the mirror's place, so it must meanwhile be led from another machine.
 int View::fitness_to_lead(Rank rank, NodeId id) const {
+  const NodeId home = layout_->home(rank);
+  if (placements_[raw(rank)].invited == home) return 2 * are_apart(id, home) + !is_vacating(id);
   if (is_vacating(id)) return 0;
-  return id == layout_->home(rank) ? 2 : 1;
+  return id == home ? 2 : 1;
 }
 
 bool View::should_swap(Rank rank) const {
   const Placement& shard = placements_[raw(rank)];
-  return shard.state == PlacementState::serving && shard.mirror != kNoNode &&
+  return shard.state == PlacementState::serving && shard.mirror != kNoNode && shard.giver == kNoNode &&
          fitness_to_lead(rank, shard.mirror) > fitness_to_lead(rank, shard.primary);
-}
-
-// The primary has stopped, so every outcome must start an epoch. Its copy equals the mirror's, and the one on `third`
-// if that is a node. So any two of them will do.
-void View::choose_holders(Rank rank, NodeId third) {
-  Placement& shard = placements_[raw(rank)];
-  std::vector<NodeId> holders{shard.primary, shard.mirror};
-  if (third != kNoNode) holders.insert(holders.begin() + 1, third);  // Of equals, the earlier is chosen.
-  const NodeId primary = std::ranges::max(holders, {}, [&](NodeId id) { return fitness_to_lead(rank, id); });
-  std::erase(holders, primary);
-  const auto fitness_to_mirror = [&](NodeId id) { return std::pair(are_apart(id, primary), !is_vacating(id)); };
-  shard.serve_on(primary, std::ranges::max(holders, {}, fitness_to_mirror));
 }
 
 // Once nobody is absent, every shard is placed. All are empty, so their mirrors are whole at once.

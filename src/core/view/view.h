@@ -69,9 +69,9 @@ class View {
   bool join(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool move_shard(const Event& event);
+  bool end_handover(const Event& event);
   bool end_transfer(const Event& event);
   bool set_vacancy(const Event& event);
-  void choose_holders(Rank rank, NodeId third);
   int fitness_to_lead(Rank rank, NodeId id) const;
   void arrived();
 

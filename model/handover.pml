@@ -1,0 +1,96 @@
+/* One move that nothing forces, which failover.pml takes as a single step: a swap, or a third copy that replaces the mirror.
+ *
+ * The old primary serves until it hears of the move. The event lands at any time after it was proposed, or never, and each
+ * node hears of it at any later time, or never. At any point the successor may go on without the old primary.
+ * A copy is the number of writes that it has. Leases are as in failover.pml, and only the old primary's are kept.
+ *
+ * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
+ */
+#define GIVER 0
+#define MIRROR 1
+#define THIRD 2
+#define WRITES 3
+
+mtype = { serving, joint, proposed, draining, handed_over };
+mtype step = serving;
+byte taker;
+bool moved, knows[3]; /* The event is in the log; this node has seen it. */
+byte copy[3], confirmed;
+bool lease[3], deposes[3];
+bool taken_over; /* And so there are writes that the old primary lacks. */
+
+#define SUCCESSOR (moved -> taker : MIRROR)
+#define SERVES (step != draining && step != handed_over)
+#define FOLLOWS(n) (!(taken_over && n == SUCCESSOR) && (n == taker || n == MIRROR && !knows[n]))
+
+#ifdef WITHOUT_WAITING_FOR_THE_TAKER
+#define TAKER_HAS_NEXT true
+#else
+#define TAKER_HAS_NEXT (step == serving || copy[taker] > confirmed)
+#endif
+
+#ifdef WITHOUT_CATCHING_UP
+#define HAS_CAUGHT_UP true
+#else
+#define HAS_CAUGHT_UP (copy[taker] >= confirmed)
+#endif
+
+#ifdef WITHOUT_A_LEASE_FROM_THE_TAKER
+#define LEASED lease[MIRROR]
+#else
+#define LEASED (lease[MIRROR] && (step == serving || lease[taker]))
+#endif
+
+#ifdef WITHOUT_TAKEOVER_IN_A_SWAP
+#define MAY_GO_ON (deposes[SUCCESSOR] || moved && taker == MIRROR)
+#else
+#define MAY_GO_ON deposes[SUCCESSOR]
+#endif
+
+#ifdef WITHOUT_DRAINING
+#define DRAINED true
+#else
+#define DRAINED (copy[taker] == copy[GIVER])
+#endif
+
+proctype follower(byte n) {
+end:
+  do
+  :: d_step { FOLLOWS(n) && step != handed_over && copy[n] < copy[GIVER] -> copy[n]++ }
+  :: d_step { moved && !knows[n] -> knows[n] = 1 }
+  :: d_step { !lease[n] && !deposes[n] -> lease[n] = 1 }
+  :: d_step { lease[n] -> lease[n] = 0 }
+  :: d_step { !lease[n] && n == (knows[n] -> taker : MIRROR) -> deposes[n] = 1 }
+  od
+}
+
+proctype giver() {
+end:
+  do
+  :: d_step { SERVES && copy[GIVER] < WRITES -> copy[GIVER]++ }
+  :: d_step { copy[MIRROR] > confirmed && TAKER_HAS_NEXT -> confirmed++ }
+  :: d_step { step == serving -> step = joint }
+  :: d_step { step == joint && HAS_CAUGHT_UP -> step = proposed }
+  :: d_step { step == proposed && moved -> step = draining }
+  :: d_step { step == draining && DRAINED && knows[taker] && !taken_over ->
+              step = handed_over; assert(copy[taker] == copy[GIVER]) }
+
+  /* The event log. */
+  :: d_step { step == proposed && !moved && !taken_over -> moved = 1 }
+  :: d_step { MAY_GO_ON && !taken_over -> taken_over = 1 }
+
+  /* The successor has every confirmed write, and no read misses one. */
+  :: d_step { copy[SUCCESSOR] < confirmed -> assert(false) }
+  :: d_step { SERVES && LEASED && taken_over -> assert(false) }
+  od
+}
+
+init {
+  atomic {
+    if
+    :: taker = MIRROR
+    :: taker = THIRD
+    fi;
+    run giver(); run follower(MIRROR); run follower(THIRD)
+  }
+}

@@ -1,0 +1,33 @@
+// Carries the event log from agent to agent, as far as its last move. Once any node acts on a move, the shard serves
+// only those who know of it, and the store may tell one node and then fail.
+//
+// Every agent has a prefix of the same log, so it does not matter who delivers an event first. Each ping says how long
+// its sender's prefix is. The two holders of a shard do not wait for a ping, but tell each other at once.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/outbox.h"
+
+namespace ferry {
+
+class Gossip {
+ public:
+  explicit Gossip(Outbox& outbox) : outbox_(outbox) {}
+
+  // Those of the events that are news, if they follow on from what is known. `first` is their position in the log.
+  std::span<const Event> news_in(std::span<const Event> events, std::size_t first) const;
+  void record(const Event& event, bool is_move);
+  std::uint32_t known() const { return log_.size(); }
+
+  void announce(NodeId to) { outbox_.send(to, wire::Rumour{.first = known(), .last_move = last_move_}, {}); }
+  void help(NodeId node, std::uint32_t known_there);
+
+ private:
+  Outbox& outbox_;
+  std::vector<Event> log_;
+  std::uint32_t last_move_ = 0;
+};
+
+}  // namespace ferry
