@@ -75,6 +75,12 @@ build_nwchem() {
 SUBDIRS = $(NWSUBDIRS)
 64_to_32 include_stamp: ; $(MAKESUBDIRS) && touch $@' >at_once.mk
   nwchem_make -f at_once.mk 64_to_32 include_stamp 'MAKESUBDIRS=+echo $(SUBDIRS) | xargs -n 1 -P 0 $(MAKE) $@ -C'
+  # So does compiling, within the limit on jobs. Folders share archives, whose lock must then be a real one.
+  echo '%.folder: ; +$(MAKE) -C $*' | tee -a GNUmakefile >>config/makelib.h
+  echo 'libraries: $(SUBDIRS:%=%.folder) ; @:' >>GNUmakefile
+  echo 'subdirs: $(SUBDIRS:%=%.folder) ; @:' >>config/makelib.h
+  printf '#!/bin/sh\nuntil (set -C && : >"$2") 2>/dev/null; do sleep 0.05; done\n' >config/lockfile
+  printf 'FDEBUG += -g0\nFOPTIMIZE += -g0\n' >>config/makefile.h  # The same code, without debugging information.
   nwchem_make -j"$jobs"
   cp "$work/nwchem/bin/LINUX64/nwchem" "$work/nwchem-armci-mpi"
 }
