@@ -25,6 +25,7 @@ class InFlight {
     trim();
     if (!find(previous)) previous = {};  // So chains run backwards, even from a handle that was never initialised.
     entries_.push_back({request, target, previous});
+    is_empty_.store(false, std::memory_order_release);
     return Serial{first_ + entries_.size() - 1};
   }
 
@@ -45,6 +46,7 @@ class InFlight {
 
   template <class Predicate>
   void wait_for_targets(Predicate wanted) {
+    if (is_empty_) return;
     const std::lock_guard lock(mutex_);
     for (Entry& entry : entries_)
       if (wanted(entry.target)) wait_for(entry.request);
@@ -64,11 +66,13 @@ class InFlight {
   }
   void trim() {
     for (; !entries_.empty() && entries_.front().request.id == 0; ++first_) entries_.pop_front();
+    is_empty_.store(entries_.empty(), std::memory_order_release);
   }
 
   std::mutex mutex_;
   std::deque<Entry> entries_;
-  std::uint64_t first_ = 1;  // The serial of entries_.front(). All before it have completed.
+  std::atomic<bool> is_empty_ = true;  // For those without the lock.
+  std::uint64_t first_ = 1;            // The serial of entries_.front(). All before it have completed.
 } in_flight;
 
 Serial latest_of(const armci_hdl_t* handle) { return handle ? std::bit_cast<Serial>(*handle) : Serial{}; }

@@ -1,6 +1,8 @@
 #include "armci/memory.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -52,6 +54,17 @@ std::size_t index_of(std::uint64_t segment, std::size_t offset) {
   std::snprintf(message, sizeof message, "%p + %zu is not in memory that ARMCI_Malloc gave for rank %d", pointer, bytes,
                 rank);
   fail(message);
+}
+
+// An address is passed on by copying 16 bytes at a time. Unless they were stored at once too, that waits for all
+// earlier stores, such as those of the last put.
+ferry_address address_of(ferry_segment segment, int rank, std::size_t offset) {
+  static_assert(offsetof(ferry_address, rank) == 8 && offsetof(ferry_address, offset) == 16);
+  const std::uint64_t head [[gnu::vector_size(16)]] = {segment.id, std::bit_cast<std::uint64_t>(std::array{rank, 0})};
+  ferry_address address;
+  std::memcpy(&address, &head, sizeof head);
+  address.offset = offset;
+  return address;
 }
 
 const NearPart& near_part_at(const void* pointer, std::size_t bytes, int rank) {
@@ -172,7 +185,7 @@ ferry_address locate(const void* pointer, std::size_t bytes, int rank) {
   const auto address = reinterpret_cast<std::uintptr_t>(pointer);
   if (address < kFar) {
     const NearPart& part = near_part_at(pointer, bytes, rank);
-    return {part.start.segment, rank, part.start.offset + (address - part.base)};
+    return address_of(part.start.segment, rank, part.start.offset + (address - part.base));
   }
   const std::size_t index = (address - kFar) >> kOffsetBits, offset = address % (1ull << kOffsetBits);
   if (index >= arrays.size() || arrays[index].block.segment.id == 0) refuse_pointer(pointer, bytes, rank);
@@ -181,7 +194,7 @@ ferry_address locate(const void* pointer, std::size_t bytes, int rank) {
     const std::size_t size = std::size_t(rank) < array.sizes.size() ? array.sizes[rank] : 0;
     if (offset > size || bytes > size - offset) refuse_pointer(pointer, bytes, rank);
   }
-  return {array.block.segment, rank, array.block.offset + offset};
+  return address_of(array.block.segment, rank, array.block.offset + offset);
 }
 
 void forget_memory() {

@@ -11,7 +11,7 @@ namespace ferry::armci {
 // `offsets` is an address, or-ed with any strides.
 inline bool is_misaligned(ferry_type type, std::uintptr_t offsets) {
   const bool has_short_words = type == FERRY_INT32 || type == FERRY_FLOAT || type == FERRY_COMPLEX_FLOAT;
-  return offsets % (has_short_words ? 4 : 8) != 0;
+  return (has_short_words ? offsets % 4 : offsets % 8) != 0;
 }
 
 // Both are collective.

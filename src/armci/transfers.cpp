@@ -38,7 +38,8 @@ constexpr Completion kNow{true};
 Completion later(armci_hdl_t* handle) { return {false, handle}; }
 
 // Makes whichever of the three calls `operation` asks for.
-int issue(const Operation& operation, int rank, Completion completion, auto put, auto get, auto add) {
+[[gnu::always_inline]] inline int issue(const Operation& operation, int rank, Completion completion, auto put, auto get,
+                                        auto add) {
   ferry_request request{};
   ferry_request* out = completion.blocking ? nullptr : &request;
   if (operation.kind == Operation::kGet)
@@ -75,8 +76,8 @@ void row_by_row(const Operation& operation, char* local, const char* remote, con
                dimension - 1, rank);
 }
 
-int strided(const Operation& operation, void* local, const int* local_stride, const void* remote,
-            const int* remote_stride, const int* count, int levels, int rank, Completion when) {
+int with_levels(const Operation& operation, void* local, const int* local_stride, const void* remote,
+                const int* remote_stride, const int* count, int levels, int rank, Completion when) {
   ferry_shape shape;
   if (levels < 0 || levels >= std::ssize(shape.count)) fail("a patch with " + std::to_string(levels) + " levels");
   shape.dimensions = 1;
@@ -105,6 +106,14 @@ int strided(const Operation& operation, void* local, const int* local_stride, co
       [&](ferry_request* out) {
         return ferry_accumulate_strided(at, local, &shape, operation.type, operation.scale, out);
       });
+}
+
+// Global Arrays makes these calls for contiguous patches too.
+[[gnu::always_inline]] inline int strided(const Operation& operation, void* local, const int* local_stride,
+                                          const void* remote, const int* remote_stride, const int* count, int levels,
+                                          int rank, Completion when) {
+  if (levels == 0) return contiguous(operation, local, remote, count[0], rank, when);
+  return with_levels(operation, local, local_stride, remote, remote_stride, count, levels, rank, when);
 }
 
 // Each run of pieces in one allocation is one call.

@@ -20,14 +20,14 @@ class Patience {
 
 // For calls that may be made again after any timeout: gets, waits, flushes and collectives.
 template <class Call>
-void patiently(Call call) {
+[[gnu::always_inline]] inline void patiently(Call call) {
   Patience patience;
   for (ferry_status status; (status = call()) != FERRY_OK;) patience.endure(status);
 }
 
 // For writes and atomics. One that timed out after it was accepted must never be issued again.
 template <class Call>
-void exactly_once(int target, Call call) {
+[[gnu::always_inline]] inline void exactly_once(int target, Call call) {
   Patience patience;
   ferry_status status;
   while ((status = call()) == FERRY_ERR_UNREACHABLE) patience.endure(status);

@@ -123,11 +123,11 @@ class Patch {
   Status check(std::uint64_t size, std::size_t element, std::size_t alignment) const {
     const bool is_plainly_good = is_one_row() && local_ != nullptr && offset_ <= size && bytes_ <= size - offset_ &&
                                  (bytes_ & (element - 1)) == 0 && (offset_ & (alignment - 1)) == 0;
-    return is_plainly_good ? FERRY_OK : check_rows(size, element, alignment);
+    return is_plainly_good ? FERRY_OK : Patch(*this).check_rows(size, element, alignment);
   }
 
   // Only for a patch that passed the check.
-  std::uint64_t bytes() const { return is_one_row() ? bytes_ : bytes_in_rows(); }
+  std::uint64_t bytes() const { return is_one_row() ? bytes_ : Patch(*this).bytes_in_rows(); }
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
   // The same remote bytes, but with the local rows laid end to end in `copy`, in the order in which they are cut.

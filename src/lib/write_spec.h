@@ -6,15 +6,18 @@
 
 #include "base/config/settings.h"
 #include "lib/node/segment.h"
+#include "memory/ops/arithmetic.h"
 #include "memory/ops/packing.h"
 
 namespace ferry {
+
+using Scale = std::optional<std::array<std::byte, 16>>;  // One element. Nothing stands for 1.
 
 // What all pieces of one put or accumulate have in common.
 struct Write {
   ShardId shard{};
   Action model;  // All but the range, which each piece supplies.
-  std::optional<std::array<std::byte, 16>> scale;
+  Scale scale;
   ShardId destination = shard;  // The shard that the caller named. It differs if the write goes to a partial sum.
   Pattern pattern{};            // Of a fill, whose pieces have no local bytes.
 
@@ -28,32 +31,32 @@ inline bool is_one(ferry_type type, const void* scale) {
   return alignment_of(type) == sizeof(float) ? equals(std::array{1.f, 0.f}) : equals(std::array{1., 0.});
 }
 
-// Filled in place: copying an Action whose bytes have just been stored one by one stalls the processor.
-inline Write describe_write(const Target& target, Verb verb) {
-  Write write;
-  write.shard = write.destination = target.shard;
-  write.model.segment = target.segment->id;
-  write.model.verb = verb;
-  return write;
+inline Scale scale_of(ferry_type type, const void* element) {
+  Scale scale;
+  if (element != nullptr && !is_one(type, element)) std::memcpy(scale.emplace().data(), element, size_of(type));
+  return scale;
 }
 
-inline Write describe_put(const Target& target) {
-  Write put = describe_write(target, Verb::put);
-  if (target.segment->sums == FERRY_SUMS_EXACT) put.model = as_packable(put.model, target.segment->quantum_exponent);
-  return put;
+inline Action describe_put(const Segment& segment) {
+  const Action put{.segment = segment.id, .verb = Verb::put};
+  return segment.sums == FERRY_SUMS_EXACT ? as_packable(put, segment.quantum_exponent) : put;
 }
 
-inline Write describe_accumulate(const Target& target, ferry_type type, const void* scale, const Settings& settings) {
-  const Segment& segment = *target.segment;
-  Write sum = describe_write(target, Verb::accumulate);
-  sum.model.type = type;
+inline Action describe_accumulate(const Segment& segment, ferry_type type, const Settings& settings) {
+  Action sum{.segment = segment.id, .verb = Verb::accumulate, .type = std::uint8_t(type)};
   if (segment.sums == FERRY_SUMS_EXACT) {
-    sum.model.flags |= Action::exact;
-    sum.model.quantum_exponent = segment.quantum_exponent;
+    sum.flags |= Action::exact;
+    sum.quantum_exponent = segment.quantum_exponent;
   }
-  if (settings.merge && segment.sums_in_any_order(type)) sum.model.flags |= Action::mergeable;
-  if (scale != nullptr && !is_one(type, scale)) std::memcpy(sum.scale.emplace().data(), scale, size_of(type));
+  if (settings.merge && segment.sums_in_any_order(type)) sum.flags |= Action::mergeable;
   return sum;
+}
+
+// As apply_row, with the same bits as if the terms had been scaled into a payload.
+inline bool apply_scaled_row(const Action& action, const Scale& scale, std::byte* to, const std::byte* from,
+                             std::size_t bytes, BeforeImage* before = nullptr) {
+  return scale ? add_scaled_elements(action, scale->data(), to, from, bytes, before)
+               : apply_row(action, to, from, bytes, before);
 }
 
 }  // namespace ferry

@@ -22,7 +22,7 @@ thread_local RequestId interrupted_atomic;
 
 // Calls write(const Patch&) with a source that the write itself cannot change.
 template <class Issue>
-[[gnu::noinline]] Status with_stable_source(Client& client, const Target& target, const Patch& patch, Issue write) {
+[[gnu::noinline]] Status with_stable_source(Client& client, Target target, Patch patch, Issue write) {
   if (!client.accesses.may_overlap(target, patch)) return write(patch);
   const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
   patch.cut([next = copy.get()](const Piece& piece) mutable {
@@ -32,8 +32,17 @@ template <class Issue>
   return write(patch.packed_in(copy.get()));
 }
 
-// Inlined into each caller, where the form of the patch is known.
-[[gnu::always_inline]] inline Status get(Client& client, ferry_address from, const Patch& patch,
+// The short paths below are inlined into each caller, where the form of the patch is known. They hand the long paths
+// only copies, since a value whose address is passed on must be kept in memory, and is read again after each atomic.
+[[gnu::noinline]] Status get_by_pieces(Client& client, Target target, Patch patch, ferry_request* request) {
+  if (client.accesses.may_overlap(target, patch)) return get_through_copy(client, target, patch);
+  RequestId id{};
+  const Status status = client.rma.reader.get(target, patch, request ? &id : nullptr);
+  if (request) request->id = raw(id);
+  return status;
+}
+
+[[gnu::always_inline]] inline Status get(Client& client, const ferry_address& from, const Patch& patch,
                                          ferry_request* request) {
   if (request) request->id = 0;
   Target target;
@@ -41,11 +50,7 @@ template <class Issue>
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
   if (const auto rows = patch.as_one_run(); rows && client.rma.reader.try_get(target, *rows)) return FERRY_OK;
-  if (client.accesses.may_overlap(target, patch)) return get_through_copy(client, target, patch);
-  RequestId id{};
-  const Status status = client.rma.reader.get(target, patch, request ? &id : nullptr);
-  if (request) request->id = raw(id);
-  return status;
+  return get_by_pieces(client, target, patch, request);
 }
 
 // A write is copied before its call returns, so its request is complete at once. That holds even if some of it was
@@ -54,14 +59,15 @@ Status accepted(Status status, ferry_request* request) {
   return request && status == FERRY_ERR_TIMEOUT ? FERRY_OK : status;
 }
 
-Status put(Client& client, ferry_address to, const Patch& patch, ferry_request* request) {
+Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_request* request) {
   if (request) request->id = 0;
   Target target;
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = patch.check(target.size, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
-  if (client.rma.writer.try_write(describe_put(target), patch)) return FERRY_OK;
-  const auto write = [&](const Patch& source) { return client.rma.writer.put(target, source); };
+  if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
+    return FERRY_OK;
+  const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
   return accepted(with_stable_source(client, target, patch, write), request);
 }
 
@@ -79,18 +85,25 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   return accepted(client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
 
-Status accumulate(Client& client, ferry_address to, const Patch& patch, const ferry_type& type, const void* scale,
-                  ferry_request* request) {
+Status accumulate(Client& client, const ferry_address& to, const Patch& patch, const ferry_type& type,
+                  const void* scale, ferry_request* request) {
   if (request) request->id = 0;
   Target target;
   if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
   if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
   if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
-  const Write sum = describe_accumulate(target, type, scale, client.attachment.settings());
+  const Action model = describe_accumulate(*target.segment, type, client.attachment.settings());
+  const Scale factor = scale_of(type, scale);
   PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
-  if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(sum, patch)) return FERRY_OK;
-  const auto write = [&](const Patch& source) {
+  bool in_range = true;
+  const auto add = [&](auto... row) { in_range &= apply_scaled_row(model, factor, row...); };
+  if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(target, patch, add)) {
+    if (!in_range) client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
+    return FERRY_OK;
+  }
+  const auto write = [&client, &model, &factor, target, partial_sums](const Patch& source) {
+    const Write sum{target.shard, model, factor};
     if (target.segment->in_pool) return client.pool->accumulate(partial_sums, sum, source);
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
     return client.rma.writer.write(sum, source);

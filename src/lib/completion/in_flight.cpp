@@ -98,10 +98,10 @@ void InFlight::finish(PendingOp& pending) {
   if (status == FERRY_OK) deliver_data(pending);
   if (pending.is_get()) --gets_;
   if (pending.is_write()) {
-    writes_.remove(raw(shard), 1);
-    if (pending.is_relayed_write()) relayed_writes_.remove(raw(shard), 1);
     if (pending.kind != PendingOp::Kind::control) write_errors_.add(pending.destination, status);
     if (result.value == PendingOp::kAppliedHere) write_errors_.add(pending.destination, pending.local_warning);
+    writes_.remove(raw(shard), 1);  // Only now: see Flusher::flush.
+    if (pending.is_relayed_write()) relayed_writes_.remove(raw(shard), 1);
   }
   if (pending.request != RequestId::none) {
     Request& request = requests_[pending.request];

@@ -13,6 +13,7 @@ class WriteErrors {
   // The write has happened, so a failure here could be reported by no true status.
   void add(ShardId shard, Status status) noexcept {
     if (status == FERRY_OK) return;
+    is_empty_ = false;
     if (status == FERRY_ERR_INEXACT) ++inexact_sums_;
     try {
       worst_[shard] = std::max(worst_[shard], status);
@@ -32,10 +33,13 @@ class WriteErrors {
     std::erase_if(worst_, [&](const auto& entry) {
       return is_covered(entry.first) && (entry.second != FERRY_ERR_INEXACT || worst == FERRY_ERR_INEXACT);
     });
+    is_empty_.store(worst_.empty() && overflow_.worst == FERRY_OK, std::memory_order_release);
     return worst;
   }
 
-  std::uint64_t inexact_sums() const { return inexact_sums_; }  // So far. This alone needs no lock.
+  // Only these two need no lock.
+  bool is_empty() const { return is_empty_; }
+  std::uint64_t inexact_sums() const { return inexact_sums_; }  // So far.
 
  private:
   // What there was no memory to note. It counts for every target from `first` to `last`, until a flush covers them all.
@@ -53,6 +57,7 @@ class WriteErrors {
 
   std::map<ShardId, Status> worst_;
   Overflow overflow_;
+  std::atomic<bool> is_empty_ = true;
   std::atomic<std::uint64_t> inexact_sums_ = 0;
 };
 

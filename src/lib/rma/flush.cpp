@@ -2,7 +2,9 @@
 
 namespace ferry {
 
+// A write passes from each of these three to the next, and always joins that before it leaves the last.
 Status Flusher::flush(std::optional<Rank> target) {
+  if (deferred_.is_empty() && !in_flight_.may_have_writes() && in_flight_.write_errors().is_empty()) return FERRY_OK;
   Lock lock = in_flight_.lock();
   if (const Status status = settle(lock, target)) return status;
   return in_flight_.write_errors().take(target, attachment_);

@@ -15,13 +15,14 @@ class PieceWriter {
 
   // The commonest case, without InFlight's lock: this node serves the shard without a log, and no write to anywhere is
   // in flight. If this returns false, nothing has happened.
-  bool try_write(const Write& write, const Rows& rows) {
+  template <class Apply>
+  bool try_write(ShardId shard, SegmentId segment, const Rows& rows, Apply apply) {
     const Piece piece(rows);
-    LocalPath path = routes_.shared_memory.path_to(write.shard, write.model.segment, piece.reach());
+    LocalPath path = routes_.shared_memory.path_to(shard, segment, piece.reach());
     const WriteFacts facts{
         .served_here = bool(path), .logged = path.is_logged(), .behind_unapplied_write = in_flight_.may_have_writes()};
     if (route_of_write(facts) != WriteRoute::shared_memory || rows.may_overlap(path.base())) return false;
-    return routes_.shared_memory.try_write(path, write, piece);
+    return SharedMemoryRoute::try_write(path, segment, piece, apply);
   }
 
   Status write(const Write& write, const Piece& piece);

@@ -12,16 +12,19 @@ class Writer {
       : attachment_(attachment), pieces_(pieces), deferred_(deferred) {}
 
   // As PieceWriter::try_write, if the patch is one run. Its source may overlap its target.
-  bool try_write(const Write& write, const Patch& patch) {
+  template <class Apply>
+  bool try_write(const Target& target, const Patch& patch, Apply apply) {
     const auto rows = patch.as_one_run();
-    if (!rows || !deferred_.is_empty() || attachment_.is_lost(write.shard)) return false;
-    note_write_to(write.shard);
-    return pieces_.try_write(write, *rows);
+    if (!rows || !deferred_.is_empty() || attachment_.is_lost(target.shard)) return false;
+    note_write_to(target.shard);
+    return pieces_.try_write(target.shard, target.segment->id, *rows, apply);
   }
 
   // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is deferred.
   Status write(const Write& write, const Patch& patch);
-  Status put(const Target& target, const Patch& patch) { return write(describe_put(target), patch); }
+  Status put(const Target& target, const Patch& patch) {
+    return write({target.shard, describe_put(*target.segment)}, patch);
+  }
   // The size of the element divides that of a Pattern.
   Status fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element);
   // Never waits for the old value: that is the caller's to do, if `request` is set.

@@ -2,6 +2,20 @@
 
 namespace ferry {
 
+// Applies an unlogged write so that a lane can take it back. Fails, having done nothing, if there is no room for its
+// receipt. `piece` is null for a claim. Calls apply(BeforeImage*).
+template <class Apply>
+bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
+  const std::lock_guard lock(unlogged_tasks_mutex_);
+  UnloggedTasks& tasks = attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
+  if (!action.receipt.is_empty() && !tasks.find_place(action.receipt)) return false;
+  if (piece != nullptr) piece->store_runs(tasks.runs);
+  tasks.begin_write(shard, action);
+  apply(&tasks.before);
+  tasks.end_write();
+  return true;
+}
+
 std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& target, const Piece& piece) const {
   const Segment& segment = *target.segment;
   if (try_get(path, segment, piece)) return FERRY_OK;
@@ -19,20 +33,26 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
   const SegmentId segment = write.model.segment;
   const auto locked = lock_or_wait(attachment_, path, write.shard, piece.stripes(segment), piece.range(segment));
   if (locked != FERRY_OK) return locked;
-  if (!write_locked(path, write, piece)) return std::nullopt;
-  return FERRY_OK;
-}
+  if (!path.begin_unlogged_write(piece.range(segment))) return std::nullopt;
+  bool in_range = true, applied = true;
+  const auto apply_rows = [&](BeforeImage* before) {
+    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
+      if (write.is_fill()) from = write.pattern.data();
+      in_range &= apply_scaled_row(write.model, write.scale, path.base() + offset, from, bytes, before);
+    });
+    if (!in_range && !write.model.receipt.is_empty()) path.gate().inexact_task = true;
+  };
+  if (write.model.receipt.is_empty())
+    apply_rows(nullptr);
+  else
+    applied = apply_for_task(write.shard, piece.describe(write.model), &piece, apply_rows);
+  path.end_write();
 
-bool SharedMemoryRoute::apply_scaled_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes,
-                                         BeforeImage* before) {
-  alignas(64) std::byte scaled[4 * KiB];
-  bool in_range = true;
-  for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
-    const std::size_t part = std::min(bytes - at, sizeof scaled);
-    scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, from + at, part);
-    in_range &= apply_row(write.model, to + at, scaled, part, before);
+  if (!in_range) {
+    const Lock lock = in_flight_.lock();
+    in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
   }
-  return in_range;
+  return applied ? std::optional(FERRY_OK) : std::nullopt;
 }
 
 std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, const Action& action,

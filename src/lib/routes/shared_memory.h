@@ -39,11 +39,19 @@ class SharedMemoryRoute {
     return path.end_read() && path.may_trust(Clock::now);
   }
 
-  // These four may wait for stripes, the first only briefly, so InFlight's lock must not be held. The writes are for a
-  // shard without a log: they need no op, and are complete when they return.
-  bool try_write(LocalPath& path, const Write& write, const Piece& piece) const {
-    return try_lock_briefly(path, piece.stripes(write.model.segment)) && write_locked(path, write, piece);
+  // One attempt on a shard without a log. Calls apply(to, from, bytes) for each row.
+  template <class Apply>
+  static bool try_write(LocalPath& path, SegmentId segment, const Piece& piece, Apply apply) {
+    if (!try_lock_once(path, piece.stripes(segment)) || !path.begin_unlogged_write(piece.range(segment))) return false;
+    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
+      apply(path.base() + offset, from, bytes);
+    });
+    path.end_write();
+    return true;
   }
+
+  // These three may wait for stripes, so InFlight's lock must not be held. The writes are for a shard without a log:
+  // they need no op, and are complete when they return.
   std::optional<Status> get(LocalPath& path, const Target& target, const Piece& piece) const;
   std::optional<Status> write(LocalPath& path, const Write& write, const Piece& piece) const;
   std::optional<Status> atomic(LocalPath& path, ShardId shard, const Action& action, AtomicOperands operands,
@@ -53,9 +61,6 @@ class SharedMemoryRoute {
   bool write_logged(LocalPath& path, PendingOp& pending, RequestId request) const;
 
  private:
-  bool write_locked(LocalPath& path, const Write& write, const Piece& piece) const;
-  static bool apply_scaled_row(const Write& write, std::byte* to, const std::byte* from, std::size_t bytes,
-                               BeforeImage* before);
   template <class Apply>
   bool apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const;
 
@@ -63,46 +68,5 @@ class SharedMemoryRoute {
   InFlight& in_flight_;
   mutable std::mutex unlogged_tasks_mutex_;  // Taken after stripes, and never held while waiting.
 };
-
-// Applies an unlogged write so that a lane can take it back. Fails, having done nothing, if there is no room for its
-// receipt. `piece` is null for a claim. Calls apply(BeforeImage*).
-template <class Apply>
-bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
-  const std::lock_guard lock(unlogged_tasks_mutex_);
-  UnloggedTasks& tasks = attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
-  if (!action.receipt.is_empty() && !tasks.find_place(action.receipt)) return false;
-  if (piece != nullptr) piece->store_runs(tasks.runs);
-  tasks.begin_write(shard, action);
-  apply(&tasks.before);
-  tasks.end_write();
-  return true;
-}
-
-// Frees the stripes, whether or not it succeeds.
-inline bool SharedMemoryRoute::write_locked(LocalPath& path, const Write& write, const Piece& piece) const {
-  if (!path.begin_unlogged_write(piece.range(write.model.segment))) return false;
-  bool in_range = true;
-  const auto apply_rows = [&](BeforeImage* before) {
-    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
-      std::byte* to = path.base() + offset;
-      in_range &= write.scale
-                      ? apply_scaled_row(write, to, from, bytes, before)
-                      : apply_row(write.model, to, write.is_fill() ? write.pattern.data() : from, bytes, before);
-    });
-    if (!in_range && !write.model.receipt.is_empty()) path.gate().inexact_task = true;
-  };
-  bool applied = true;
-  if (write.model.receipt.is_empty())
-    apply_rows(nullptr);
-  else
-    applied = apply_for_task(write.shard, piece.describe(write.model), &piece, apply_rows);
-  path.end_write();
-
-  if (!in_range) {
-    const Lock lock = in_flight_.lock();
-    in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
-  }
-  return applied;
-}
 
 }  // namespace ferry

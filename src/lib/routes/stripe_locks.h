@@ -10,14 +10,16 @@
 
 namespace ferry {
 
-// For about as long as a holder that is running needs. A lane that is waiting goes first.
+// A lane that is waiting goes first.
+inline bool try_lock_once(LocalPath& path, StripeSet stripes) {
+  return (path.gate().wanted.load(std::memory_order_relaxed) & stripes) == 0 && path.try_lock(stripes);
+}
+
+// For about as long as a holder that is running needs.
 inline bool try_lock_briefly(LocalPath& path, StripeSet stripes) {
-  const auto attempt = [&] {
-    return (path.gate().wanted.load(std::memory_order_relaxed) & stripes) == 0 && path.try_lock(stripes);
-  };
-  if (attempt()) return true;
+  if (try_lock_once(path, stripes)) return true;
   for (const Instant end = Clock::now() + 25us; Clock::now() < end; relax_cpu())
-    if (attempt()) return true;
+    if (try_lock_once(path, stripes)) return true;
   return false;
 }
 

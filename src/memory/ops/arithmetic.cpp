@@ -146,6 +146,18 @@ void scale_elements(ferry_type type, const void* scale, std::byte* to, const std
   });
 }
 
+bool add_scaled_elements(const Action& action, const void* scale, std::byte* to, const std::byte* from,
+                         std::size_t bytes, BeforeImage* before) {
+  alignas(64) std::byte scaled[4 * KiB];
+  bool in_range = true;
+  for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
+    const std::size_t part = std::min(bytes - at, sizeof scaled);
+    scale_elements(ferry_type(action.type), scale, scaled, from + at, part);
+    in_range &= add_elements(action, to + at, scaled, part, before);
+  }
+  return in_range;
+}
+
 void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes) {
   if (std::ranges::count(pattern, pattern[0]) == std::ssize(pattern)) {
     std::memset(to, int(pattern[0]), bytes);

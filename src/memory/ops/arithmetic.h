@@ -16,6 +16,10 @@ bool add_elements(const Action& action, std::byte* to, const std::byte* from, st
 // to = scale * from. This happens once, at the origin.
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes);
 
+// Both of those in one.
+bool add_scaled_elements(const Action& action, const void* scale, std::byte* to, const std::byte* from,
+                         std::size_t bytes, BeforeImage* before);
+
 // Repeats the pattern, the last time perhaps in part.
 void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes);
 
