@@ -134,8 +134,7 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
   status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
-  if (status != FERRY_ERR_TIMEOUT) return status;
-  client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
+  if (status == FERRY_ERR_TIMEOUT) client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
   return status;
 }
 

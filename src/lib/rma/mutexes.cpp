@@ -59,16 +59,10 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
 }
 
 Status Mutexes::swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands) {
-  if (locker.request == RequestId::none) {
-    locker.swap = operands;
-    const Action action{
-        .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
-    const Status status = rma_.writer.atomic(target, action, operands, &locker.old, locker.request);
-    if (locker.request == RequestId::none) return status;
-  }
-  const Status status = rma_.requests.wait(locker.request, Timeout::usual(attachment_));
-  if (status != FERRY_ERR_TIMEOUT) locker.request = RequestId::none;
-  return status;
+  if (locker.request == RequestId::none) locker.swap = operands;
+  const Action action{
+      .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
+  return rma_.atomic(target, action, operands, locker, Timeout::usual(attachment_));
 }
 
 Mutexes::Locker& Mutexes::locker(const Key& key) {

@@ -16,11 +16,9 @@ class Mutexes {
   Status unlock(const Target& target, std::size_t offset);
 
  private:
-  // One thread's dealings with one mutex. A swap that timed out is kept here, to be resumed rather than repeated.
-  struct Locker {
-    RequestId request{};
+  // One thread's dealings with one mutex.
+  struct Locker : Resumable {
     AtomicOperands swap{};
-    std::int64_t old = 0;
     std::atomic<bool> held = false;
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::thread::id>;

@@ -1,4 +1,4 @@
-// Remote memory access, put together. This only owns the parts; each may use those above it.
+// Remote memory access, put together. Each part may use those above it.
 //
 // Whatever is built on gets and writes takes one of these, as mutexes, collectives and partial sums do.
 #pragma once
@@ -7,6 +7,12 @@
 #include "lib/rma/get.h"
 
 namespace ferry {
+
+// An atomic whose wait has timed out is kept here, to be resumed rather than repeated. It must not move meanwhile.
+struct Resumable {
+  RequestId request{};
+  std::int64_t old = 0;
+};
 
 struct Rma {
   Rma(const Attachment& attachment, const SegmentTable& segments, Buffers& buffers)
@@ -18,6 +24,17 @@ struct Rma {
         reader(attachment, buffers, in_flight, requests, routes, deferred),
         writer(attachment, pieces, deferred),
         flusher(attachment, in_flight, deferred, writer) {}
+
+  // Makes the atomic, or resumes the one that `call` holds, and waits for its old value.
+  Status atomic(const Target& target, const Action& action, AtomicOperands operands, Resumable& call, Timeout timeout) {
+    if (call.request == RequestId::none) {
+      const Status status = writer.atomic(target, action, operands, &call.old, call.request);
+      if (call.request == RequestId::none) return status;
+    }
+    const Status status = requests.wait(call.request, timeout);
+    if (status != FERRY_ERR_TIMEOUT) call.request = RequestId::none;
+    return status;
+  }
 
   InFlight in_flight;
   Requests requests;

@@ -35,10 +35,8 @@ void Steps::deal() {
   survivors_.clear();
   std::vector<Rank> failed;
   for (const RankRun& run : team_.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
-      const std::uint32_t failed_at = attachment_.memory().entry(Rank{rank}).failed_at;
-      (failed_at != 0 && failed_at <= rounds_.failures() ? failed : survivors_).push_back(Rank{rank});
-    }
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      (attachment_.has_failed(Rank{rank}, rounds_.failures()) ? failed : survivors_).push_back(Rank{rank});
   // Spread evenly, since neighbouring ranks share a machine and its link.
   parts_ = {attachment_.rank()};
   for (std::size_t i = 0; i < failed.size(); ++i)

@@ -123,8 +123,7 @@ bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const
     to = std::min(end, round_up(from + 1, kBlockBytes));
     Write some = write;
     some.model.receipt = all.of_blocks(start, from, to);
-    const Rows block{{from, 0, std::uint32_t(to - from), 1}, row.local + (from - start), 0};
-    if (!add_what_is_missing(out, some, Piece(block))) return false;
+    if (!add_what_is_missing(out, some, Piece(row.part(from, to)))) return false;
   }
   return true;
 }

@@ -25,30 +25,25 @@ Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, R
 
 // ---- The counter and the cells ----
 
-Status Ledger::atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Pending& pending) {
-  if (pending.request == RequestId::none) {
-    const Action action{
-        .segment = host_.segment->id, .offset = offset, .bytes = bytes, .verb = verb, .type = FERRY_INT64};
-    const Status status = rma_.writer.atomic(host_, action, {value}, &pending.old, pending.request);
-    if (pending.request == RequestId::none) return status;
-  }
-  const Status status = rma_.requests.wait(pending.request, Timeout::usual(attachment_));
-  if (status != FERRY_ERR_TIMEOUT) pending.request = RequestId::none;
+Status Ledger::atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Resumable& pending) {
+  const Action action{
+      .segment = host_.segment->id, .offset = offset, .bytes = bytes, .verb = verb, .type = FERRY_INT64};
+  const Status status = rma_.atomic(host_, action, {value}, pending, Timeout::usual(attachment_));
   return is_done(status) ? FERRY_OK : status;  // The next fence gives the same warning.
 }
 
-Status Ledger::take_extra_cell(Pending& pending) {
+Status Ledger::take_extra_cell(Resumable& pending) {
   if (const Status status = atomic(Verb::fetch_add, kExtraCellsOffset, 8, 1, pending)) return status;
   pending.old += attachment_.ranks();
   if (std::uint64_t(pending.old) < cells_) return FERRY_OK;
   return explain(FERRY_ERR_NO_MEMORY, "this pool has room for only " + std::to_string(cells_) + " tasks in hand");
 }
 
-Status Ledger::claim(std::uint64_t cell, Pending& pending) {
+Status Ledger::claim(std::uint64_t cell, Resumable& pending) {
   return atomic(Verb::claim, kCounterOffset, offset_of_cell(cell + 1), 0, pending);
 }
 
-Status Ledger::store(std::uint64_t cell, Cell value, Pending& pending) {
+Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
@@ -72,7 +67,7 @@ Status Ledger::read(Table& table) {
 // A part that went to a partial sum has its receipt there, so any shard may hold some. One that is lost has neither
 // receipts nor the terms that they stood for, and the end of the pool reports that.
 // Gets that time out are resumed. If more joined them at every try, they could crowd each other out for ever.
-Status Ledger::gather(const Receipt& name, Gathering& gathering, Pending& pending) {
+Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pending) {
   constexpr std::uint32_t kShardsAtOnce = 128;
   auto& [first, tallies, counted] = gathering;
   for (; first < attachment_.ranks(); first += kShardsAtOnce) {

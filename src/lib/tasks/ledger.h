@@ -10,11 +10,6 @@ namespace ferry {
 
 class Ledger {
  public:
-  // A request that has timed out is kept here, to be resumed rather than repeated. It must not move meanwhile.
-  struct Pending {
-    RequestId request{};
-    std::int64_t old = 0;
-  };
   struct Gathering {
     std::uint32_t first = 0;  // The rank whose tally will be tallies[0]. Those of lower ranks are in `counted`.
     std::vector<TaskTally> tallies;
@@ -36,18 +31,18 @@ class Ledger {
   }
 
   // Each leaves its result in pending.old. After FERRY_ERR_TIMEOUT, the same call must be made again.
-  Status take_extra_cell(Pending& pending);
-  Status claim(std::uint64_t cell, Pending& pending);
-  Status store(std::uint64_t cell, Cell value, Pending& pending);
+  Status take_extra_cell(Resumable& pending);
+  Status claim(std::uint64_t cell, Resumable& pending);
+  Status store(std::uint64_t cell, Cell value, Resumable& pending);
 
   // These three may be called again after FERRY_ERR_UNREACHABLE.
   Status record_inexact_sum();  // It applies before this rank's next claim or store.
   Status read(Table& table);
   // Only once nothing more can arrive from the task's earlier runs.
-  Status gather(const Receipt& name, Gathering& gathering, Pending& pending);
+  Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);
 
  private:
-  Status atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Pending& pending);
+  Status atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Resumable& pending);
 
   const Attachment& attachment_;
   Rma& rma_;

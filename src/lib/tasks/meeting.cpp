@@ -20,10 +20,8 @@ struct Meetings::Survey {
 };
 
 Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
-  for (std::uint32_t rank = 0;; ++rank) {
-    const std::uint32_t failed_at = attachment.memory().entry(Rank{rank}).failed_at;
-    if (failed_at == 0 || failed_at > failures) return Rank{rank};
-  }
+  for (std::uint32_t rank = 0;; ++rank)
+    if (!attachment.has_failed(Rank{rank}, failures)) return Rank{rank};
 }
 
 // A healthy pool needs only the first round.

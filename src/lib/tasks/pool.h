@@ -65,7 +65,7 @@ class Pool {
     Step step = enrolling;
     HeldTask held{};
     std::optional<Attempt> attempt;
-    Ledger::Pending pending;
+    Resumable pending;
     Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
   };
