@@ -2,6 +2,7 @@
 // See core/replication/replication_log.h.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 
 #include "wire/stream_messages.h"
@@ -43,6 +44,8 @@ struct TableRow {
   SegmentId segment;
   std::uint64_t size, begin, end;
   Quantum quantum;
+
+  bool is_valid() const { return begin <= end && end <= size && size <= kMaxSegmentBytes; }
 };
 
 // A repair begins. The payload lists TableRows. The receiver lists this entry if it has old bytes to compare.
@@ -52,12 +55,7 @@ struct LogBegin {
 
   Handling handling() const { return {.in_order_for = at.shard, .begins_bulk = true, .max_payload = kMaxListPayload}; }
   bool is_valid(Bytes payload) const {
-    if (!is_list_of<TableRow>(payload)) return false;
-    for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(TableRow)) {
-      const auto row = load<TableRow>(&payload[offset]);
-      if (row.size > kMaxSegmentBytes || row.end > row.size || row.begin > row.end) return false;
-    }
-    return true;
+    return is_list_of<TableRow>(payload) && std::ranges::all_of(load_all<TableRow>(payload), &TableRow::is_valid);
   }
 };
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <span>
 #include <type_traits>
+#include <vector>
 
 namespace ferry {
 
@@ -25,6 +26,14 @@ requires std::is_trivially_copyable_v<T> T load(const void* from) {
   T value;
   std::memcpy(static_cast<void*>(&value), from, sizeof value);
   return value;
+}
+
+// As many as the bytes hold whole.
+template <class T>
+std::vector<T> load_all(Bytes bytes) {
+  std::vector<T> values(bytes.size() / sizeof(T));
+  for (std::size_t i = 0; i < values.size(); ++i) values[i] = load<T>(&bytes[i * sizeof(T)]);
+  return values;
 }
 
 // A strong 64-bit mix, for hashing ids.

@@ -8,13 +8,6 @@ namespace {
 constexpr std::size_t kFanOut = 8;
 constexpr std::size_t kLargeFrom = 96;  // With less, a message is not much larger than the pings that vouch for it.
 
-std::vector<RankRun> read_runs(Bytes bytes) {
-  std::vector<RankRun> runs;
-  for (std::size_t at = 0; at + sizeof(RankRun) <= bytes.size(); at += sizeof(RankRun))
-    runs.push_back(load<RankRun>(&bytes[at]));
-  return runs;
-}
-
 std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
   std::uint32_t ranks = 0;
   for (const RankRun& run : runs) ranks += run.count;
@@ -31,7 +24,7 @@ void Collectives::enter(Op& op) {
     if (op.finish({0, FERRY_ERR_ARGUMENT})) outbox_.wake(op);
     return;
   }
-  std::vector<RankRun> members = read_runs(payload.subspan(sizeof call, values_at - sizeof call));
+  std::vector<RankRun> members = load_all<RankRun>(payload.subspan(sizeof call, values_at - sizeof call));
   const Series id{count_ranks(members) == view_.layout().ranks() ? 0 : era_, call.team};
   Team& team = teams_[id];
   if (id.era == 0) whole_job_ = &team;
@@ -60,9 +53,8 @@ void Collectives::on_arrive(NodeId from, const wire::Arrive& arrive, Bytes paylo
   const Series id{round.era, round.team};
   Team* team = hear_of(id, round.number - 1);
   if (team == nullptr || repeat_outcome(from, id, *team, round.number)) return;
-  auto contribution = Contribution::decode(payload);
-  if (!contribution || round.number <= team->finished) return;
-  team->arrivals[from] = {round.number, round.failures, std::move(*contribution)};
+  if (round.number > team->finished)
+    team->arrivals[from] = {round.number, round.failures, Contribution::decode(payload)};
 }
 
 void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes payload) {
@@ -74,7 +66,7 @@ void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes pa
   const Tree& tree = team->tree;
   if (round.failures != view_.failures() || tree.failures != view_.failures()) return;
   if (from != tree.parent && std::ranges::count(tree.children, from) == 0) return;
-  if (auto contribution = Contribution::decode(payload)) finish(id, *team, std::move(*contribution), from);
+  finish(id, *team, Contribution::decode(payload), from);
 }
 
 void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload) {
@@ -102,7 +94,7 @@ void Collectives::open_for_query(Series id, Team& team, std::uint32_t failures, 
   const auto count = load<std::uint64_t>(payload.data());
   payload = payload.subspan(sizeof count);
   if (count > payload.size() / sizeof(Round)) return;
-  if (team.members.empty()) team.members = read_runs(payload.subspan(count * sizeof(Round)));
+  if (team.members.empty()) team.members = load_all<RankRun>(payload.subspan(count * sizeof(Round)));
   if (team.members.empty()) return;
   open_.insert(id);
   if (failures != view_.failures() || team.tree.failures != failures) return;
@@ -168,7 +160,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   // Any message may be lost, so whoever has waited for a while says again what it has, and asks around.
   const std::uint64_t round = team.finished + 1;
   const bool overdue = now >= team.ask_at;
-  if (overdue || team.ask_at == kNever) team.ask_at = now + view_.rules().lease / 8;
+  if (overdue || team.ask_at == kNever) team.ask_at = now + lease() / 8;
   if (team.withheld) {
     if (overdue)
       for (NodeId child : tree.children) send<wire::Query>(child, id, team.finished);
@@ -194,18 +186,17 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
 
 void Collectives::plant_tree(Team& team) const {
   const Layout& layout = view_.layout();
-  const NodeId self = memory_.shape().node;
   team.tree = {.failures = view_.failures()};
   std::set<NodeId> homes;
   for (const RankRun& run : team.members)
     for (std::uint32_t i = run.first; i < layout.ranks() && i - run.first < run.count; ++i) {
       if (view_.failed_at(Rank{i}) != 0) continue;
       homes.insert(layout.home(Rank{i}));
-      if (layout.home(Rank{i}) == self) team.tree.local_ranks.push_back(layout.local_rank(Rank{i}));
+      if (layout.home(Rank{i}) == self_) team.tree.local_ranks.push_back(layout.local_rank(Rank{i}));
     }
-  if (!homes.contains(self)) return;
+  if (!homes.contains(self_)) return;
   const std::vector<NodeId> nodes(homes.begin(), homes.end());
-  const std::size_t me = std::ranges::find(nodes, self) - nodes.begin();
+  const std::size_t me = std::ranges::find(nodes, self_) - nodes.begin();
   team.tree.root = nodes[0];
   if (me > 0) team.tree.parent = nodes[(me - 1) / kFanOut];
   for (std::size_t child = me * kFanOut + 1; child <= (me + 1) * kFanOut && child < nodes.size(); ++child)

@@ -22,16 +22,13 @@
 #include <utility>
 
 #include "core/collectives/contribution.h"
-#include "core/outbox.h"
-#include "core/view/view.h"
-#include "memory/node/heap.h"
+#include "core/conductor_part.h"
 
 namespace ferry {
 
-class Collectives {
+class Collectives : ConductorPart {
  public:
-  Collectives(const NodeMemory& memory, Heap& heap, const View& view, Outbox& outbox)
-      : memory_(memory), heap_(heap), view_(view), outbox_(outbox) {}
+  Collectives(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {}
 
   void enter(Op& op);
   void on_arrive(NodeId from, const wire::Arrive& arrive, Bytes payload);
@@ -106,10 +103,7 @@ class Collectives {
   template <class Body>
   void send(NodeId to, Series id, std::uint64_t round, Bytes payload = {});
 
-  NodeMemory memory_;
   Heap& heap_;
-  const View& view_;
-  Outbox& outbox_;
   std::map<Series, Team> teams_;
   std::set<Series> open_;  // Those with a round that this node takes part in.
   std::uint64_t era_ = 1;

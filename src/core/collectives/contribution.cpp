@@ -4,6 +4,7 @@
 #include <limits>
 #include <map>
 
+#include "base/debug/check.h"
 #include "memory/ops/arithmetic.h"
 
 namespace ferry {
@@ -14,8 +15,7 @@ std::vector<std::byte> add_sizes(Bytes a, Bytes b) {
   std::map<std::uint32_t, std::uint64_t> changes;
   for (Bytes steps : {a, b}) {
     std::uint64_t level = 0;
-    for (std::size_t at = 0; at + sizeof(SizeStep) <= steps.size(); at += sizeof(SizeStep)) {
-      const auto step = load<SizeStep>(&steps[at]);
+    for (const SizeStep step : load_all<SizeStep>(steps)) {
       changes[step.rank] += step.bytes - level;
       level = step.bytes;
     }
@@ -35,8 +35,7 @@ std::vector<std::byte> add_sizes(Bytes a, Bytes b) {
 std::vector<DenseSize> densify(Bytes steps) {
   std::vector<DenseSize> sizes;
   DenseSize level = 0;
-  for (std::size_t at = 0; at + sizeof(SizeStep) <= steps.size(); at += sizeof(SizeStep)) {
-    const auto step = load<SizeStep>(&steps[at]);
+  for (const SizeStep step : load_all<SizeStep>(steps)) {
     if (step.bytes > std::numeric_limits<DenseSize>::max() || step.rank * sizeof(DenseSize) >= steps.size()) return {};
     sizes.resize(step.rank, level);
     level = step.bytes;
@@ -80,9 +79,9 @@ std::vector<std::byte> Contribution::encode() const {
   return bytes;
 }
 
-std::optional<Contribution> Contribution::decode(Bytes bytes) {
-  if (bytes.size() < sizeof(Tally)) return std::nullopt;
-  return Contribution{load<Tally>(bytes.data()), {bytes.begin() + sizeof(Tally), bytes.end()}};
+Contribution Contribution::decode(Bytes bytes) {
+  FERRY_CHECK(bytes.size() >= sizeof(Tally));
+  return {load<Tally>(bytes.data()), {bytes.begin() + sizeof(Tally), bytes.end()}};
 }
 
 }  // namespace ferry

@@ -1,7 +1,6 @@
 // What one rank, or a subtree of nodes, brings to a collective; at the root, its outcome.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "memory/ops/collective_call.h"
@@ -16,7 +15,7 @@ struct Contribution {
   void add(const Contribution& other);
 
   std::vector<std::byte> encode() const;
-  static std::optional<Contribution> decode(Bytes bytes);
+  static Contribution decode(Bytes bytes);  // Of a valid message.
 };
 
 // The same sizes, up to the last rank that has any. Empty if one is too large, or if that would not be shorter.

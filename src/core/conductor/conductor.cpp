@@ -9,12 +9,7 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
       outbox_(outbox),
       view_(std::move(view)),
       join_(join),
-      self_(memory.shape().node),
-      liveness_(memory, view_, outbox),
-      failover_(memory, view_, liveness_, paths_, watchdog_, outbox),
-      room_offers_(memory, heap, view_, outbox),
-      shedding_(memory, heap, view_, watchdog_, outbox),
-      collectives_(memory, heap, view_, outbox),
+      heap_(heap),
       reported_(memory.shape().local_ranks) {
   outbox_.propose(join_);
 }

@@ -65,15 +65,17 @@ class Conductor {
   Outbox& outbox_;
   View view_;
   Event join_;
-  const NodeId self_;
-  Liveness liveness_;
-  PathMonitor paths_{memory_, view_, liveness_};
-  Watchdog watchdog_{memory_, view_};
-  StoreMonitor store_monitor_{view_, liveness_};
-  Failover failover_;
-  RoomOffers room_offers_;
-  Shedding shedding_;
-  Collectives collectives_;
+  Heap& heap_;
+  const NodeId self_ = memory_.shape().node;
+  const ConductorPart part_{memory_, view_, outbox_};
+  Liveness liveness_{memory_, view_, outbox_};
+  PathMonitor paths_{part_, liveness_};
+  Watchdog watchdog_{part_};
+  StoreMonitor store_monitor_{part_, liveness_};
+  Failover failover_{part_, liveness_, paths_, watchdog_};
+  RoomOffers room_offers_{part_, heap_};
+  Shedding shedding_{part_, heap_, watchdog_};
+  Collectives collectives_{part_, heap_};
   Gossip gossip_{outbox_};
 
   std::size_t events_from_store_ = 0;

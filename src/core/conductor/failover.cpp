@@ -74,7 +74,7 @@ bool Failover::may_grant(NodeId node) const {
 void Failover::poll(Instant now, bool store_is_up) {
   const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
   const bool suspect = may_be_at_fault(now), trusted = hears && !suspect;
-  if (suspect && liveness_.partners().size() > 1) suspect_until_ = now + kLeasesToRecover * view_.rules().lease;
+  if (suspect && liveness_.partners().size() > 1) suspect_until_ = now + kLeasesToRecover * lease();
   alone_for_good_ |= watchdog_.is_hopeless();
   if (alone_for_good_) return expel(self_, false);
   for (Rank rank : shards_)
@@ -131,23 +131,22 @@ bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
 
 // Paths become blocked one after another. A node that is about to lose most of them must not blame the first.
 bool Failover::may_be_at_fault(Instant now) const {
-  const std::vector<NodeId> partners = liveness_.partners();
-  std::size_t silent = 0, stalling = 0;
-  for (NodeId node : partners) {
-    silent += liveness_.is_silent(node, now);
-    stalling += !liveness_.is_silent(node, now) && paths_.is_stalling(node);
-  }
-  return watchdog_.is_ailing() || (stalling > 0 && 2 * (silent + stalling) > partners.size());
+  return watchdog_.is_ailing() || may_lose_most_partners(now, [this](NodeId node) { return paths_.is_stalling(node); });
 }
 
 // A node that is cut off finds its partners silent one after another, within the time between two pings. If the
 // others are full, it could go on alone after the first, and take the only copy with it when it is expelled.
 bool Failover::may_be_going_deaf(Instant now) const {
+  return may_lose_most_partners(now, [&](NodeId node) { return liveness_.silence(node, now) >= lease() / 2; });
+}
+
+// Whether some that still answer are fading, and most would be silent if those followed.
+bool Failover::may_lose_most_partners(Instant now, const std::function<bool(NodeId)>& is_fading) const {
   const std::vector<NodeId> partners = liveness_.partners();
   std::size_t silent = 0, fading = 0;
   for (NodeId node : partners) {
     silent += liveness_.is_silent(node, now);
-    fading += !liveness_.is_silent(node, now) && liveness_.silence(node, now) >= view_.rules().lease / 2;
+    fading += !liveness_.is_silent(node, now) && is_fading(node);
   }
   return fading > 0 && 2 * (silent + fading) > partners.size();
 }

@@ -11,17 +11,10 @@
 
 namespace ferry {
 
-class Failover {
+class Failover : ConductorPart {
  public:
-  Failover(const NodeMemory& memory, const View& view, Liveness& liveness, const PathMonitor& paths,
-           const Watchdog& watchdog, Outbox& outbox)
-      : memory_(memory),
-        self_(memory.shape().node),
-        view_(view),
-        liveness_(liveness),
-        paths_(paths),
-        watchdog_(watchdog),
-        outbox_(outbox) {}
+  Failover(const ConductorPart& part, Liveness& liveness, const PathMonitor& paths, const Watchdog& watchdog)
+      : ConductorPart(part), liveness_(liveness), paths_(paths), watchdog_(watchdog) {}
 
   void on_view();
   void on_lack_of_room(Rank rank);  // The view has just applied such a decline.
@@ -46,6 +39,7 @@ class Failover {
   bool trusts_own_hearing(Instant now, bool store_is_up);
   bool may_be_at_fault(Instant now) const;
   bool may_be_going_deaf(Instant now) const;
+  bool may_lose_most_partners(Instant now, const std::function<bool(NodeId)>& is_fading) const;
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
   NodeId choose_mirror(Rank rank, Instant now) const;
@@ -53,19 +47,15 @@ class Failover {
   bool spares_only_copies(NodeId node, Instant now) const;
   void expel(NodeId node, bool spare_only_copies);
 
-  NodeMemory memory_;
-  const NodeId self_;
-  const View& view_;
   Liveness& liveness_;
   const PathMonitor& paths_;
   const Watchdog& watchdog_;
-  Outbox& outbox_;
   std::vector<Rank> shards_;             // Those that this node leads or is successor to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   std::set<std::tuple<NodeId, Incarnation, bool>> accused_;  // And whether that spared only copies.
   SoleHolders sole_holders_;
-  Moves moves_{memory_, view_, liveness_, sole_holders_, outbox_};
+  Moves moves_{*this, liveness_, sole_holders_};
   Instant doubt_from_ = kNever, doubt_until_;
   Instant suspect_until_;  // Until then, a blocked path may be this node's own fault.
   Instant deaf_until_;     // It has heard nobody lately, and until then any silence may be what is left of that.

@@ -21,7 +21,7 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
   const bool is_repeat = attempt.epoch == shard.epoch;
   if (is_repeat && now < attempt.again_at) return;
   // A move that keeps failing, say because the node cannot keep up, is tried ever more rarely.
-  const Duration pause = is_repeat ? std::min(2 * attempt.pause, view_.rules().expel) : view_.rules().lease / 2;
+  const Duration pause = is_repeat ? std::min(2 * attempt.pause, view_.rules().expel) : lease() / 2;
   attempt = {shard.epoch, pause, now + pause};
   outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = shard.epoch});
 }

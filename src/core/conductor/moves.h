@@ -15,16 +15,10 @@ namespace ferry {
 // For each shard that has no second copy: its primary, and its Placement::lacks_room.
 using SoleHolders = std::multimap<NodeId, std::uint64_t>;
 
-class Moves {
+class Moves : ConductorPart {
  public:
-  Moves(const NodeMemory& memory, const View& view, const Liveness& liveness, const SoleHolders& sole_holders,
-        Outbox& outbox)
-      : memory_(memory),
-        self_(memory.shape().node),
-        view_(view),
-        liveness_(liveness),
-        sole_holders_(sole_holders),
-        outbox_(outbox) {}
+  Moves(const ConductorPart& part, const Liveness& liveness, const SoleHolders& sole_holders)
+      : ConductorPart(part), liveness_(liveness), sole_holders_(sole_holders) {}
 
   // Both are for a shard that this node serves with a whole mirror: the first without an invitation, the other with.
   void consider(Rank rank, const Placement& shard, Instant now);
@@ -48,12 +42,8 @@ class Moves {
   bool protects_as_well(NodeId node, NodeId mirror) const;
   bool is_room_needed(NodeId node) const;
 
-  NodeMemory memory_;
-  const NodeId self_;
-  const View& view_;
   const Liveness& liveness_;
   const SoleHolders& sole_holders_;
-  Outbox& outbox_;
   std::map<Rank, Attempt> attempts_;
 };
 

@@ -4,27 +4,21 @@
 // So a full node is asked once, and not once for each shard, and a node that never declines says nothing.
 #pragma once
 
-#include "core/outbox.h"
-#include "core/view/view.h"
-#include "memory/node/heap.h"
+#include "core/conductor_part.h"
 
 namespace ferry {
 
-class RoomOffers {
+class RoomOffers : ConductorPart {
  public:
-  RoomOffers(const NodeMemory& memory, Heap& heap, const View& view, Outbox& outbox)
-      : memory_(memory), heap_(heap), view_(view), outbox_(outbox) {}
+  RoomOffers(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {}
 
   void on_own_decline(Instant now);  // The view has applied it.
   void poll(Instant now);
 
  private:
-  std::uint64_t too_large() const { return view_.node(memory_.shape().node).too_large; }
+  std::uint64_t too_large() const { return view_.node(self_).too_large; }
 
-  NodeMemory memory_;
   Heap& heap_;
-  const View& view_;
-  Outbox& outbox_;
   std::uint64_t offered_ = 0;  // Since the last decline. The offer may still be on its way to the log.
   Instant measure_at_;
 };

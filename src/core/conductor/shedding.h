@@ -23,15 +23,13 @@
 
 #include "core/conductor/speed_test.h"
 #include "core/liveness/watchdog.h"
-#include "core/outbox.h"
-#include "memory/node/heap.h"
 
 namespace ferry {
 
-class Shedding {
+class Shedding : ConductorPart {
  public:
-  Shedding(const NodeMemory& memory, const Heap& heap, const View& view, Watchdog& watchdog, Outbox& outbox)
-      : memory_(memory), self_(memory.shape().node), heap_(heap), view_(view), watchdog_(watchdog), outbox_(outbox) {}
+  Shedding(const ConductorPart& part, const Heap& heap, Watchdog& watchdog)
+      : ConductorPart(part), heap_(heap), watchdog_(watchdog) {}
 
   wire::LinkSigns signs() const { return {is_busy_, std::uint32_t(std::min<Duration>(lag_, 1h) / 1us), is_lossy()}; }
   void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) { partners_[from] = {signs, now}; }
@@ -70,14 +68,9 @@ class Shedding {
   bool is_lossy() const { return memory_.header().link.lossy; }
   bool keeps_losing_packets() const;
   void propose(EventKind kind) { outbox_.propose({.kind = kind, .subject = self_, .status = raw(Vacancy::slow)}); }
-  Duration lease() const { return view_.rules().lease; }
 
-  NodeMemory memory_;
-  const NodeId self_;
   const Heap& heap_;
-  const View& view_;
   Watchdog& watchdog_;
-  Outbox& outbox_;
 
   // Read four times in a lease.
   Traffic traffic_;

@@ -5,7 +5,6 @@
 
 #include <array>
 #include <optional>
-#include <utility>
 
 #include "memory/node/node_memory.h"
 

@@ -20,10 +20,6 @@ Holding::~Holding() {
   if (replica_) replica_->abandon();
 }
 
-bool Holding::involves(const Placement& placement, NodeId node) {
-  return relies_on(placement, node) || placement.mirror == node || placement.invited == node;
-}
-
 // ---- Views. Any number of them may have been skipped. ----
 
 void Holding::on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own) {
@@ -137,7 +133,7 @@ void Holding::give_up(std::unique_ptr<Replica>& copy) {
   const NodeId self = context_.self;
   const Rank rank = owner_of(shard_);
   const bool belongs_here = (view.layout().home(rank) == self || view.buddy(rank) == self) && !view.is_vacating(self);
-  old_copies_.give_up(shard_, std::move(copy), belongs_here || involves(placement_, self));
+  old_copies_.give_up(shard_, std::move(copy), belongs_here || placement_.involves(self));
 }
 
 // ---- Logs ----

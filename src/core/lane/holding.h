@@ -13,7 +13,6 @@ class Holding {
   Holding(const Holding&) = delete;
   ~Holding();
 
-  static bool involves(const Placement& placement, NodeId node);
   // `own` gives this node's stream to the shard.
   void on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own);
 

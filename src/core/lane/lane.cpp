@@ -23,7 +23,7 @@ void Lane::on_view(std::shared_ptr<const View> view) {
     for (const bool unmirrored : {false, true}) {
       const ShardId shard = shard_of(Rank{rank}, unmirrored);
       const Placement placement = context_.view->placement(shard);
-      const bool is_involved = Holding::involves(placement, context_.self);
+      const bool is_involved = placement.involves(context_.self);
       if (!is_involved && !holdings_.contains(shard)) continue;
       Holding& mine = holdings_.try_emplace(shard, context_, old_copies_, shard).first->second;
       mine.on_view(placement, first_view, [&]() -> Stream& { return stream(shard); });

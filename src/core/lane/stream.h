@@ -66,8 +66,8 @@ class Stream {
     std::uint64_t round = 0;     // LaneContext::round when it was first sent.
     std::uint64_t acked = 0;     // As of when it got its `sequence`.
     bool was_blocked = false;
-    bool wants_packing =
-        false;         // A sum is plain while it gathers terms. If any was packed, so is the sum when it goes.
+    // A sum is plain while it gathers terms. If any was packed, so is the sum when it goes.
+    bool wants_packing = false;
     Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
     ferry_status warning = FERRY_OK;
     Loan loan;

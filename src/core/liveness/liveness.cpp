@@ -1,7 +1,5 @@
 #include "core/liveness/liveness.h"
 
-#include <utility>
-
 namespace ferry {
 
 // What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
@@ -25,7 +23,7 @@ void Liveness::set_partners(const std::set<NodeId>& partners, Instant now, const
   }
   for (const std::set<NodeId>* nodes : {&partners, &others})
     for (NodeId node : *nodes) {
-      if (!view_.is_live(node) || node == memory_.shape().node) continue;
+      if (!view_.is_live(node) || node == self_) continue;
       Peer& wanted = peer(node);
       wanted.partner |= nodes == &partners;
       if (wanted.watched) continue;
@@ -37,12 +35,11 @@ void Liveness::set_partners(const std::set<NodeId>& partners, Instant now, const
 }
 
 void Liveness::poll(Instant now, std::uint64_t lanes_version) {
-  const Duration lease = view_.rules().lease;
   // Silence counts only while we were listening.
-  const Duration absent = last_poll_ != kNever && now - last_poll_ > lease / 4 ? now - last_poll_ : Duration{};
+  const Duration absent = last_poll_ != kNever && now - last_poll_ > lease() / 4 ? now - last_poll_ : Duration{};
   // The agents of a large job learn seconds apart that it has started, and cannot answer before.
   if (last_poll_ == kNever)
-    starting_until_ = now + std::min<Duration>(view_.layout().nodes() / 64 * lease, view_.rules().expel / 2);
+    starting_until_ = now + std::min<Duration>(view_.layout().nodes() / 64 * lease(), view_.rules().expel / 2);
   last_poll_ = now;
   for (auto& [node, peer] : peers_) {
     const bool may_be_starting = now < starting_until_ && peer.steady_from == kNever;
@@ -53,12 +50,12 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
     memory_.entry(node).silent.store(is_silent(node, now), std::memory_order_relaxed);
     if (!peer.watched) continue;
     if (now >= peer.ping_at) {
-      peer.ping_at = now + lease / 4;
+      peer.ping_at = now + lease() / 4;
       ping(node, now, false);
     }
     // A node that only datagrams reach is of no use, and must fall silent in the end.
-    if (now >= peer.repeat_at && now - peer.heard_at < lease && now - peer.connected_at < view_.rules().expel) {
-      peer.repeat_at = now + lease / 16;
+    if (now >= peer.repeat_at && now - peer.heard_at < lease() && now - peer.connected_at < view_.rules().expel) {
+      peer.repeat_at = now + lease() / 16;
       ping(node, now, true);
     }
   }
@@ -78,8 +75,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
   const Instant now = outbox_.now();
   // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
   // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
-  const Duration lease = view_.rules().lease;
-  const bool grant = may_grant && silence(from, now) < (ping.is_repeat ? lease / 4 : lease);
+  const bool grant = may_grant && silence(from, now) < (ping.is_repeat ? lease() / 4 : lease());
   if (grant) pinger.granted_at = now;
   const wire::Pong pong{.ping_sent_at = ping.sent_at,
                         .lease_from_view = pinger.must_have_seen,
@@ -100,10 +96,10 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   if (!pong.answers_repeat) ponger.connected_at = now;
   ponger.has_connected |= !pong.answers_repeat;
   ponger.answered = std::max(ponger.answered, asked);
-  if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + view_.rules().lease / 2;
+  if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + lease() / 2;
   ponger.heard_at = now;
   ponger.follows_log = pong.follows_log;
-  const Instant until = asked + trusted_part(view_.rules().lease);
+  const Instant until = asked + trusted_part(lease());
   if (!pong.grants_lease || until < ponger.offer_until) return;
   ponger.offer_until = until;
   ponger.repeat_at = std::max(ponger.repeat_at, asked + overdue_after());
@@ -119,13 +115,12 @@ Duration Liveness::silence(NodeId node, Instant now) const {
 bool Liveness::is_steady(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched && found->second.follows_log &&
-         now >= found->second.steady_from && silence(node, now) < view_.rules().lease / 2;
+         now >= found->second.steady_from && silence(node, now) < lease() / 2;
 }
 
 bool Liveness::is_connected(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
-  return found != peers_.end() && found->second.has_connected &&
-         now - found->second.connected_at < view_.rules().lease / 2;
+  return found != peers_.end() && found->second.has_connected && now - found->second.connected_at < lease() / 2;
 }
 
 std::vector<NodeId> Liveness::partners() const {

@@ -11,18 +11,15 @@
 #include <map>
 #include <set>
 
-#include "core/outbox.h"
-#include "core/view/view.h"
-#include "memory/node/node_memory.h"
+#include "core/conductor_part.h"
 
 namespace ferry {
 
 constexpr Duration trusted_part(Duration lease) { return lease - lease / 10; }
 
-class Liveness {
+class Liveness : ConductorPart {
  public:
-  Liveness(const NodeMemory& memory, const View& view, Outbox& outbox)
-      : memory_(memory), view_(view), outbox_(outbox) {}
+  using ConductorPart::ConductorPart;
 
   // Partners are pinged. One that falls silent stays a partner until it answers or fails.
   // The `others` are watched in the same way, but say nothing about this node's own hearing.
@@ -40,10 +37,10 @@ class Liveness {
   // After a takeover, a grant is good only for a node that knows which shards it has lost.
   void took_shard_from(NodeId node) { peer(node).must_have_seen = view_.version(); }
   void assume_grant(NodeId node) { peer(node).granted_at = outbox_.now(); }
-  bool grant_has_lapsed(NodeId node, Instant now) { return now >= peer(node).granted_at + view_.rules().lease; }
+  bool grant_has_lapsed(NodeId node, Instant now) { return now >= peer(node).granted_at + lease(); }
 
   Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
-  bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= view_.rules().lease; }
+  bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= lease(); }
   bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
   bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
   std::vector<NodeId> watched() const;
@@ -66,11 +63,8 @@ class Liveness {
   };
   Peer& peer(NodeId node);
   void ping(NodeId node, Instant now, bool repeat);
-  Duration overdue_after() const { return view_.rules().lease * 3 / 8; }
+  Duration overdue_after() const { return lease() * 3 / 8; }
 
-  NodeMemory memory_;
-  const View& view_;
-  Outbox& outbox_;
   std::map<NodeId, Peer> peers_;
   std::uint32_t examining_ = 0, events_known_ = 0;
   wire::LinkSigns link_signs_;

@@ -30,7 +30,6 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
 }
 
 void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
-  const Duration lease = view_.rules().lease;
   NodeEntry& entry = memory_.entry(node);
   const std::uint32_t open = entry.on_trial, moved = entry.moved.exchange(0);
   // Only an echo opens a blocked path again. Otherwise shards would come home to a node that is as sick as before.
@@ -46,8 +45,8 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   entry.blocked = path.was_blocked = is_blocked(node);
 
   // A large message that is stuck holds up the pings behind it, and then no time is counted.
-  const bool holds_up_pings = open != 0 && now - path.open_since >= lease / 2 && now - path.large_at < lease;
-  if (stalled_for(node) >= lease || holds_up_pings) examine_self(now);
+  const bool holds_up_pings = open != 0 && now - path.open_since >= lease() / 2 && now - path.large_at < lease();
+  if (stalled_for(node) >= lease() || holds_up_pings) examine_self(now);
 
   // The fault may spare all but the largest messages. Those are dear, so they are tried only when it has lasted.
   if (open == 0) entry.largest_probe = 0;
@@ -76,7 +75,7 @@ bool PathMonitor::take_report(NodeId from, std::uint32_t stalled, Instant now) {
 void PathMonitor::on_large_message(NodeId to, std::size_t bytes, Instant now) {
   if (!view_.is_live(to)) return;
   path(to).large_at = now;
-  ask_for_trials(to, std::min<std::size_t>(bytes, kMaxPayload), now, view_.rules().lease);
+  ask_for_trials(to, std::min<std::size_t>(bytes, kMaxPayload), now, lease());
 }
 
 // A trial that was passed says nothing about larger messages.

@@ -22,10 +22,9 @@ namespace ferry {
 // Far longer than TCP stands still on a full link (journal/short-lease.md).
 constexpr Duration stall_limit(const JobRules& rules) { return 7 * rules.lease; }
 
-class PathMonitor {
+class PathMonitor : ConductorPart {
  public:
-  PathMonitor(const NodeMemory& memory, const View& view, Liveness& liveness)
-      : memory_(memory), view_(view), liveness_(liveness) {}
+  PathMonitor(const ConductorPart& part, Liveness& liveness) : ConductorPart(part), liveness_(liveness) {}
 
   // `elapsed` leaves out time for which this thread did not run.
   void poll(Instant now, Duration elapsed);
@@ -36,7 +35,7 @@ class PathMonitor {
   bool take_new_trials() { return std::exchange(new_trials_, false); }  // If so, the lanes must be called.
 
   std::set<NodeId> on_trial() const;  // These must be pinged.
-  bool is_stalling(NodeId node) const { return stalled_for(node) >= view_.rules().lease / 2; }
+  bool is_stalling(NodeId node) const { return stalled_for(node) >= lease() / 2; }
   bool is_blocked(NodeId node) const { return stalled_for(node) >= stall_limit(view_.rules()); }
   bool is_mostly_blocked() const { return mostly_blocked_; }
   // One has just opened again. If the fault was this node's, the others will follow as their connections time out.
@@ -59,16 +58,14 @@ class PathMonitor {
     bool is_in_question() const { return open_since != kNever || reported > Duration{}; }
   };
   Path& path(NodeId node);
-  Duration stalled_for(NodeId node) const;                   // At either end.
-  Duration rest() const { return 4 * view_.rules().lease; }  // Between the trials of examinations.
-  Duration sixteenth() const { return view_.rules().lease / 16; }
+  Duration stalled_for(NodeId node) const;       // At either end.
+  Duration rest() const { return 4 * lease(); }  // Between the trials of examinations.
+  Duration sixteenth() const { return lease() / 16; }
   void follow(NodeId node, Path& path, Instant now, Duration elapsed);
   bool take_report(NodeId from, std::uint32_t stalled, Instant now);
   void ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap);
-  void examine_self(Instant now) { examine_until_ = now + 2 * view_.rules().lease; }
+  void examine_self(Instant now) { examine_until_ = now + 2 * lease(); }
 
-  NodeMemory memory_;
-  const View& view_;
   Liveness& liveness_;
   std::map<NodeId, Path> paths_;
   Instant examine_until_, mending_until_;

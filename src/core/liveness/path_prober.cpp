@@ -1,7 +1,5 @@
 #include "core/liveness/path_prober.h"
 
-#include <utility>
-
 namespace ferry {
 namespace {
 

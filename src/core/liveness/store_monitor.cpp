@@ -8,7 +8,7 @@ bool StoreMonitor::on_pong(NodeId from, bool lacks_store, bool store_is_up, Inst
     return false;
   }
   Stray& stray = strays_.try_emplace(from, Stray{.heard_at = now}).first->second;
-  stray.lost_for += std::min<Duration>(now - stray.heard_at, view_.rules().lease);
+  stray.lost_for += std::min<Duration>(now - stray.heard_at, lease());
   stray.heard_at = now;
   if (stray.lost_for < patience()) return false;
 

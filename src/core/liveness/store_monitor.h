@@ -6,9 +6,9 @@
 
 namespace ferry {
 
-class StoreMonitor {
+class StoreMonitor : ConductorPart {
  public:
-  StoreMonitor(const View& view, const Liveness& liveness) : view_(view), liveness_(liveness) {}
+  StoreMonitor(const ConductorPart& part, const Liveness& liveness) : ConductorPart(part), liveness_(liveness) {}
 
   // Returns whether the pong must be ignored. `store_is_up` is this node's own experience.
   bool on_pong(NodeId from, bool lacks_store, bool store_is_up, Instant now);
@@ -21,7 +21,6 @@ class StoreMonitor {
   // A store that some nodes cannot reach may well come back, and until something fails it is not missed.
   Duration patience() const { return stall_limit(view_.rules()) + 2 * view_.rules().expel; }
 
-  const View& view_;
   const Liveness& liveness_;
   std::map<NodeId, Stray> strays_;
 };

@@ -11,14 +11,14 @@ void Watchdog::poll(Instant now, Duration elapsed) {
     absent_for_[lane] = has_run ? Duration{} : absent_for_[lane] + elapsed;
   }
   const bool needs_connections = view_.layout().nodes() > 1;
-  const bool refused_lately = refused_at_ != kNever && now - refused_at_ < view_.rules().lease;
+  const bool refused_lately = refused_at_ != kNever && now - refused_at_ < lease();
   short_for_ = needs_connections && refused_lately ? short_for_ + elapsed : Duration{};
   if (now >= call_at_) call_roll(now);
 }
 
 void Watchdog::call_roll(Instant now) {
   ++memory_.header().roll_call;
-  call_at_ = now + 2 * view_.rules().lease;
+  call_at_ = now + 2 * lease();
   called_ = true;
 }
 

@@ -6,9 +6,9 @@
 
 namespace ferry {
 
-class Watchdog {
+class Watchdog : ConductorPart {
  public:
-  Watchdog(const NodeMemory& memory, const View& view) : memory_(memory), view_(view) {}
+  explicit Watchdog(const ConductorPart& part) : ConductorPart(part) {}
 
   // `elapsed` leaves out time for which this thread did not run: the lanes may not have run either.
   void poll(Instant now, Duration elapsed);
@@ -19,7 +19,7 @@ class Watchdog {
   bool take_roll_call() { return std::exchange(called_, false); }
 
   // The silence of others may be this node's own fault.
-  bool is_ailing() const { return ailing_for() >= view_.rules().lease || short_for_ > Duration{}; }
+  bool is_ailing() const { return ailing_for() >= lease() || short_for_ > Duration{}; }
   bool is_unfit() const { return ailing_for() >= stall_limit(view_.rules()); }
   // The others would have expelled it by now, if there were any who could.
   bool is_hopeless() const { return ailing_for() >= stall_limit(view_.rules()) + 3 * view_.rules().expel; }
@@ -29,8 +29,6 @@ class Watchdog {
  private:
   Duration ailing_for() const { return std::max(absent_for_[slowest_lane()], short_for_); }
 
-  NodeMemory memory_;
-  const View& view_;
   std::array<Duration, kMaxLanes> absent_for_{};  // These two are by lane.
   std::array<std::uint32_t, kMaxLanes> answered_{};
   Duration short_for_{};

@@ -115,9 +115,7 @@ bool Mirror::apply(const wire::LogUndo& undo, Bytes) {
 
 bool Mirror::apply(const wire::LogBegin& begin, Bytes table) {
   if (applied_ != 0 || role_ == Role::merger || !replica_.segments().empty()) return false;
-  std::vector<wire::TableRow> rows;
-  for (std::size_t at = 0; at < table.size(); at += sizeof(wire::TableRow))
-    rows.push_back(load<wire::TableRow>(&table[at]));
+  const auto rows = load_all<wire::TableRow>(table);
   if (!replica_.lay_out(rows, context_.limits.block_bytes(), old_copies_.take_leftovers(shard_).get())) return false;
   if (replica_.has_old_bytes()) matches_.push_back(begin.at.index);
   state_ = State::filling;
@@ -167,8 +165,7 @@ bool Mirror::apply(const wire::LogFilter& filter, Bytes results) {
   }
   Progress& progress = replica_.filter()[filter.origin];
   progress.applied = filter.applied;
-  for (std::size_t at = 0; at < results.size(); at += sizeof(SavedResult))
-    progress.results.push_back(load<SavedResult>(&results[at]));
+  progress.results = load_all<SavedResult>(results);
   return true;
 }
 

@@ -92,7 +92,8 @@ class Replica {
 
   // Whether a local rank may still store into this copy, or load from it through a pointer.
   bool is_occupied() const;
-  bool has_writer() const;  // Through a pointer. No log describes its stores yet.
+  // Through a pointer. No log describes its stores yet.
+  bool has_writer() const { return !accessed_ranges(true).empty(); }
   // For a copy that has been given up: frees all memory that no local rank can still touch.
   void shrink();
   // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
@@ -122,7 +123,7 @@ class Replica {
   void undo_write(UnloggedTasks& tasks);
   template <class Over>
   void drop_shadows(Over is_over);
-  std::vector<ByteRange> accessed_ranges() const;
+  std::vector<ByteRange> accessed_ranges(bool for_writing = false) const;
   ferry_status define(SegmentId segment, std::uint64_t bytes);
   ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void drop(SegmentId segment);

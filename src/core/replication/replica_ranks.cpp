@@ -91,24 +91,16 @@ Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::b
   return result;
 }
 
-std::vector<ByteRange> Replica::accessed_ranges() const {
-  const std::uint64_t place = raw(memory_.place_of(&gate_));
+std::vector<ByteRange> Replica::accessed_ranges(bool for_writing) const {
+  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | LocalRank::kHoldForWriting;
+  const std::uint64_t either_way = for_writing ? 0 : LocalRank::kHoldForWriting;
   std::vector<ByteRange> ranges;
   for (std::uint32_t index = 0; index < memory_.shape().local_ranks; ++index) {
     const LocalRank& local_rank = memory_.local_rank(index);
     for (std::uint32_t hold = 0; hold < LocalRank::kHolds; ++hold)
-      if ((local_rank.holds[hold] & ~LocalRank::kHoldForWriting) == place)
-        ranges.push_back(local_rank.held_ranges[hold].load());
+      if ((local_rank.holds[hold] | either_way) == mark) ranges.push_back(local_rank.held_ranges[hold].load());
   }
   return ranges;
-}
-
-bool Replica::has_writer() const {
-  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | LocalRank::kHoldForWriting;
-  for (std::uint32_t local_rank = 0; local_rank < memory_.shape().local_ranks; ++local_rank)
-    for (const auto& hold : memory_.local_rank(local_rank).holds)
-      if (hold == mark) return true;
-  return false;
 }
 
 bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.is_unlocked(); }

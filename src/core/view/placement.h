@@ -74,6 +74,7 @@ struct Placement {
   bool led_by(NodeId node) const { return primary == node && (serves() || state == PlacementState::repairing); }
   // Whether the shard could be the worse for the loss of that node's copy.
   bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node || partial == node; }
+  bool involves(NodeId node) const { return needs(node) || invited == node; }
   // Names the copying to `partial` or `invited`, or is 0. Its messages and events carry this in place of an epoch.
   std::uint32_t transfer() const { return partial != kNoNode || invited != kNoNode ? kTransferBit | transfers : 0; }
   NodeId taker() const { return giver == kNoNode ? kNoNode : giver == primary ? mirror : primary; }
