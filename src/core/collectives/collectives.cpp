@@ -258,6 +258,7 @@ void Collectives::release_all(Series id, Team& team) {
 }
 
 void Collectives::release(Series id, const Entry& entry, const Team& team) {
+  FERRY_CHECK(team.finished > 0);
   CollectiveCall call = entry.call;
   const Bytes values = team.outcome.values;
   const bool agreed = team.outcome.tally.signature == call.tally.signature;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/debug/check.h"
+
 namespace ferry {
 
 Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View view, const Event& join)
@@ -165,6 +167,7 @@ std::uint64_t Conductor::lanes_version() const {
 bool Conductor::follows_log() const { return store_is_up(outbox_.now()) && lanes_version() >= view_.version(); }
 
 void Conductor::publish_view() {
+  FERRY_CHECK(view_.version() > published_version_ && view_.failures() >= published_failures_);
   NodeHeader& header = memory_.header();
   if (published_version_ == 0) {
     header.lanes = view_.rules().lanes;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/debug/check.h"
+
 namespace ferry {
 namespace {
 
@@ -153,6 +155,7 @@ bool Failover::may_lose_most_partners(Instant now, const std::function<bool(Node
 
 void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
   const auto propose = [&](EventKind kind, NodeId mirror) {
+    FERRY_CHECK(mirror != self_);
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
     if (mirror == kNoNode && may_be_going_deaf(now)) return;
     const NodeId rival = shard.led_by(self_) ? shard.successor() : shard.primary;

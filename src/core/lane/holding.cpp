@@ -25,6 +25,7 @@ Holding::~Holding() {
 void Holding::on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own) {
   const NodeId self = context_.self;
   const Placement old = std::exchange(placement_, placement);
+  FERRY_CHECK(placement.epoch >= old.epoch);
   const bool new_epoch = old.epoch != placement.epoch || is_in_handover_;
   const bool new_transfer = old.transfer() != placement.transfer() || is_in_handover_;
   // Neither holder can have skipped the epoch before a move, which waits for a round trip between the two.
@@ -60,6 +61,7 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   else if (primary_)
     primary_->on_view();
   if (new_transfer) begin_transfer(own);
+  FERRY_CHECK(!(primary_ && mirror_) && !(merge_ && transferee_));
 }
 
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
@@ -120,6 +122,7 @@ Replica& Holding::begin_fresh_copy() {
 // A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.
 void Holding::install_fresh_copy() {
   if (!fresh_) return;
+  FERRY_CHECK(!primary_);  // It would go on with the copy that is replaced.
   for (std::uint32_t local_rank = 0; local_rank < context_.memory.shape().local_ranks; ++local_rank)
     if (context_.memory.local_rank(local_rank).exited) fresh_->evict(local_rank);
   fresh_->accept_damage();  // It found the gate closed, and stored nothing.

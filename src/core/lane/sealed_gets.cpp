@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/debug/check.h"
+
 namespace ferry {
 namespace {
 
@@ -108,6 +110,7 @@ Duration SealedGets::silence_of(NodeId node, Instant now) {
 }
 
 void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
+  FERRY_CHECK(fetch.second == kNoNode);
   (fetch.first == kNoNode ? fetch.first : fetch.second) = node;
   ++fetch.awaited;
   const Work& work = fetch.work;
@@ -226,6 +229,7 @@ void SealedGets::on_failed_request(NodeId node, ShardId shard, std::uint64_t tag
   const auto found = find(shard, tag);
   if (!found) return;
   Fetch& fetch = **found;
+  FERRY_CHECK(fetch.awaited > 0);
   if (--fetch.awaited > 0) return;
   const Instant now = context_.outbox.now();
   const NodeId other = fetch.second == kNoNode ? choose_holder(shard, node, now) : kNoNode;

@@ -35,6 +35,7 @@ Stream::Stream(LaneContext& context, ShardId shard)
     : context_(context), shard_(shard), placement_(context.view->placement(shard)) {}
 
 void Stream::submit(const Work& work) {
+  FERRY_CHECK(work.shard == shard_);
   if (placement_.state == PlacementState::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
   if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
     // Every write to a sealed segment was confirmed long ago, so this get need not queue.
@@ -194,6 +195,7 @@ void Stream::resend() {
 
 void Stream::on_view() {
   const Placement old = std::exchange(placement_, context_.view->placement(shard_));
+  FERRY_CHECK(placement_.epoch >= old.epoch);
   if (placement_.state == PlacementState::lost) return give_up();
   if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return;
   ++attempt_;

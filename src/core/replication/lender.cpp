@@ -78,6 +78,7 @@ void Lender::recall(SegmentId segment) {
 
 void Lender::recall_all() {
   while (!sums_.empty()) recall(sums_.begin()->first);
+  FERRY_CHECK(loans_.empty());
 }
 
 // Ranks that copy from the page meanwhile may see zeros, but then find that the copy was closed.

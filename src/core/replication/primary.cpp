@@ -20,7 +20,9 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
       tail_(tail),
       own_(own),
       log_(context, shard, placement.epoch, placement.mirror),
-      failures_seen_(context.view->failures()) {}
+      failures_seen_(context.view->failures()) {
+  FERRY_CHECK(placement.led_by(context.self));
+}
 
 // ---- The life of an epoch ----
 
@@ -40,6 +42,7 @@ bool Primary::poll() {
   }
   if (!waiting_for_blocks_.empty() && !must_withhold())
     worked |= waiting_for_blocks_.advance(repair_, std::bind_front(&Primary::serve_or_park, this));
+  FERRY_CHECK((waiting_weight_ == 0) == (parked_.empty() && held_.empty()));
   if (parked_.empty() && retry_lock_at_ != kNever) {
     retry_lock_at_ = bar_at_ = kNever;
     lock_backoff_.reset();
@@ -82,6 +85,7 @@ void Primary::start() {
 }
 
 void Primary::on_view() {
+  FERRY_CHECK(context_.view->placement(shard_).epoch == placement_.epoch);
   placement_ = context_.view->placement(shard_);
   if (placement_.state == PlacementState::serving) repair_.reset();
   if (state_ == State::waiting && placement_.serves()) serve();
@@ -105,6 +109,7 @@ void Primary::mark_cut_off() {
 
 // Everything in this copy is durable now: it is with the mirror or the previous holder, or else there is no other copy.
 void Primary::serve() {
+  FERRY_CHECK(state_ == State::waiting && placement_.serves());
   state_ = State::serving;
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
@@ -500,6 +505,7 @@ void Primary::settle(std::uint64_t index, Bytes listed) {
 }
 
 void Primary::confirm(NodeId origin, std::uint64_t sequence) {
+  FERRY_CHECK(sequence <= replica_.filter()[origin].applied || planted(Bug::no_duplicate_filter));
   std::uint64_t& durable = replica_.filter()[origin].durable;
   durable = std::max(durable, sequence);
   context_.repair_pace.on_answer();

@@ -1,5 +1,6 @@
 #include "core/replication/repair.h"
 
+#include "base/debug/check.h"
 #include "base/debug/plant.h"
 #include "core/replication/digest.h"
 
@@ -100,6 +101,7 @@ void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
   const std::size_t cost = std::visit([](const auto& body) { return cost_of(body); }, entry);
   FERRY_CHECK(cost <= in_flight_);
   in_flight_ -= cost;
+  FERRY_CHECK(!std::holds_alternative<wire::LogEnd>(entry) || (unsent_.empty() && in_flight_ == 0));
   if (position_of(entry).index == step_ends_at_) context_.repair_pace.on_step_acknowledged(context_.outbox.now());
   if (std::holds_alternative<wire::LogBegin>(entry)) compares_ = listed;
   if (std::holds_alternative<wire::LogEnd>(entry)) stage_ = Stage::whole;

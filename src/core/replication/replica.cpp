@@ -1,5 +1,6 @@
 #include "core/replication/replica.h"
 
+#include "base/debug/check.h"
 #include "memory/ops/arithmetic.h"
 
 namespace ferry {
@@ -42,6 +43,7 @@ Payload Replica::read(const Action& get, Bytes runs) const {
 }
 
 Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
+  FERRY_CHECK(action.verb != Verb::get);
   if (action.verb == Verb::define) {
     const ferry_status status = define(action.segment, action.offset);
     if (status == FERRY_OK) quanta_[action.segment] = {action.quantum_exponent, action.has(Action::exact)};

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/debug/check.h"
 #include "base/time/backoff.h"
 #include "core/replication/lag_meter.h"
 
@@ -33,6 +34,7 @@ class ReplicationLog {
   // Gives the entry its position, and sends it.
   template <wire::IsLogEntry Body>
   void append(Body body, Payload payload = {}, StripeSet stripes = 0) {
+    FERRY_CHECK(mirror_ != kNoNode);
     body.at = {.shard = shard_, .epoch = epoch_, .index = end() + 1, .attempt = attempt_};
     Entry entry{body, std::move(payload).keep(), stripes, context_.round};
     weight_ += weight_of(entry.payload.bytes().size());
@@ -59,6 +61,7 @@ class ReplicationLog {
       settle(entries_.front(), listed.contains(durable_ + 1));
       backoff_.reset();
     }
+    FERRY_CHECK((weight_ == 0) == entries_.empty());
   }
 
   void on_retry(std::uint64_t attempt) {

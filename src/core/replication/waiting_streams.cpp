@@ -1,5 +1,7 @@
 #include "core/replication/waiting_streams.h"
 
+#include "base/debug/check.h"
+
 namespace ferry {
 namespace {
 
@@ -46,6 +48,7 @@ bool WaitingStreams::advance(std::optional<Repair>& repair, const std::function<
     served += std::visit([](const auto& message) { return weight_of(message.action.bytes); }, request.message);
     serve(std::move(request));
   }
+  FERRY_CHECK((weight_ == 0) == streams_.empty());
   return false;
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/debug/check.h"
 #include "base/debug/plant.h"
 
 namespace ferry {
@@ -10,6 +11,17 @@ Placement Placement::seen_by(NodeId node) const {
   Placement seen = *this;
   if (is_swapping() && primary == node) std::swap(seen.primary, seen.mirror);
   return seen;
+}
+
+void Placement::check() const {
+  if (state == PlacementState::lost) return;
+  FERRY_CHECK(primary != mirror && primary != previous && primary != partial && primary != invited);
+  FERRY_CHECK(state != PlacementState::copying || mirror != kNoNode);
+  FERRY_CHECK(state != PlacementState::orphaned || (previous != kNoNode && mirror == kNoNode));
+  FERRY_CHECK(!dormant || previous != kNoNode);
+  FERRY_CHECK(partial == kNoNode || (previous != kNoNode && previous != partial));
+  FERRY_CHECK(invited == kNoNode || (state == PlacementState::serving && invited != mirror && partial == kNoNode));
+  FERRY_CHECK(giver == kNoNode || (state == PlacementState::serving && (giver == primary || giver == mirror)));
 }
 
 void Placement::serve_on(NodeId new_primary, NodeId new_mirror) {

@@ -83,6 +83,7 @@ struct Placement {
   bool is_swapping() const { return giver != kNoNode && giver == mirror; }
   // The same placement, but in a swap `node` is the successor.
   Placement seen_by(NodeId node) const;
+  void check() const;  // What holds between any two events, whatever the log says.
   bool operator==(const Placement&) const = default;
 
   // ---- Each of these begins an epoch. ----

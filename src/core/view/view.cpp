@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "base/debug/check.h"
 #include "core/view/lane_count.h"
 
 namespace ferry {
@@ -60,6 +61,7 @@ bool View::apply(const Event& event) {
     case EventKind::decline:
       if (!authorised || !names_rank || !started()) return false;
       effective = end_handover(event) || end_transfer(event) || move_shard(event);
+      placements_[raw(event.rank)].check();
       break;
     case EventKind::vacate:
     case EventKind::reoccupy:
@@ -257,6 +259,7 @@ bool View::should_swap(Rank rank) const {
 
 // Once nobody is absent, every shard is placed. All are empty, so their mirrors are whole at once.
 void View::arrived() {
+  FERRY_CHECK(absent_ > 0);
   if (--absent_ > 0) return;
   std::map<std::uint64_t, std::uint32_t> nodes_per_machine;
   for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, ++nodes_per_machine[info.machine]);
