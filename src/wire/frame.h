@@ -1,8 +1,5 @@
 // A message as it travels on a connection: a header with two checksums, one of itself and one of the payload that
 // follows it. The header has its own because it says how long the payload is and where it lands.
-//
-// Every payload goes out through Framer::frame and comes in through Decoder::deliver. So whatever changes the form in
-// which payloads travel, such as packing, belongs in this folder and is called from those two.
 #pragma once
 
 #include <vector>

@@ -79,10 +79,8 @@ bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
 // This copy has a prefix of the log that the tail ends. But it may have refused an allocation that the primary made.
 bool Mirror::catch_up(const wire::LogTail& write, Bytes payload) {
   const Progress& progress = replica_.filter()[write.origin];
-  if (write.sequence > progress.applied) {
-    const wire::LogWrite entry{write.at, write.origin, 0, write.sequence, write.acked, write.result, write.action};
-    return write.sequence == progress.applied + 1 && apply(entry, payload);
-  }
+  if (write.sequence > progress.applied)
+    return write.sequence == progress.applied + 1 && apply(wire::LogWrite(write), payload);
   const auto saved = std::ranges::lower_bound(progress.results, write.sequence, {}, &SavedResult::sequence);
   return saved == progress.results.end() || saved->sequence != write.sequence || saved->result == write.result;
 }

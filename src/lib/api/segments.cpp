@@ -107,15 +107,12 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
   if (const Status status = choose_id(client, team, rounds, id)) return status;
   if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
   segment = &client.segments.entry(slot_of(id));
-  segment->unmirrored = kind.unmirrored;
-  segment->sums = kind.sums;
-  segment->quantum_exponent = kind.quantum_exponent;
-  segment->has_tallies = kind.has_tallies;
+  static_cast<SegmentKind&>(*segment) = kind;
   segment->sealing = 0;
   segment->seal = Seal{};
   segment->accumulating = segment->lost = false;
   segment->team = team;
-  const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes, kind.backed);
+  const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes);
   if (status == FERRY_OK) segment->id = id;
   return status;
 }

@@ -5,14 +5,6 @@
 
 namespace ferry {
 
-struct SegmentKind {
-  bool unmirrored;
-  ferry_sums sums;
-  int quantum_exponent;
-  std::uint64_t backed = kMaxSegmentBytes;  // As in Allocation::create.
-  bool has_tallies = false;
-};
-
 Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes, Segment*& segment);
 ferry_segment expose(Client& client, const Segment& segment);  // Counts a new one as the user's, and gives its handle.
 Status find_together(Client& client, ferry_segment handle, Segment*& segment);

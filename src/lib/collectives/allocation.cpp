@@ -18,14 +18,14 @@ std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, 
 
 // Small parts are simply taken, and one round settles it. If any part is large, every machine first adds up what it
 // would have to hold, so that a segment that cannot fit is refused before it has filled the memory.
-Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed) {
+Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   const NodeMemory& memory = attachment_.memory();
   const ShardId shard = shard_of(attachment_.rank(), segment.unmirrored);
   if (bytes > kMaxSegmentBytes) {
     rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes"));
     bytes = 0;
   }
-  backed = std::min(backed, bytes);
+  const std::uint64_t backed = std::min(segment.backed, bytes);
   const bool small = backed <= kSmallPart && 4 * memory.shape().local_ranks * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
   rounds_.flags = memory.shape().cramped_by | (small ? 0 : kNeedsAdmission);

@@ -11,10 +11,9 @@ class Allocation {
       : attachment_(attachment), rma_(rma), rounds_(rounds) {}
 
   // Fills in segment.sizes, or fails on every rank and leaves nothing behind.
-  // Only the first `backed` bytes of each part are reserved.
-  Status create(SegmentId id, Segment& segment, std::uint64_t bytes, std::uint64_t backed);
+  Status create(SegmentId id, Segment& segment, std::uint64_t bytes);
   Status destroy(SegmentId id, const Segment& segment);
-  // Not collective: gives one shard its part.
+  // Not collective: gives one shard its part, and memory for the first `backed` bytes of it.
   Status reserve(SegmentId id, const Segment& segment, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
  private:

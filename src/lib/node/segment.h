@@ -36,16 +36,21 @@ struct Sizes {
 
 class PartialSums;
 
-struct Segment {
-  std::atomic<SegmentId> id{};  // Set last.
+// What a segment is made with.
+struct SegmentKind {
   bool unmirrored = false;
   ferry_sums sums{};
   int quantum_exponent = 0;
+  std::uint64_t backed = kMaxSegmentBytes;  // Only so much of this rank's part gets memory at first.
+  bool has_tallies = false;                 // It is a pool's own, and each part is the room for its shard's tallies.
+};
+
+struct Segment : SegmentKind {
+  std::atomic<SegmentId> id{};                // Set last.
   std::atomic<std::uint64_t> sealing{};       // 0 while it is unsealed, and never the same twice.
   std::atomic<Seal> seal{};                   // Set before `sealing`.
   bool accumulating = false;                  // In an accumulate-only phase.
   bool in_pool = false;                       // An output of the open pool, which began that phase.
-  bool has_tallies = false;                   // It is a pool's own, and each part is the room for its shard's tallies.
   std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.
   bool lost = false;                          // Partial sums were, so no part of it can be trusted.
   Sizes sizes;
