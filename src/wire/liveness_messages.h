@@ -72,7 +72,6 @@ struct Speed {
 // The payload is a stretch of the event log. Without one, `first` is the first event that the sender lacks.
 // See core/conductor/gossip.h.
 struct Rumour {
-  static constexpr const char* kName = "rumour";
   std::uint32_t first = 0;
   std::uint32_t last_move = 0;  // How long the log was with the last move that the sender knows of.
 

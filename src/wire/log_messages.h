@@ -136,7 +136,6 @@ struct LogEnd {
 
 // While a move has two nodes follow the log: one of them had no room for this allocation, so it has failed on all.
 struct LogUndo {
-  static constexpr const char* kName = "log_undo";
   LogPosition at;
   std::uint64_t sequence = 0;
   SegmentId defined{};  // None for a reserve.
@@ -150,7 +149,6 @@ struct LogUndo {
 // The last entry of a log whose sender has moved the shard. The receiver has acknowledged all others, so the two copies
 // are equal, and it may start on `next_epoch`.
 struct LogHandOver {
-  static constexpr const char* kName = "log_hand_over";
   LogPosition at;
   std::uint32_t next_epoch = 0, unused = 0;
 

@@ -63,9 +63,7 @@ void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
 }
 
 void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
-  std::vector<Event> events;
-  for (; payload.size() >= sizeof(Event); payload = payload.subspan(sizeof(Event)))
-    events.push_back(load<Event>(payload.data()));
+  const auto events = load_all<Event>(payload);
   if (events.empty()) gossip_.help(from, rumour.first);
   const std::span news = gossip_.news_in(events, rumour.first);
   apply(news);
