@@ -34,7 +34,6 @@ FlowLimits FlowLimits::of(const View& view, NodeId self) {
 
 void FlowControl::set_limits(const FlowLimits& limits) {
   limits_ = limits;
-  sending_.set_limit(std::clamp(sending_.limit(), limits.least_sending, limits.most_sending));
   receiving_.set_limit(limits.receiving);
 }
 
@@ -44,7 +43,7 @@ bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instan
   const std::optional<ShardId> shard = header.handling().in_order_for;
   if (!is_bulk(header)) {
     if (!shard || !flow.held_by_shard_.contains(*shard)) return true;
-  } else if (flow.held_.empty() && sending_.admits(flow) && !needs_grant(flow, header)) {
+  } else if (flow.held_.empty() && budget_for(header).admits(flow) && !needs_grant(flow, header)) {
     charge(flow, header, now);
     return true;
   }
@@ -56,6 +55,13 @@ bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instan
   return false;
 }
 
+Budget<Flow>& FlowControl::budget_for(const Message& header) {
+  const std::size_t limit = sending_limit();
+  requests_.set_limit(limit);
+  replies_.set_limit(limit - std::min(requests_.total(), limit * 3 / 4));
+  return header.handling().is_reply ? replies_ : requests_;
+}
+
 bool FlowControl::needs_grant(Flow& flow, const Message& header) {
   if (!is_bulk_request(header) || flow.credit_ >= header.payload_bytes) return false;
   const auto exceeds_allowance = [&] { return flow.under_way_ + header.payload_bytes > limits_.allowance; };
@@ -64,7 +70,7 @@ bool FlowControl::needs_grant(Flow& flow, const Message& header) {
 }
 
 void FlowControl::charge(Flow& flow, const Message& header, Instant now) {
-  sending_.charge(flow, header.payload_bytes, now);
+  budget_for(header).charge(flow, header.payload_bytes, now);
   flow.under_way_ += header.payload_bytes;
   flow.credit_ -= std::min<std::size_t>(flow.credit_, header.payload_bytes);
 }
@@ -108,9 +114,9 @@ void FlowControl::write_first(Flow& flow, Instant now) {
 
 // A turn is one bulk message, and the small ones that waited only for it.
 void FlowControl::serve_senders(Instant now) {
-  for (auto turn = senders_.begin(); turn != senders_.end() && !sending_.is_spent();) {
+  for (auto turn = senders_.begin(); turn != senders_.end();) {
     Flow& flow = **turn;
-    if (!sending_.admits(flow)) {
+    if (!budget_for(flow.held_.front().header).admits(flow)) {
       ++turn;
       continue;
     }
@@ -157,8 +163,7 @@ void FlowControl::serve_askers(Instant now) {
 // ---- Both ----
 
 void FlowControl::close(Flow& flow, Instant now) {
-  sending_.refund(flow, SIZE_MAX, now);
-  receiving_.refund(flow, SIZE_MAX, now);
+  for (Budget<Flow>* budget : {&requests_, &replies_, &receiving_}) budget->refund(flow, SIZE_MAX, now);
   senders_.remove(&flow);
   askers_.remove(&flow);
   held_bytes_ -= flow.held_bytes_;
@@ -166,20 +171,19 @@ void FlowControl::close(Flow& flow, Instant now) {
 
 // TCP tells nobody when bytes are acknowledged, so we look, and the more often the faster the link empties.
 void FlowControl::review(Instant now) {
-  const std::size_t before = sending_.total();
-  sending_.review(now, now - limits_.patience,
-                  [](Flow& flow) { return flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged()); });
+  const std::size_t before = under_way();
+  const auto still_owed = [](Flow& flow) { return flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged()); };
+  for (Budget<Flow>* budget : {&requests_, &replies_}) budget->review(now, now - limits_.patience, still_owed);
   receiving_.review(now, now - limits_.patience, [](Flow&) { return SIZE_MAX; });
-  const bool was_late = sending_.total() < before / 2;
+  const bool was_late = under_way() < before / 2;
   review_gap_ = std::clamp(was_late ? review_gap_ / 2 : review_gap_ * 2, kLeastReviewGap, kMostReviewGap);
   const double fading = std::exp(-1.0 * (now - reviewed_at_) / kLately);
-  lately_sent_ = lately_sent_ * fading + (before - sending_.total());
-  sending_.set_limit(std::clamp(lately_sent_, limits_.least_sending, limits_.most_sending));
+  lately_sent_ = lately_sent_ * fading + (before - under_way());
   reviewed_at_ = now;
 }
 
 void FlowControl::poll(Instant now) {
-  const bool is_tight = !senders_.empty() || !askers_.empty() || sending_.total() > sending_.limit() / 3;
+  const bool is_tight = !senders_.empty() || !askers_.empty() || under_way() > sending_limit() / 3;
   if (is_tight && now >= reviewed_at_ + review_gap_) review(now);
   serve_senders(now);
   serve_askers(now);

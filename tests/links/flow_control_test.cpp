@@ -131,6 +131,29 @@ TEST_F(FlowControlTest, WhatOneLaneHasUnderWayIsBoundedHoweverManyItAnswers) {
   for (const Connection& connection : connections_) EXPECT_EQ(connection.dialler.received.size(), 1u);
 }
 
+TEST_F(FlowControlTest, OneBusyLogDoesNotTakeEqualTurnsWithHundredsOfReaders) {
+  for (std::uint64_t asker = 1; asker <= 255; ++asker) {
+    Connection& connection = connect(asker, 0);
+    for (int i = 0; i < 20; ++i) send(connection.acceptor, wire::Data{}, kBlock);
+  }
+  Connection& log = connect(0, 1);
+  for (int i = 0; i < 100; ++i) send(log.dialler, wire::LogWrite{}, kBlock);
+  run_for(150ms);
+  EXPECT_EQ(log.acceptor.received.size(), 100u);
+}
+
+TEST_F(FlowControlTest, RepliesGoOnHoweverManyRequestsWait) {
+  for (std::uint64_t target = 1; target <= 100; ++target) {
+    Connection& connection = connect(0, target);
+    for (int i = 0; i < 100; ++i) send_write(connection, kBlock);
+  }
+  run_for(20ms);
+  Connection& reader = connect(1, 0);
+  for (int i = 0; i < 10; ++i) send(reader.acceptor, wire::Data{}, kBlock);
+  run_for(20ms);
+  EXPECT_EQ(reader.dialler.received.size(), 10u);
+}
+
 TEST_F(FlowControlTest, SmallMessagesPassBulkDataUnlessTheyMustFollowIt) {
   Connection& connection = connect(1, 0);
   send_write(connection, kBlock, 2);
