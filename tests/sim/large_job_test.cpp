@@ -38,6 +38,18 @@ TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {
   EXPECT_EQ(new_mirrors.size(), 2 * kLocalRanks);
 }
 
+TEST(LargeJob, TheCopiesOfNeighboursThatLeaveSpreadOverThoseThatStay) {
+  const View view = started_job();
+  const auto stays = [](NodeId node) { return raw(node) < 64 || raw(node) >= 128; };
+  std::vector<std::uint32_t> copies(kNodes);
+  for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
+    const Placement shard = view.placement(shard_of(Rank{rank}, false));
+    if (stays(shard.primary) && stays(shard.mirror)) continue;
+    ++copies[raw(view.choose_mirror(Rank{rank}, stays(shard.mirror) ? shard.mirror : shard.primary, stays))];
+  }
+  EXPECT_LE(std::ranges::max(copies), 3 * kLocalRanks);
+}
+
 TEST(LargeJob, MirrorsSpreadEvenlyOverMachinesHoweverManyNodesShareOne) {
   for (const std::uint32_t packing : {1, 4, 16}) {
     const View view = started_job(packing);

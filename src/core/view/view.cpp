@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "base/data/bytes.h"
 #include "base/debug/check.h"
 #include "core/view/lane_count.h"
 
@@ -318,14 +319,19 @@ NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(N
   // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
   // would have to take in all their copies; and they lie beyond the nodes that repair the lost node's own shards.
   const std::uint32_t leap = primary == layout_->home(rank) ? width * stride + 1 + spread : 0;
-  NodeId same_machine = kNoNode;
-  for (std::uint32_t step = 0; step <= count; ++step) {
-    const NodeId candidate{(step == 0 ? first : first + leap + step) % count};
-    if (candidate == primary || !is_live(candidate) || !usable(candidate)) continue;
-    if (are_apart(candidate, primary)) return candidate;
-    if (same_machine == kNoNode) same_machine = candidate;
+  for (const bool must_be_apart : {true, false}) {
+    const auto is_fit = [&](NodeId id) {
+      return id != primary && is_live(id) && (!must_be_apart || are_apart(id, primary)) && usable(id);
+    };
+    for (const NodeId choice : {NodeId{first % count}, NodeId{(first + leap + 1) % count}})
+      if (is_fit(choice)) return choice;
+    // The rest is drawn by lot. If it went to the next fit node, the one behind a row that leaves would get it all.
+    std::vector<NodeId> fit;
+    for (std::uint32_t id = 0; id < count; ++id)
+      if (is_fit(NodeId{id})) fit.push_back(NodeId{id});
+    if (!fit.empty()) return fit[scramble(raw(rank)) % fit.size()];
   }
-  return same_machine;
+  return kNoNode;
 }
 
 }  // namespace ferry
