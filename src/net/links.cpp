@@ -4,6 +4,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <utility>
+
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
 #include "net/socket.h"
@@ -94,16 +96,24 @@ Links::Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& fil
 Links::~Links() = default;
 
 void Links::on_view(const View& view) {
+  const bool had_started = std::exchange(has_started_, view.started());
   view_ = &view;
   flow_control_.set_limits(FlowLimits::of(view, self_.node));
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
       if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
+  // Now the links are idle. Once they are full, a handshake takes many long round trips, or a second for a lost packet.
+  for (std::uint32_t node = 0; !had_started && has_started_ && node < view.layout().nodes(); ++node)
+    if (is_controlled(NodeId{node}) && view.is_live(NodeId{node}) && !peers_[NodeId{node}].dialled) dial(NodeId{node});
+}
+
+bool Links::is_controlled(NodeId node) const {
+  return self_.channel != NodeHeader::kConductor && view_->are_apart(node, self_.node);
 }
 
 std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dialled) {
   auto connection = std::make_unique<Connection>(*this, node);
-  connection->is_controlled = self_.channel != NodeHeader::kConductor && view_->are_apart(node, self_.node);
+  connection->is_controlled = is_controlled(node);
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
@@ -116,6 +126,18 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
   }
   connection->socket = std::move(socket);
   return connection;
+}
+
+void Links::dial(NodeId to) {
+  Peer& peer = peers_[to];
+  peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
+  peer.dialled->state = Connection::State::shaking_hands;
+  peer.dialled->handshake = std::make_unique<Handshake>(
+      Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
+  if (peer.dialled->socket)
+    keep_alive(peer.dialled->socket, true);
+  else
+    drop(*peer.dialled);
 }
 
 void Links::adopt(Fd socket, const Hello& hello) {
@@ -145,16 +167,7 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   if (!view_->is_live(to)) return;
   Peer& peer = peers_[to];
   const Handling handling = message.handling();
-  if (!handling.is_reply && !peer.dialled) {
-    peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
-    peer.dialled->state = Connection::State::shaking_hands;
-    peer.dialled->handshake = std::make_unique<Handshake>(
-        Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
-    if (peer.dialled->socket)
-      keep_alive(peer.dialled->socket, true);
-    else
-      drop(*peer.dialled);
-  }
+  if (!handling.is_reply && !peer.dialled) dial(to);
   Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 

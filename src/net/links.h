@@ -1,6 +1,6 @@
-// One thread's connections to the same thread of other agents. Each side dials for its own requests, on demand, and
-// gets the replies on that connection. Nothing here blocks, and every socket is always read. Between machines,
-// a lane's bulk data goes through flow control (flow_control.h).
+// One thread's connections to the same thread of other agents. Each side dials for its own requests, and gets the
+// replies on that connection. Nothing here blocks, and every socket is always read. Between machines, a lane dials
+// when the job starts, and its bulk data goes through flow control (flow_control.h). All else is dialled on demand.
 //
 // A lane's small replies may instead ride along with its own requests. So the end of either connection can lose
 // replies, and is reported as a reset; and when one that has carried replies ends, the one that they belong to is ended
@@ -53,6 +53,8 @@ class Links {
   };
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
+  bool is_controlled(NodeId node) const;
+  void dial(NodeId node);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
@@ -73,6 +75,7 @@ class Links {
   FlowControl flow_control_;
   Listener& listener_;
   const View* view_ = nullptr;
+  bool has_started_ = false;
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Connection*> unflushed_;
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
