@@ -1,9 +1,10 @@
-// A number of bytes that the connections to other machines share.
+// A number of bytes that the connections to other machines share, and the line in which they wait for some of it.
 //
 // No machine may take more than is left. So one alone gets half, and a few slow ones still leave room to the others.
 // A charge that stands still for too long is written off, so that a paused or silent peer keeps nothing.
 #pragma once
 
+#include <list>
 #include <unordered_map>
 
 #include "base/debug/check.h"
@@ -17,7 +18,6 @@ class Budget {
   void set_limit(std::size_t bytes) { limit_ = bytes; }
   std::size_t limit() const { return limit_; }
   std::size_t total() const { return total_; }
-  bool is_spent() const { return total_ >= limit_; }
 
   // After this many bytes more, its machine has as much as is left.
   std::size_t room_for(const Holder& holder) const {
@@ -36,6 +36,25 @@ class Budget {
   // Of that holder's charge, as far as it goes.
   void refund(Holder& holder, std::size_t bytes, Instant now) {
     if (const auto found = charges_.find(&holder); found != charges_.end()) refund(found, bytes, now);
+  }
+
+  // A holder waits in line at most once.
+  void wait(Holder& holder) { line_.push_back(&holder); }
+  const std::list<Holder*>& line() const { return line_; }
+
+  // Calls take_turn(holder) for those in line that are admitted, in order. It may put the holder back in line.
+  template <class TakeTurn>
+  void serve(TakeTurn take_turn) {
+    for (auto turn = line_.begin(); turn != line_.end() && total_ < limit_;) {
+      const bool is_admitted = admits(**turn);
+      if (is_admitted) take_turn(**turn);
+      turn = is_admitted ? line_.erase(turn) : std::next(turn);
+    }
+  }
+
+  void forget(Holder& holder, Instant now) {
+    refund(holder, SIZE_MAX, now);
+    line_.remove(&holder);
   }
 
   // Lowers each charge to `still_owed(holder)`, and to nothing if it has not moved since `stale`.
@@ -70,6 +89,7 @@ class Budget {
 
   std::size_t limit_ = 0, total_ = 0;
   Charges charges_;
+  std::list<Holder*> line_;
   std::unordered_map<std::uint64_t, std::size_t> by_machine_;
 };
 

@@ -34,6 +34,7 @@ FlowLimits FlowLimits::of(const View& view, NodeId self) {
 
 void FlowControl::set_limits(const FlowLimits& limits) {
   limits_ = limits;
+  divide_budget();
   receiving_.set_limit(limits.receiving);
 }
 
@@ -55,11 +56,11 @@ bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instan
   return false;
 }
 
-Budget<Flow>& FlowControl::budget_for(const Message& header) {
+// Requests may have twice as much, since most may be for one machine, which gets only half.
+void FlowControl::divide_budget() {
   const std::size_t limit = sending_limit();
-  requests_.set_limit(limit);
+  requests_.set_limit(2 * limit);
   replies_.set_limit(limit - std::min(requests_.total(), limit * 3 / 4));
-  return header.handling().is_reply ? replies_ : requests_;
 }
 
 bool FlowControl::needs_grant(Flow& flow, const Message& header) {
@@ -80,7 +81,7 @@ void FlowControl::take_next_step(Flow& flow) {
   FERRY_CHECK(flow.asked_ == 0 && (flow.credit_ == 0 || !flow.held_.empty()));
   if (flow.held_.empty()) return;
   if (needs_grant(flow, flow.held_.front().header)) return ask(flow);
-  senders_.push_back(&flow);
+  budget_for(flow.held_.front().header).wait(flow);
 }
 
 // A grant that covered only part of the first message would be charged and yet bring nothing.
@@ -113,24 +114,17 @@ void FlowControl::write_first(Flow& flow, Instant now) {
 }
 
 // A turn is one bulk message, and the small ones that waited only for it.
-void FlowControl::serve_senders(Instant now) {
-  for (auto turn = senders_.begin(); turn != senders_.end();) {
-    Flow& flow = **turn;
-    if (!budget_for(flow.held_.front().header).admits(flow)) {
-      ++turn;
-      continue;
-    }
-    do write_first(flow, now);
-    while (!flow.held_.empty() && !is_bulk(flow.held_.front().header));
-    take_next_step(flow);
-    turn = senders_.erase(turn);
-  }
+void FlowControl::take_turn(Flow& flow, Instant now) {
+  do write_first(flow, now);
+  while (!flow.held_.empty() && !is_bulk(flow.held_.front().header));
+  take_next_step(flow);
 }
 
 // What waits for one machine alone tells of that machine, and not of this link.
 bool FlowControl::is_link_full() const {
-  const auto leads_elsewhere = [this](const Flow* flow) { return flow->machine != senders_.front()->machine; };
-  return delay_ > kFullFrom && std::ranges::any_of(senders_, leads_elsewhere);
+  const std::list<Flow*>& line = replies_.line();
+  const auto leads_elsewhere = [&](const Flow* flow) { return flow->machine != line.front()->machine; };
+  return delay_ > kFullFrom && std::ranges::any_of(line, leads_elsewhere);
 }
 
 // ---- Receiving ----
@@ -138,34 +132,24 @@ bool FlowControl::is_link_full() const {
 // What has not come of the last grant by now never will, since it would have been sent earlier.
 void FlowControl::on_want(Flow& flow, const wire::Want& want, Instant now) {
   receiving_.refund(flow, SIZE_MAX, now);
-  if (!std::exchange(flow.peer_wants_, want)) askers_.push_back(&flow);
+  if (!std::exchange(flow.peer_wants_, want)) receiving_.wait(flow);
 }
 
 void FlowControl::on_message(Flow& flow, const Message& header, Instant now) {
   if (is_bulk_request(header)) receiving_.refund(flow, header.payload_bytes, now);
 }
 
-void FlowControl::serve_askers(Instant now) {
-  for (auto turn = askers_.begin(); turn != askers_.end() && !receiving_.is_spent();) {
-    Flow& flow = **turn;
-    if (!receiving_.admits(flow)) {
-      ++turn;
-      continue;
-    }
-    const auto [first, all] = *std::exchange(flow.peer_wants_, std::nullopt);
-    const std::size_t bytes = std::max<std::size_t>(first, std::min<std::size_t>(all, receiving_.room_for(flow)));
-    receiving_.charge(flow, std::min(bytes, receiving_.limit()), now);
-    flow.write(header_for(wire::Grant{bytes}, {}), {});
-    turn = askers_.erase(turn);
-  }
+void FlowControl::grant(Flow& flow, Instant now) {
+  const auto [first, all] = *std::exchange(flow.peer_wants_, std::nullopt);
+  const std::size_t bytes = std::max<std::size_t>(first, std::min<std::size_t>(all, receiving_.room_for(flow)));
+  receiving_.charge(flow, std::min(bytes, receiving_.limit()), now);
+  flow.write(header_for(wire::Grant{bytes}, {}), {});
 }
 
 // ---- Both ----
 
 void FlowControl::close(Flow& flow, Instant now) {
-  for (Budget<Flow>* budget : {&requests_, &replies_, &receiving_}) budget->refund(flow, SIZE_MAX, now);
-  senders_.remove(&flow);
-  askers_.remove(&flow);
+  for (Budget<Flow>* budget : {&requests_, &replies_, &receiving_}) budget->forget(flow, now);
   held_bytes_ -= flow.held_bytes_;
 }
 
@@ -183,15 +167,18 @@ void FlowControl::review(Instant now) {
 }
 
 void FlowControl::poll(Instant now) {
-  const bool is_tight = !senders_.empty() || !askers_.empty() || under_way() > sending_limit() / 3;
+  const bool is_tight = has_senders() || !receiving_.line().empty() || under_way() > sending_limit() / 3;
   if (is_tight && now >= reviewed_at_ + review_gap_) review(now);
-  serve_senders(now);
-  serve_askers(now);
+  for (Budget<Flow>* budget : {&requests_, &replies_}) {
+    divide_budget();
+    budget->serve([&](Flow& flow) { take_turn(flow, now); });
+  }
+  receiving_.serve([&](Flow& flow) { grant(flow, now); });
 }
 
 Instant FlowControl::next_poll() const {
-  if (!senders_.empty()) return reviewed_at_ + review_gap_;
-  return askers_.empty() ? kNever : reviewed_at_ + limits_.patience / 4;
+  if (has_senders()) return reviewed_at_ + review_gap_;
+  return receiving_.line().empty() ? kNever : reviewed_at_ + limits_.patience / 4;
 }
 
 }  // namespace ferry

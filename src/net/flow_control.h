@@ -8,16 +8,15 @@
 //  - The receiver's, for what it has granted and not yet read. That keeps the queue before its link short, however many
 //    send. A connection has a small allowance that needs no grant. Beyond that it says what it wants, and waits.
 //
-// Replies need no grant, since their receiver has asked for them. And they give way to requests in the sender's budget,
-// down to a quarter of it. With equal turns, the log of a hot shard would get one part in hundreds, and hold up the
-// fences of the whole job; a refused get, instead, can go to the other copy.
+// Replies need no grant, since their receiver has asked for them. They wait in a line of their own, and give way to
+// writes and logs, down to a quarter of the sender's budget. With equal turns, the log of a hot shard would get one
+// part in hundreds, and hold up the fences of the whole job.
 //
 // Nothing can deadlock, because both budgets are refunded by the network and the transport alone, and never wait for
 // the protocol. Nothing can leak, because every charge belongs to a connection, and ends with it or by standing still.
 #pragma once
 
 #include <deque>
-#include <list>
 
 #include "core/view/view.h"
 #include "net/budget.h"
@@ -90,7 +89,9 @@ class FlowControl {
  private:
   static constexpr Duration kFullFrom = 5ms;
 
-  Budget<Flow>& budget_for(const Message& header);
+  Budget<Flow>& budget_for(const Message& header) { return header.handling().is_reply ? replies_ : requests_; }
+  void divide_budget();
+  bool has_senders() const { return !requests_.line().empty() || !replies_.line().empty(); }
   std::size_t under_way() const { return requests_.total() + replies_.total(); }
   bool needs_grant(Flow& flow, const Message& header);
   std::size_t sending_limit() const { return std::clamp(lately_sent_, limits_.least_sending, limits_.most_sending); }
@@ -99,14 +100,13 @@ class FlowControl {
   void write_first(Flow& flow, Instant now);
   void ask(Flow& flow);
   void review(Instant now);
-  void serve_senders(Instant now);
-  void serve_askers(Instant now);
+  void take_turn(Flow& flow, Instant now);
+  void grant(Flow& flow, Instant now);
 
   Budget<Flow> requests_, replies_;  // The two parts of the sender's.
   Budget<Flow> receiving_;
   FlowLimits limits_{};
   std::size_t lately_sent_ = 0;
-  std::list<Flow*> senders_, askers_;  // Whose turn it is. None is twice in a list.
   std::size_t held_bytes_ = 0;
   Instant reviewed_at_;
   Duration review_gap_{};
