@@ -1,12 +1,15 @@
 #include "lib/partial_sums/slots.h"
 
 #include <map>
+#include <thread>
 
 namespace ferry {
 namespace {
 
 constexpr std::uint64_t kFewestSets = 64;
 constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
+constexpr std::uint32_t kFirstFew = 16;                          // Of a rank's accumulates in a phase.
+constexpr Duration kLookAgainAfter = 2ms, kLongestWait = 500ms;  // For a slot that another rank is taking.
 
 }  // namespace
 
@@ -50,7 +53,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_.id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
-    const Status status = look_or_take(set, key);
+    const Status status = await_slot(set, key);
     timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
     if (timed_out) stalled_ = true;
   }
@@ -63,7 +66,11 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
 
 // The node's ranks count together. An entry is a tag and a count, which other blocks wear down before one takes it
 // over; so traffic that does not repeat never looks hot. Updates may be lost.
-bool PartialSums::is_hot(std::uint64_t hash) const {
+// A block that repeats among the very first accumulates needs one sighting fewer, since each is a sum that every node
+// sends to one home at the same time.
+bool PartialSums::is_hot(std::uint64_t hash) {
+  const bool is_early = sightings_made_.load(std::memory_order_relaxed) < kFirstFew;
+  if (is_early) ++sightings_made_;
   auto& sightings = attachment_.memory().header().sightings;
   std::atomic<std::uint32_t>& entry = sightings[hash % std::size(sightings)];
   const std::uint32_t tag = hash >> 32 & ~kMostSightings, old = entry.load(std::memory_order_relaxed);
@@ -74,7 +81,7 @@ bool PartialSums::is_hot(std::uint64_t hash) const {
     return false;
   }
   if (count < kMostSightings) entry.store(old + 1, std::memory_order_relaxed);
-  return count + 1 >= kHotAt;
+  return count + 1 + is_early >= kHotAt;
 }
 
 std::optional<std::uint32_t> PartialSums::known_way(std::uint32_t set, SlotKey key) const {
@@ -87,8 +94,20 @@ bool PartialSums::is_full(std::uint32_t set) const {
   return std::ranges::none_of(known_[set], [](const auto& word) { return word == 0; });
 }
 
+// A phase begins with all ranks adding into the hottest blocks at once. If all but the taker sent theirs home
+// meanwhile, that node would hold up every fence. But a taker may have died, so only one wait is ever in vain.
+Status PartialSums::await_slot(std::uint32_t set, SlotKey key) {
+  const Duration patience = std::min(kLongestWait, attachment_.settings().timeout / 8);
+  for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLookAgainAfter)) {
+    bool is_being_taken = false;
+    const Status status = look_or_take(set, key, is_being_taken);
+    if (status != FERRY_OK || !is_being_taken || known_way(set, key) || has_waited_in_vain_) return status;
+    if (Clock::now() >= end) has_waited_in_vain_ = true;
+  }
+}
+
 // Whatever goes wrong here, the block simply goes on without a slot.
-Status PartialSums::look_or_take(std::uint32_t set, SlotKey key) {
+Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken) {
   const std::unique_lock only_thread(taking_, std::try_to_lock);
   const SetPlace place = place_of(scratch_, plan_.hosts, set);
   SetKeys keys;
@@ -98,8 +117,10 @@ Status PartialSums::look_or_take(std::uint32_t set, SlotKey key) {
   for (std::uint32_t way = 0; way < kWays; ++way)
     if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
   for (std::uint32_t way = 0; way < kWays; ++way) {
-    if (keys[way].state != SlotKey::free && keys[way].address() == key.address() && keys[way].type == key.type) break;
-    if (keys[way].state != SlotKey::free) continue;
+    const bool is_free = keys[way].state == SlotKey::free;
+    if (!is_free && (keys[way].address() != key.address() || keys[way].type != key.type)) continue;
+    is_being_taken = true;
+    if (!is_free) break;
     bool won = false;
     if (const Status status = take(place, way, key, won); !won) return status;
     if (const Status status = prepare(place, way, key)) return status;

@@ -38,10 +38,11 @@ class PartialSums {
   bool is_used() const { return used_; }  // By this rank.
 
  private:
-  bool is_hot(std::uint64_t hash) const;
+  bool is_hot(std::uint64_t hash);
   std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
   bool is_full(std::uint32_t set) const;
-  Status look_or_take(std::uint32_t set, SlotKey key);
+  Status await_slot(std::uint32_t set, SlotKey key);
+  Status look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken);
   Status take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
@@ -51,7 +52,8 @@ class PartialSums {
   Segment& scratch_;
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
   std::mutex taking_;
-  std::atomic<bool> used_ = false;
+  std::atomic<std::uint32_t> sightings_made_ = 0;  // It stops at the first few.
+  std::atomic<bool> used_ = false, has_waited_in_vain_ = false;
   std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.
 };
 
