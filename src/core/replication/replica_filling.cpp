@@ -4,8 +4,15 @@
 #include "base/debug/plant.h"
 #include "core/replication/digest.h"
 #include "core/replication/replica.h"
+#include "memory/pages/pages.h"
 
 namespace ferry {
+namespace {
+
+// With the page that is needed now, that is work for four threads. Cold pages took a lane longer than all else.
+constexpr std::uint64_t kPopulateAhead = 4 * kReserveShare - kHugePageBytes;
+
+}  // namespace
 
 std::vector<wire::TableRow> Replica::table() const {
   std::vector<wire::TableRow> rows;
@@ -79,7 +86,8 @@ bool Replica::fill(const wire::LogChunk& chunk, Bytes bytes) {
   if (planted(Bug::merge_overwrites_newer_bytes) && base != nullptr) std::ranges::copy(bytes, base + range.begin);
   while (const auto blocks = absent().first_in(range)) {
     if (base == nullptr || !range.contains(*blocks)) return false;
-    if (unpopulated_.first_in(*blocks) && !(chunk.is_early ? populate(*blocks) : populate_huge_pages(*blocks)))
+    const ByteRange ahead{range.segment, blocks->begin, blocks->end + kPopulateAhead};
+    if (unpopulated_.first_in(*blocks) && !(chunk.is_early ? populate(*blocks) : populate_huge_pages(ahead)))
       return false;
     partial_.fill(
         *blocks, bytes.empty() ? bytes : bytes.subspan(blocks->begin - range.begin, blocks->end - blocks->begin), base);
