@@ -49,6 +49,58 @@ all of `src/`. The weight is features.
 | Slabs, meetings in shared memory, and misaligned accumulates in libarmci | The first two are its speed under NWChem. ARMCI-MPI accepts the third, so programs may rely on it. |
 | Every file in `scripts/` | Each builds, demonstrates, or gives a result that the documents cite. |
 
+## The library, the node's memory, the wire and the core
+
+The aim here was 1,400 lines. **272 went,** net of 49 that were added for assertions. The last column leaves out the fixes and features
+that landed in these folders meanwhile.
+
+| Folder | Lines before | Lines after |
+|---|---|---|
+| `src/lib` | 8,683 | 8,503 |
+| `src/memory` | 3,669 | 3,649 |
+| `src/wire` | 971 | 920 |
+| `src/core` | 8,188 | 8,158 |
+| `src/agent` | 1,019 | 1,019 |
+
+Nine more lines came into `src/base`, for reading a list from a payload.
+
+**What went** was nearly all a second way of doing something:
+
+| What | Now |
+|---|---|
+| A class that rebuilt a patch around a private copy, for transfers that overlap themselves | The patch says that its rows are packed, and is cut as ever. |
+| Two kinds of map for what is in flight to each target, with two answers to a lack of memory | One, `lib/node/counts.h`, which takes its memory at the start. |
+| Two moments at which an atomic's old value was stored, and a call that switched between them | Only waiting for its request, or testing it, stores it. |
+| Two copies of resuming an atomic that had timed out | `Rma::atomic`, for mutexes and pools. |
+| A name in every message | Only the simulator's traces read it, and they use the name of the type. |
+| The same four members and their constructor in nine parts of the conductor | `core/conductor_part.h`. |
+| A route that only forwarded two calls; four loops over an action's rows; several over lists, holders and failed ranks | One of each. |
+
+None of this was timed. A relayed write now updates two small maps where it updated one.
+
+**What was considered and kept.** Every larger mechanism had a figure or a promise behind it.
+
+| What | Why it stays |
+|---|---|
+| Gets on a rank's own socket, the largest optional part | They halve the latency of a small get, and give `libarmci` a fifth to a third ([direct-gets](direct-gets.md)). |
+| Lent replies, with their kept checksums | Halcyon at 16×16 gained a fifth with them ([lending-replies](lending-replies.md)). The checksums' own share was not measured. |
+| Reading a mirror on the rank's own node | With gets from either copy, it took a third of the bytes off a job of two nodes ([either-copy](either-copy.md)). |
+| Tables of sizes at 4 bytes a rank | They halve what a node's shared memory grows by at 256 nodes ([scale-one-machine](scale-one-machine.md)). |
+| Receipts in a job of one node, and saving the old bytes inside the adding loop | Otherwise each write costs a copy and a lane's time. A plain copy beforehand cost 3 to 19% ([task-pools](task-pools.md)). |
+| Deferred writes, and their file when addresses are short | A write must be accepted whole and return in time, even under `ulimit` ([large-writes](large-writes.md)). |
+| Shared fetches in the stream, beside those of `SealedGets` | Sealed unmirrored memory has no others. |
+| Probing a silent peer, beside the trials of paths | It finds a forgotten connection in a fraction of a lease, and a trial begins only after about a whole one. |
+| A default for each message's `handling` and `is_valid` | It would save about 20 lines, but a misspelt name would then turn a check off. |
+
+The search for repeated lines found one true copy in the tests, a load shared by two fault tests, and none in the bindings. Their
+likenesses are signatures that Fortran makes us spell out.
+
+**Assertions.** `core/` had 22 lines of them, and has 52. The new ones say what a placement must be after any event, that epochs never go
+back, that nothing is confirmed beyond what is applied, that each queue's weight is zero exactly when it is empty, and that no loan
+outlives a recall. A wrong one in the view would stop every agent at once, so those were also tried on 1.8 million random events
+that took effect. 20,000 seeds of the simulator pass. The best invariant, that a primary's copy has no absent block, is not
+asserted: a peer's bad message could break it, and bad input must never stop an agent.
+
 ## Names
 
 `src/base` now has a folder for each subject. The files about who is alive are named for their jobs, and those in `core` lie
