@@ -134,10 +134,11 @@ std::vector<Keeper> OwnStore::staying(const Roster& roster, const View& view) co
   return keepers;
 }
 
-// Two members would need both their machines, and the embedded store needs only one.
+// Two members would need both their machines, and the embedded store needs only one. A keeper announces the move to it
+// only after it has noted that in the folder, so its successor's note comes later.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
   return std::ranges::any_of(keepers_, [&](const Keeper& keeper) {
-    const Intent intent = roster.intent(keeper.machine);
+    const Intent intent = roster.intent(keeper.machine, moves_);
     return intent == Intent::leaves_with_a_vote || (intent == Intent::leaves && staying(roster, view).size() < 3);
   });
 }
@@ -159,13 +160,15 @@ void OwnStore::on_move(const Event& move) {
 }
 
 // The view is not enough: it has a crashed machine until that is expelled, and knows nothing of a member's own death.
+// If nobody answers, etcd has no majority just now, which says nothing of any member.
 void OwnStore::retire(const Roster& roster, const View& view) {
-  if (!is_keeper_ || should_move(roster, view)) return;
+  if (!is_keeper_ || !etcd_ || should_move(roster, view) || Clock::now() < roll_call_at_) return;
+  roll_call_at_ = Clock::now() + kCallEvery;
   const std::vector<Keeper> heirs = member_->those_who_answer(staying(roster, view));
-  if (heirs.size() < 3)
-    ++roll_calls_missed_;
-  else
+  if (heirs.size() >= 3)
     is_keeper_ = !member_->retire(heirs.front());
+  else if (!heirs.empty())
+    ++roll_calls_missed_;
 }
 
 // The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.

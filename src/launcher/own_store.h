@@ -57,7 +57,8 @@ class OwnStore {
   std::optional<EtcdMember> member_;
   bool is_keeper_ = false;
   std::uint32_t moves_ = 0;
-  std::uint32_t roll_calls_missed_ = 0;  // How often too few of the members that stay have answered.
+  std::uint32_t roll_calls_missed_ = 0;  // How often some of the members that stay have answered, but too few.
+  Instant roll_call_at_;
 
   std::vector<Fd> calls_;  // To the other machines' agents.
   Instant called_at_;

@@ -22,8 +22,9 @@ class Roster {
     if (event.epoch >= latest_[event.machine].epoch) latest_[event.machine] = event;
   }
 
-  Intent intent(std::uint32_t machine) const {
-    return latest_.contains(machine) ? Intent{latest_.at(machine).status} : Intent::stays;
+  Intent intent(std::uint32_t machine, std::uint32_t after_moves = 0) const {
+    const auto said = latest_.find(machine);
+    return said != latest_.end() && said->second.epoch >= after_moves ? Intent{said->second.status} : Intent::stays;
   }
   bool is_leaving(std::uint32_t machine) const { return intent(machine) != Intent::stays; }
   bool stays(std::uint32_t machine, const View& view) const { return !is_leaving(machine) && is_live(machine, view); }

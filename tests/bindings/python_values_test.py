@@ -59,6 +59,13 @@ class Values(unittest.TestCase):
                     self.assertRaises(TypeError, combine, a, special)
                     self.assertRaises(TypeError, combine, special, a)
 
+    def test_masked_elements_go_into_no_sum(self):
+        masked = np.ma.array([5, 6, 7], mask=[0, 1, 0])
+        with ferry.zeros(3, int) as a:
+            for add in (ferry.allreduce, self.remote[0].accumulate, lambda x: a.accumulate(..., x),
+                        lambda x: self.remote[0].accumulate_at([0, 1, 2], x)):
+                self.assertRaises(TypeError, add, masked)
+
     def test_no_store_goes_astray(self):
         remote, row = self.remote, self.remote[0]
         for mistake in (lambda: operator.iadd(row, 1), lambda: np.add(1, 1, out=row), lambda: np.add.at(row, 0, 1),

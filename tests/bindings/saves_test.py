@@ -1,5 +1,6 @@
 """Checkpoints in Python. Each test runs jobs of several sizes, whose ranks are this file with the name of a function."""
 import collections
+import contextlib
 import ctypes
 import importlib.util
 import mmap
@@ -74,12 +75,58 @@ def save_through_crashes():
     if ferry.rank() == 0:
         os.killpg(0, signal.SIGKILL)
     square = ferry.array(SQUARE)
+    assert_raises(ferry.NotSaved, ferry.save, "save", earlier=True)
     ferry.save("save", earlier=True)
     if ferry.rank() == 2:
         os.kill(os.getpid(), signal.SIGKILL)
     assert_raises(ferry.NotSaved, square.save, "save")
     assert ferry.load("save") == {"earlier": True} and ferry.failed_ranks() == [0, 2]
     square.save("save")
+
+
+def die_if(rank):
+    if ferry.rank() == rank:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def expect_one_refusal(save):
+    before = os.listdir("save")
+    assert_raises(ferry.NotSaved, save)
+    assert os.listdir("save") == before
+    ferry.barrier()
+    save()
+
+
+def save_after_calls_that_carry_on():
+    a, segment = ferry.zeros(8), ferry.alloc(8)
+    a.save("save")
+    die_if(0)
+    a.sum()
+    expect_one_refusal(lambda: ferry.save("save", a=a))
+    die_if(1)
+    ferry.zeros(8)
+    expect_one_refusal(lambda: segment.save("save"))
+
+    ferry.tasks(0)  # The save ends it.
+    die_if(2)
+    expect_one_refusal(lambda: a.save("save"))
+    assert ferry.failed_ranks() == [0, 1, 2]
+
+
+def save_in_groups():
+    """Only one group saves, and then all ranks do. They must still agree on what they have been told."""
+    members = [0, 1, 2] if ferry.rank() < 3 else [3, 4]
+    a, segment = ferry.zeros(8), ferry.alloc(8, group=members)
+    a.save("save")
+    die_if(2)
+    a.sum()
+    if ferry.rank() < 3:
+        assert_raises(ferry.NotSaved, ferry.save, "group", segment=segment)
+        assert not os.path.exists("group")
+        with contextlib.suppress(ferry.NotSaved):  # The library tells each group as well.
+            ferry.save("group", segment=segment)
+        ferry.save("group", segment=segment)
+    expect_one_refusal(lambda: a.save("save"))
 
 
 def load_through_a_crash():
@@ -195,6 +242,10 @@ class Saves(unittest.TestCase):
     def test_ranks_fail_before_a_save_and_during_a_load(self):
         run(4, save_through_crashes)
         run(3, load_through_a_crash)
+
+    def test_a_save_tells_of_failed_ranks_that_other_calls_passed_over(self):
+        run(5, save_after_calls_that_carry_on)
+        run(5, save_in_groups)
 
     def test_segments(self):
         run(3, save_a_segment)

@@ -211,6 +211,32 @@ TEST_F(Saves, AreNotReplacedUntilTheProgramHasHeardOfFailedRanks) {
   EXPECT_THAT(names_in(""), testing::ElementsAre("save-1"));
 }
 
+// The whole job and each group hear of a failure by themselves.
+TEST_F(Saves, OfAGroupAreRefusedOnceOnAllMembersIfOneOfThemHasFailed) {
+  Job job({.nodes = 5, .ranks_per_node = 1});
+  job.start_all([] {
+    const int members[] = {0, 1, 3};
+    ferry_segment segment{};
+    if (std::ranges::count(members, ferry_rank()) == 0) return segment.id;
+    EXPECT_OK(ferry_alloc_group(members, 3, 64, nullptr, &segment));
+    return segment.id;
+  });
+  const ferry_segment segment{uint64_t(job.finish(0))};
+  for (int rank : {1, 2, 3, 4}) job.finish(rank);
+  const auto expect_save = [&](std::initializer_list<int> members, ferry_status expected, const char* name) {
+    for (int rank : members) job.start(rank, [=, path = path] { return ferry_save(segment, path.text); });
+    for (int rank : members) EXPECT_EQ(job.finish(rank), expected) << "rank " << rank;
+    EXPECT_THAT(names_in(""), testing::ElementsAre(name));
+  };
+  job.crash_rank(4);
+  job.on_all([] { EXPECT_STATUS(ferry_barrier(), FERRY_ERR_RANKS_FAILED); });
+  expect_save({0, 1, 3}, FERRY_OK, "save-1");
+  job.crash_node(0);
+  expect_save({1, 3}, FERRY_ERR_NOT_SAVED, "save-1");
+  job.on_all([path = path] { EXPECT_STATUS(ferry_save_all(nullptr, 0, "", 1, path.text), FERRY_ERR_NOT_SAVED); });
+  expect_save({1, 3}, FERRY_OK, "save-2");
+}
+
 TEST_F(Saves, AreNotReplacedWhenALossOutranksTheFailedRanks) {
   Job job({.nodes = 3, .ranks_per_node = 1});
   const ferry_segment segment = allocate(job), scratch = allocate(job, {.unmirrored = 1});

@@ -64,6 +64,19 @@ TEST(HalcyonCheckpoint, ResumesInANewJob) {
   std::filesystem::remove_all(folder);
 }
 
+// Each makes the others' save give FERRY_ERR_NOT_SAVED: that of the input, and the two of the progress after it.
+TEST(HalcyonCheckpoint, IsSavedAgainWhenRanksHaveJustFailed) {
+  for (const char* sabotage : {"0 save 1 kill-node", "3 save_all 2 kill-rank", "0 save_all 3 kill-node"}) {
+    char folder[] = "/tmp/halcyon-XXXXXX";
+    const std::string save = fmt::format("--save {} ", mkdtemp(folder));
+    expect_verified(run(save + "--iterations 1", sabotage, "--survive"));
+    const std::string resumed = run(save + "--resume --iterations 2 2>&1").output;
+    EXPECT_THAT(resumed, testing::AllOf(HasSubstr("iteration 2 of 2"), HasSubstr("verified=yes"))) << sabotage;
+    EXPECT_THAT(resumed, testing::Not(HasSubstr("iteration 1 of 2"))) << sabotage;
+    std::filesystem::remove_all(folder);
+  }
+}
+
 using HalcyonOptions = testing::TestWithParam<const char*>;
 TEST_P(HalcyonOptions, Verify) { expect_verified(run(GetParam())); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonOptions,

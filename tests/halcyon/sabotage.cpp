@@ -52,6 +52,9 @@ WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, 
 WRAP(seal, (ferry_segment segment), (segment))
 WRAP(barrier, (), ())
 WRAP(tasks_end, (ferry_tasks pool), (pool))
+WRAP(save, (ferry_segment segment, const char* path), (segment, path))
+WRAP(save_all, (const ferry_segment* segments, int count, const void* state, size_t bytes, const char* path),
+     (segments, count, state, bytes, path))
 WRAP(finalize, (), ())
 
 extern "C" decltype(ferry_allreduce) __real_ferry_allreduce;

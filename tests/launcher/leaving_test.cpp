@@ -191,6 +191,32 @@ TEST_F(Leaving, AKeeperThatComesBackEmptyDoesNotStartASecondLog) {
   again.expect_end(1, "this machine kept the job's log");
 }
 
+// Machine 1 is warned between its offer and the move. A pipe in place of its draft holds its note up.
+TEST_F(Leaving, AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors) {
+  start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
+  const auto in_run = [&](const std::string& line) { return shell(fmt::format("cd {} && {}", run.string(), line)); };
+  in_run("mkfifo .pipe && ln .pipe ..call && cp .call .stale");
+  for (int machine : {1, 2, 3}) machines[machine].signal(SIGSTOP);
+  machines[0].signal(SIGTERM);
+  await_leaving(0);
+  machines[0].signal(SIGSTOP);
+  machines[1].signal(SIGCONT);
+  std::this_thread::sleep_for(200ms);  // Nothing shows that it has made its offer.
+  machines[1].signal(SIGTERM);
+  machines[1].await_output("passing SIGTERM on");
+  machines[0].signal(SIGCONT);
+  machines[1].await_output("taken over its log");
+  std::this_thread::sleep_for(200ms);  // Nor that it waits for the pipe.
+  in_run("rm ..call");
+  for (int machine : {2, 3}) machines[machine].signal(SIGCONT);
+  std::this_thread::sleep_for(1s);  // Time for a successor that comes too early.
+  in_run("mv .stale ..call && timeout 5 cat .pipe; rm .pipe");
+  for (int machine : {0, 1}) machines[machine].expect_end(143, "nothing is left here");
+  EXPECT_EQ(json::parse(in_run("cat .call"))["decision"]["moves"], 2);
+  expect_success_on({2, 3});
+}
+
 // Observers go on calling a machine that has left, and anybody may listen at its port by then.
 TEST_F(Leaving, AStrangerAtALaunchersPortCanNeitherBorrowASignatureNorAnswer) {
   start_all(2, kWithoutEtcd);
@@ -239,6 +265,20 @@ TEST_F(Leaving, TheLogMovesIfTheMembersThatStayAreDead) {
   for (int machine : {3, 4}) signal_member(machine, SIGKILL);
   expect_to_leave({0});
   expect_success_on({1, 2, 3, 4});
+}
+
+// The first two keep the warned machine from withdrawing before the stall, which lasts for three calls and more.
+TEST_F(Leaving, TheLogStaysInAnEtcdThatStallsAsAWhole) {
+  start_all(5, "FERRY_LEASE=3s");
+  for (int machine : {3, 4}) signal_member(machine, SIGSTOP);
+  warn_every_process_of(0);
+  await("its memory to move", [&] { return status()["nodes"][0].value("roles", 1) == 0; });
+  for (int machine : {1, 2}) signal_member(machine, SIGSTOP);
+  std::this_thread::sleep_for(5s);
+  for (int machine : {4, 3, 2, 1}) signal_member(machine, SIGCONT);
+  machines[0].expect_end(143, "nothing is left here");
+  expect_success_on({1, 2, 3, 4});
+  for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("taken over")));
 }
 
 TEST_F(Leaving, EtcdsLeaderHandsOverToAMemberThatAnswers) {

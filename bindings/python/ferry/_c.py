@@ -163,10 +163,14 @@ lib.ferry_last_error.restype = c_char_p
 open_pools: list = []
 
 
+def end_pools():
+    while open_pools:
+        open_pools[-1].close()
+
+
 def _after_ending_pools(collective):
     def call(*arguments):
-        while open_pools:
-            open_pools[-1].close()
+        end_pools()
         return collective(*arguments)
     return call
 

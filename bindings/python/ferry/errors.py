@@ -64,7 +64,7 @@ class TaskError(Error):
 
 
 class NotSaved(Error):
-    """Refused: ranks have failed since the last collective. The earlier save stays. Finish their work, and save again."""
+    """Refused: ranks have failed, so the earlier save stays. Finish their work, and save again."""
 
 
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,

@@ -20,7 +20,7 @@ from .remote import RemoteArray
 from .selection import Selection
 from .statements import caller_updates_in_place
 from .tiling import Tiling, even_tile
-from .values import converted
+from .values import converted, unmasked
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 
@@ -100,7 +100,7 @@ class GlobalArray(Arithmetic):
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would."""
         selection = Selection(index, self.shape)
-        block = selection.block_of(converted(_local(values), self.dtype))
+        block = selection.block_of(converted(unmasked(_local(values)), self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.accumulate, block[part], scale))
 

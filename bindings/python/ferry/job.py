@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from . import _c
 from ._c import lib
 from .errors import RanksFailed, check, persist
+from .values import unmasked
 
 jobs_joined = 0
 
@@ -97,7 +98,7 @@ def barrier() -> None:
 
 def allreduce(values: ArrayLike, reduction: str = "sum") -> Any:
     """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
-    result = np.array(values, order="C")
+    result = np.array(unmasked(values), order="C")
     status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
                                  _c.choice(reduction, ("sum", "min", "max")))
     return check(status, result[()])

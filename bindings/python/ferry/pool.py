@@ -9,7 +9,7 @@ from typing import Callable, Iterator, Sequence
 
 from . import _c, job, survival
 from ._c import lib
-from .errors import RanksFailed, StateError, TaskError, check, persist
+from .errors import RanksFailed, StateError, TaskError, check, class_of, persist
 from .global_array import GlobalArray
 from .segment import Segment
 
@@ -38,7 +38,8 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     except Exception:
         if handle.id:  # It was only a warning, which every rank has got. But nobody will be given this pool.
             lib.ferry_tasks_stop(handle)
-            persist(lib.ferry_tasks_end, handle)
+            if class_of(persist(lib.ferry_tasks_end, handle)) is RanksFailed:
+                survival.pass_over()
         raise
     pool = Pool(handle)
     if progress is not None and job.rank() == survival.survivors()[0]:
@@ -113,8 +114,9 @@ class Pool:
         _c.open_pools.remove(self)
         self._holders.clear()
         try:
-            with contextlib.suppress(RanksFailed):
-                check(persist(lib.ferry_tasks_end, handle))
+            check(persist(lib.ferry_tasks_end, handle))
+        except RanksFailed:
+            survival.pass_over()
         except Exception as failure:
             self._failure = failure
             raise

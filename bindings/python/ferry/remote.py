@@ -15,7 +15,7 @@ from ._c import lib
 from .errors import UNREACHABLE, RanksFailed, check, persist
 from .read_only import read_only
 from .request import run
-from .values import RemoteValues, converted
+from .values import RemoteValues, converted, unmasked
 
 
 class RemoteArray(RemoteValues):
@@ -101,7 +101,7 @@ class RemoteArray(RemoteValues):
 
     def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
         """Adds scale * values, exactly once, and atomically for each element."""
-        data = self._operand(values, self.shape)
+        data = self._operand(unmasked(values), self.shape)
         arguments = (self._address, data.ctypes.data, self._patch(), _c.type_of(self.dtype), self._scale(scale))
         return run(lib.ferry_accumulate_strided, arguments, data, returns=False, wait=wait)
 
@@ -119,7 +119,7 @@ class RemoteArray(RemoteValues):
 
     def accumulate_at(self, indices: Any, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)
-        data = self._operand(values, offsets.shape)
+        data = self._operand(unmasked(values), offsets.shape)
         arguments = (*self._pieces(offsets, data), _c.type_of(self.dtype), self._scale(scale))
         return run(lib.ferry_accumulate_vector, arguments, data, returns=False, wait=wait)
 

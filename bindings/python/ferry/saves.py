@@ -33,8 +33,8 @@ ANY_HEADER = {"max_header_size": 2**32} if "max_header_size" in inspect.signatur
 
 def save(path: str | os.PathLike, /, **items: Any) -> None:
     """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
-    happens, the folder holds all of the old items or all of the new. If ranks have failed since the last collective,
-    their work may be half done: the old items stay, and every rank gets NotSaved, once.
+    happens, the folder holds all of the old items or all of the new. If ranks have failed and no exception has said
+    so, their work may be half done: the old items stay, and every rank gets NotSaved. So save in a loop.
 
     An item is a global array, a segment, or state that is the same on every rank: None, a number, a string, bytes or
     a NumPy array. Lists, tuples and dicts of all these will do too.
@@ -77,8 +77,12 @@ def write(path: str | os.PathLike, contents: Any) -> None:
     stored: list = []
     tree = _encode(contents, stored)
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
-    handles = (_c.Handle * len(stored))(*(getattr(item, "_segment", item)._handle for item in stored))
-    survival.collective(lambda: check(lib.ferry_save_all(handles, len(stored), state, len(state), _c.path(path))))
+    segments = [getattr(item, "_segment", item) for item in stored]
+    handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
+    arguments = handles, len(handles), state, len(state), _c.path(path)
+    group = segments[0]._group if segments else None
+    survival.refuse_half_done_save(group)
+    survival.collective_in(group, lambda: check(lib.ferry_save_all(*arguments)))
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:

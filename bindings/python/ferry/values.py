@@ -74,6 +74,13 @@ def converted(values, dtype):
     return result
 
 
+def unmasked(values):
+    """For the terms of a sum, to which np.asarray would add the elements that a mask hides."""
+    if isinstance(values, np.ma.MaskedArray):
+        raise TypeError("a mask would be ignored: pass x.filled(0), or np.asarray(x) for all elements")
+    return values
+
+
 def _fetched(operand):
     return operand.get() if isinstance(operand, RemoteValues) else operand
 
