@@ -474,6 +474,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | A copy that is being made, a fifth time | `core/view`, failover and moves, `lane/holding`, primary, mirror, repair and merge, accesses, and the last fix. 10,500 new simulator seeds | A shard that stays unprotected although all nodes are back | No. Its warning is true |
 | Saves, afresh | `lib/saves`, its C interface, Python's saves and exports, and Fortran's calls. Real sizes, 16 types in 5 shapes, and 19 jobs with two failures around a restore | [Three kinds of save that could not be read back, a save that was missed, and a file that was replaced](#saves-afresh) | **Yes: no confirmed save of 2 GiB a rank could be read,** one wrong "no save", and a user's file lost to an export. No wrong bytes, and no save removed |
 | Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
+| Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** and hidden elements in a sum |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -789,7 +790,7 @@ NFS, and the proof of the secret, whose replay needs the right to write in etcd.
 These stay, all found by reading.
 
 - A launcher that is killed while it waits for the others leaves its answer. If it alone is started again, the job is refused: two have that number.
-- A keeper's slow note of a move could overwrite its successor's in the folder. No machine could then rejoin.
+- A keeper's slow note of a move could overwrite its successor's in the folder. No machine could then rejoin. It was [mended later](#saves-and-the-bindings-a-fourth-time).
 - A crash just after the members have answered can still leave two of four.
 
 | Changed test | Verdict |
@@ -907,6 +908,41 @@ These stay.
   ahead, so the program must look at `failed_ranks()`, as the guide says.
 - `accumulate` and `allreduce` take all elements of a masked array, as `np.asarray` does.
 - The sum of a global array of `timedelta64` raises `TypeError`.
+
+### Saves and the bindings, a fourth time
+
+This round began with what the last two had left. Each fix has a test that failed without it.
+
+| Finding | Outcome |
+|---|---|
+| In Python, `a.sum()`, `zeros` or the end of a pool took the news of failed ranks, and the next save replaced a good one | Fixed: it raises `NotSaved`. `test_a_save_tells_of_failed_ranks_that_other_calls_passed_over` |
+| `accumulate`, `accumulate_at` and `allreduce` added the elements that a mask hides | Fixed: they raise. An assignment still takes all elements, as NumPy's does |
+| A stall of 5 s of etcd's majority, while one machine left, moved the log from five members to one launcher | Fixed: `TheLogStaysInAnEtcdThatStallsAsAWhole` |
+| A keeper that was warned between its offer and the move could overwrite its successor's note | Fixed: `AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors` |
+
+**Who remembers a failure that was passed over.** We weighed three ways, and built the last.
+
+- The library could refuse the first save after any failure. That needs nothing in Python, but refuses a C program that has been told.
+- A call of `failed_ranks()` could count as having heard. But one rank may make it alone, and then the ranks would disagree.
+- Python counts what its collectives pass over, and refuses one save of each group for it. Only collectives change the counts, so all
+  members agree without a message. The price: a save without a loop around it now fails after any such failure, and not just after a late one.
+  And a program that has looked at `failed_ranks()` is told again, so it must know whose work it has finished.
+
+`save_through_crashes` had saved after an `array` that passed over a crash. It now expects the refusal first.
+
+**The roll call** counts against the members only if some answer. A member answers only with a majority behind it, and any majority has one
+that stays. So silence from all says nothing of any one. Calls are a second apart, since an election fails some of them at once.
+
+**The note.** A successor now waits until the keeper has announced the move to it, which it does after its note. Noting before serving
+would do too, but a folder that hangs would then stop the log.
+
+Nothing was found in the saves of a group, or in Halcyon's loop around a save. Both have tests now. Survivors cannot differ on
+`FERRY_ERR_NOT_SAVED`, by reading: it follows from one round's outcome, which is decided afresh only if no survivor has it. Fortran's
+saves were only read. These stay.
+
+- Two of five members that are silent for three calls, while the rest answer, still make the log move. Nothing tells them from dead ones.
+- Halcyon gives no blocks to a rank that failed before the allocation. So its save is refused by a job in which none did, and the
+  other way round, with a message that blames `--seed` or `--mib-per-rank`.
 
 ### Saves, short writes, allocation and the bindings
 
