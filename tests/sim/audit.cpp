@@ -37,8 +37,12 @@ void Cluster::on_view_change(const Event& event, const View& before) {
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
                   "a move cost s{} its service or its mirror", rank);
-    if (was.dormant && was.led_by(placement.primary) && placement.previous == kNoNode)
-      holders_[rank].resize(1);  // Only the primary is left.
+    const bool is_given_up = placement.previous == kNoNode && placement.mirror == kNoNode;
+    world.require(!was.rejoining || was.apart || !is_given_up || !view().is_live(was.primary) ||
+                      !view().is_live(was.mirror) || event.kind == EventKind::join,
+                  "a rejoin gave up a copy of s{}, though no merge had come between the two", rank);
+    if ((was.dormant || was.rejoining) && was.led_by(placement.primary) && placement.previous == kNoNode)
+      holders_[rank] = {{{placement.primary, view().node(placement.primary).incarnation}}};  // Only that is left.
     check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
     if (before.started()) last_copies_.on_change(shard, before);
     on_placement(placement);
@@ -100,21 +104,18 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   return config.memory.empty() || taken <= config.memory[raw(node)];
 }
 
-// A shard has a mirror if any node has room for one. As far as there is room, and unless some shard has no mirror, its
-// copies are where they began, and on no node that is vacating.
+// A shard has a mirror if any node has room for one. As far as there is room, its copies are where they began, and
+// on no node that is vacating.
 bool Cluster::is_at_rest(Rank rank) {
   const Placement shard = view().placement(shard_of(rank, false));
   const NodeId home = view().layout().home(rank);
   if (shard.state != PlacementState::serving) return false;
-  bool all_are_mirrored = true;
-  for (std::uint32_t node = 0; node < nodes(); ++node) {
+  for (std::uint32_t node = 0; node < nodes(); ++node)
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
-    all_are_mirrored &= !view().serves_alone(NodeId{node});
-  }
   if (shard.giver != kNoNode) return false;
   if (is_kept_in_place(rank)) return true;
   if (view().should_swap(rank) || shard.invited != kNoNode) return false;
-  if (!all_are_mirrored || shard.mirror == kNoNode) return true;
+  if (shard.mirror == kNoNode) return true;
   const auto could_come = [&](NodeId node) {
     return node != shard.mirror && has_room(node, rank) && !view().is_vacating(node);
   };

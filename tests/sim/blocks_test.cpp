@@ -84,6 +84,7 @@ class Holder : public Outbox {
   LaneContext context;
   OldCopies old_copies{context};
   std::unique_ptr<Replica> copy;
+  Tail tail;
   std::deque<Envelope> sent;
 };
 
@@ -94,7 +95,7 @@ class Copying {
         to_(to),
         transfer_(from.context, kShard, 1, to.context.self, *from.copy, kind, tail),
         mirror_(to.context, to.old_copies, kShard, from.context.self, 1,
-                kind == Repair::To::partial_copy ? Mirror::Role::merger : Mirror::Role::mirror, *to.copy) {}
+                kind == Repair::To::partial_copy ? Mirror::Role::merger : Mirror::Role::mirror, *to.copy, to.tail) {}
 
   // Delivers nothing after the join. Returns the bytes that have arrived until then.
   std::size_t join() {

@@ -67,6 +67,31 @@ class Holders : public Scenario {
     pause_n0_after_the_merge();
     await([&] { return placement(r0).primary == n2 && placement(r0).dormant; });
   }
+  // Beside the merged copy, n2 has no room for a new one.
+  void let_n1_serve_alone() {
+    job->agent(n2).memory.header().allowance.set(0);
+    job->pause(n2, 7 * kLease);
+    pause_n0_after_the_merge();
+    await([&] { return placement(r0).dormant; });
+  }
+  // The primary of r0's shard gets a write that nobody will send again. Its origin has sent it no other.
+  void write_once(NodeId origin, const Action& action, Bytes payload = {}) {
+    const Placement shard = placement(r0);
+    const wire::Write write{.shard = shard_of(r0, false), .epoch = shard.epoch, .sequence = 1, .action = action};
+    job->agent(shard.primary).lanes[0].lane->on_message(origin, write, Payload(payload).keep());
+    pass(kLease / 16);
+  }
+  void put_once() {
+    const std::uint64_t value = 7;
+    write_once(NodeId{4}, {.segment = segment.id, .offset = segment.bytes(), .bytes = sizeof value, .verb = Verb::put},
+               bytes_of(value));
+  }
+  // The audit at the end compares the two.
+  void expect_both_copies_to_stay(NodeId one, NodeId other) {
+    when([=, this](const Event&) { return !placement(r0).needs(one) || !placement(r0).needs(other); },
+         [this] { EXPECT_FALSE(placement(r0).is_unprotected()) << "a whole copy was given up"; });
+    EXPECT_TRUE(job->run_until([&] { return !placement(r0).is_unprotected(); }));
+  }
   void expect_service_for(Duration duration) {
     for (const Time end = job->world.now() + duration; job->world.now() < end;) {
       for (const Order::What what : {put, get}) issue(r4, what);
@@ -188,6 +213,58 @@ TEST_P(Holders, AnAccessThatIsOpenThroughAPauseCostsNoCopy) {
   await([&] { return !placement(r0).is_unprotected(); });
   EXPECT_FALSE(is_idle(r0));
   if (seed() % 2 == 0) job->kill(r0);
+}
+
+// Only n0 has room for it. n1 has refused it and could not say so, or it has not heard of it.
+TEST_P(Holders, AnAllocationThatFitsOnlyOneNodeCostsNoCopy) {
+  start({.memory = {3 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
+  const NodeId deaf{seed() / 2 % 2u};
+  job->cut(NodeId{1 - raw(deaf)}, deaf, 3 * kLease);
+  write_once(n2, {.segment = SegmentId{kSegmentSlots + 2}, .offset = kPageBytes, .verb = Verb::define});
+  pause_a_holder(5 * kLease);
+  expect_both_copies_to_stay(n0, n1);
+}
+
+// Each has lost touch with the other, and proposes to go on alone with a shard before it has seen the other do so.
+TEST_P(Holders, TwoNodesDoNotEachGoOnAloneAfterTheyHaveChangedPlaces) {
+  start({.node_of = {0, 1}});
+  job->process(r0).give({.what = access, .segment = segment, .target = r0, .duration = 12 * kLease});
+  pass(kLease / 4);
+  job->pause(n0, 5 * kLease);
+  std::optional<View> view;
+  when([&](const Event& event) { return event.kind == EventKind::turn && view.emplace(job->view()).started(); }, [] {});
+  await([&] { return view.has_value(); });
+  for (const auto& [node, rank] : {std::pair{n1, r1}, {n0, r0}})
+    ASSERT_TRUE(view->apply({.kind = EventKind::remirror,
+                             .author = node,
+                             .incarnation = job->agent(node).incarnation,
+                             .rank = rank,
+                             .epoch = view->placement(shard_of(rank, false)).epoch,
+                             .status = kOutOfTouch}));
+  EXPECT_TRUE(view->serves_alone(n1));
+  EXPECT_FALSE(view->serves_alone(n0));
+  EXPECT_FALSE(view->holds_only_copy(n0));
+}
+
+// The put is in the copy of n1 alone. Either that or the merged copy on n2 serves when the other comes back.
+TEST_P(Holders, AWriteThatANewMirrorMissedCostsNoCopy) {
+  segment.extra = 8;
+  begin_slow_repair(4 * kLease);
+  job->cut(n1, n2, kLease);
+  put_once();
+  seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
+  expect_both_copies_to_stay(n1, n2);
+}
+
+// The put is in the copy of n0 alone, and from there it gets into the merged one.
+TEST_P(Holders, AWriteThatAMergeBroughtCostsNoCopy) {
+  segment.extra = 8;
+  begin_slow_repair(4 * kLease, [&] {
+    job->cut(n0, n1, 2 * kLease);
+    put_once();
+  });
+  seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
+  expect_both_copies_to_stay(n1, n2);
 }
 
 TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
@@ -356,6 +433,19 @@ TEST_P(Holders, AGetShowsNoWriteThatADormantCopyLacks) {
   pass(kLease);
   EXPECT_FALSE(is_idle(r0));
   EXPECT_EQ(placement(r0).previous, n1);
+}
+
+// As above, but n1 never returns, and nobody says so.
+TEST_P(Holders, TheLastNodeAnswersAWaitingGetOnceItHasExpelledTheOther) {
+  start({.node_of = {0, 1}});
+  job->cut(n0, n1, kLong);
+  issue(r1, put);
+  pass(kLease / 16);
+  job->crash(n1, false);
+  await([&] { return placement(r0).dormant; });
+  issue(r0, get);
+  EXPECT_TRUE(job->run_until([&] { return is_idle(r0); }, job->config.rules.expel));
+  EXPECT_FALSE(job->view().is_live(n1));
 }
 
 TEST_P(Holders, ADeathInAnAccessNeedsNoRoomAndCostsNoCopy) {

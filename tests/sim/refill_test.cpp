@@ -16,7 +16,8 @@ TEST_P(Refill, AClaimGivesItsCellTheTrueTaskWhileTheCounterIsStillAGap) {
   OldCopies old_copies(context);
   const ShardId shard = shard_of(r0, false);
   Replica copy(agent.memory, agent.heap, shard);
-  Mirror mirror(context, old_copies, shard, n0, 1, Mirror::Role::third_copy, copy);
+  Tail tail;
+  Mirror mirror(context, old_copies, shard, n0, 1, Mirror::Role::third_copy, copy, tail);
   std::uint64_t index = 0;
   const auto feed = [&](auto entry, Bytes payload) {
     entry.at = {.shard = shard, .epoch = 1, .index = ++index};

@@ -48,7 +48,7 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   }
   if (!mirror_ && (old.invited != self || new_transfer)) give_up(fresh_);
   if (!relies_on(placement, self) && !mirror_ && !transferee_) give_up(replica_);
-  if (!placement.led_by(self) && placement.previous != self) tail_.clear();
+  if (!placement.led_by(self) && placement.previous != self && placement.partial != self) tail_.clear();
 
   if (relies_on(placement, self) && !replica_) {
     // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
@@ -109,7 +109,7 @@ void Holding::begin_transfer(const std::function<Stream&()>& own) {
 }
 
 std::unique_ptr<Mirror> Holding::follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica) {
-  return std::make_unique<Mirror>(context_, old_copies_, shard_, sender, epoch, role, replica);
+  return std::make_unique<Mirror>(context_, old_copies_, shard_, sender, epoch, role, replica, tail_);
 }
 
 // ---- Copies ----
@@ -151,7 +151,7 @@ bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) 
   const std::uint32_t epoch = position_of(entry).epoch;
   if (placement_.rejoining && is_from_primary(from, epoch) && may_be_ahead()) {
     // The entry shows that the primary has stopped serving, so the two can change places without a wait.
-    propose(EventKind::turn, epoch);
+    propose(replica_->has_merged_stores() ? EventKind::forget : EventKind::turn, epoch);
     return true;
   }
   Mirror* follower = follower_of(from, epoch);

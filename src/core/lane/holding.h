@@ -48,7 +48,7 @@ class Holding {
   void end_handover();
   void begin_transfer(const std::function<Stream&()>& own);
   bool has_stores() const { return replica_->has_writer() || replica_->is_damaged(); }
-  bool may_be_ahead() const { return !tail_.empty() || replica_->has_merged_write() || has_stores(); }
+  bool may_be_ahead() const { return !tail_.empty() || replica_->has_merged_stores() || has_stores(); }
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   Replica& begin_fresh_copy();
   Mirror* follower_of(NodeId from, std::uint32_t epoch) const;

@@ -5,7 +5,7 @@
 namespace ferry {
 
 Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch,
-               Role role, Replica& replica)
+               Role role, Replica& replica, Tail& tail)
     : context_(context),
       old_copies_(old_copies),
       shard_(shard),
@@ -13,6 +13,7 @@ Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeI
       epoch_(epoch),
       role_(role),
       replica_(replica),
+      tail_(tail),
       state_(role == Role::merger ? State::filling : State::following) {
   if (role == Role::merger) replica.partial().begin_merge();
 }
@@ -59,7 +60,7 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
       !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload, write.result).status);
   if (!differs)
     replica_.record(write.origin, write.sequence, write.acked, write.result);
-  else if (role_ != Role::mirror || !refuse_allocation(write))
+  else if (role_ == Role::third_copy || !refuse_allocation(write))
     return false;
   std::erase_if(refusals_,
                 [&](const Refusal& old) { return old.origin == write.origin && old.sequence <= write.acked; });
@@ -82,15 +83,19 @@ bool Mirror::catch_up(const wire::LogTail& write, Bytes payload) {
   if (write.sequence > progress.applied)
     return write.sequence == progress.applied + 1 && apply(wire::LogWrite(write), payload);
   const auto saved = std::ranges::lower_bound(progress.results, write.sequence, {}, &SavedResult::sequence);
-  return saved == progress.results.end() || saved->sequence != write.sequence || saved->result == write.result;
+  if (saved == progress.results.end() || saved->sequence != write.sequence || saved->result == write.result)
+    return true;
+  refusals_.push_back({write.origin, write.sequence, write.at.index});
+  return saved->result.status == FERRY_ERR_NO_MEMORY;
 }
 
 // The write is in the previous holder's blocks. If the filter has it, the primary carried it out too, so it is in the
 // whole blocks as well. Otherwise it happens in those now.
 void Mirror::merge(const wire::LogTail& write, Bytes payload) {
   if (write.sequence != replica_.filter()[write.origin].applied + 1) return;
-  replica_.set_merged_write(true);
-  replica_.record(write.origin, write.sequence, write.acked, replica_.execute(write.action, payload, write.result));
+  wire::LogWrite& merged = tail_.emplace_back(TailWrite{write, Payload(payload).keep()}).entry;
+  merged.result = replica_.execute(write.action, payload, write.result);
+  replica_.record(write.origin, write.sequence, write.acked, merged.result);
 }
 
 bool Mirror::apply(const wire::LogCutOff& cut_off, Bytes) {
@@ -128,7 +133,7 @@ bool Mirror::apply(const wire::LogDigest& digest, Bytes) {
 bool Mirror::apply(const wire::LogEnd& end, Bytes) {
   if (state_ != State::filling || (role_ == Role::merger && !finish_merge()) || !replica_.absent().empty())
     return false;
-  if (end.has_stores) replica_.set_merged_write(true);
+  if (end.has_stores) replica_.set_merged_stores(true);
   replica_.finish_filling();
   state_ = State::following;
   return true;

@@ -4,6 +4,7 @@
 
 #include "core/replication/lender.h"
 #include "core/replication/old_copies.h"
+#include "core/replication/repair.h"
 
 namespace ferry {
 
@@ -18,9 +19,9 @@ class Mirror {
   // What an entry has brought about. After `failed`, nothing is applied or acknowledged any more.
   enum class Step { none, joined, whole, failed };
 
-  // `epoch` may name a transfer.
+  // `epoch` may name a transfer. A merger adds to `tail` the writes that only the previous holder had.
   Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch, Role role,
-         Replica& replica);
+         Replica& replica, Tail& tail);
 
   bool listens_to(NodeId from, std::uint32_t epoch) const { return from == sender_ && epoch == epoch_; }
   [[nodiscard]] Step on_entry(const wire::LogEntry& entry, Bytes payload);
@@ -70,6 +71,7 @@ class Mirror {
   const std::uint32_t epoch_;
   Role role_;
   Replica& replica_;
+  Tail& tail_;
   Lender lender_{context_, replica_};
   State state_;
   std::uint64_t applied_ = 0;

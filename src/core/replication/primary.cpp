@@ -72,7 +72,7 @@ bool Primary::poll() {
 void Primary::start() {
   state_ = State::waiting;
   if (placement_.rejoining) {
-    if (may_be_ahead() && (placement_.apart || replica_.has_merged_write()))
+    if (replica_.has_merged_stores())
       forget_dormant_copy();
     else
       repair_.emplace(context_, shard_, replica_, log_, Repair::To::dormant_copy, tail_);
@@ -89,7 +89,7 @@ void Primary::on_view() {
   placement_ = context_.view->placement(shard_);
   if (placement_.state == PlacementState::serving) repair_.reset();
   if (state_ == State::waiting && placement_.serves()) serve();
-  if (state_ == State::serving && !placement_.dormant) tail_.clear(), replica_.set_merged_write(false);
+  if (state_ == State::serving && !placement_.dormant) tail_.clear(), replica_.set_merged_stores(false);
   if (must_withhold()) gate_.opening = 0;
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
@@ -146,7 +146,7 @@ bool Primary::must_withhold() const {
 // A confirmation covers all of its origin's writes that this copy has.
 bool Primary::is_in_both_copies(NodeId origin, std::uint64_t sequence) const {
   const auto is_its_own = [origin](const TailWrite& write) { return write.entry.origin == origin; };
-  return sequence <= replica_.filter()[origin].applied && !replica_.has_merged_write() &&
+  return sequence <= replica_.filter()[origin].applied && !replica_.has_merged_stores() &&
          std::ranges::none_of(tail_, is_its_own);
 }
 
@@ -490,6 +490,7 @@ void Primary::settle(std::uint64_t index, Bytes listed) {
   log_.advance(index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {
     if (repair_) repair_->on_logged(entry.message, is_listed);
     if (const auto* mark = std::get_if<wire::LogCutOff>(&entry.message)) replica_.set_cut_off(mark->failures);
+    if (const auto* old = std::get_if<wire::LogTail>(&entry.message); old && is_listed) undo_allocation(*old);
     const auto* write = std::get_if<wire::LogWrite>(&entry.message);
     if (write == nullptr) return;
     if (is_listed) undo_allocation(*write);

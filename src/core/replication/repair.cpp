@@ -65,6 +65,8 @@ void Repair::send_tail() {
     if (!write.action.receipt.is_empty() && replica_.receipts().is_inexact()) entry.action.receipt.inexact = true;
     send(entry, Payload(payload.bytes()));
   }
+  // Only then are the allocations undone here that the receiver has refused.
+  if (to_ == To::dormant_copy && log_.durable() < log_.end()) return;
   if (to_ != To::partial_copy) send(wire::LogJoin{});
   stage_ = to_ == To::dormant_copy ? Stage::sent : Stage::filling;
 }

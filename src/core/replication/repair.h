@@ -14,7 +14,8 @@
 
 namespace ferry {
 
-// A write in one copy that the shard's other copy may lack: its primary logged it, and got no acknowledgement.
+// A write in one copy that the shard's other copy may lack: its primary logged it, and got no acknowledgement. Or a
+// merge has brought it.
 struct TailWrite {
   wire::LogWrite entry;
   Payload payload;

@@ -71,9 +71,9 @@ class Replica {
   [[nodiscard]] bool fill(const wire::LogChunk& chunk, Bytes bytes);
   [[nodiscard]] bool keep_if_equal(const ByteRange& range, const wire::Digest& digest);
   void finish_filling();
-  // A merge has brought a write that the old primary may lack, and that is in no tail of this copy.
-  bool has_merged_write() const { return has_merged_write_; }
-  void set_merged_write(bool has) { has_merged_write_ = has; }
+  // A merge may have brought stores of a write access that the old primary lacks. Nothing here says where they are.
+  bool has_merged_stores() const { return has_merged_stores_; }
+  void set_merged_stores(bool has) { has_merged_stores_ = has; }
   // For a copy that has been given up, and that no rank is inside.
   std::unique_ptr<Leftovers> dismantle();
 
@@ -142,7 +142,7 @@ class Replica {
   Room earmarked_;
   PartialCopy partial_;
   BlockSet unpopulated_;  // The huge pages whose backed ranges may have no memory yet, since they have absent blocks.
-  bool has_old_bytes_ = false, has_merged_write_ = false;
+  bool has_old_bytes_ = false, has_merged_stores_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_{gate_};

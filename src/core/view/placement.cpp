@@ -40,7 +40,7 @@ void Placement::lose_mirror() {
   }
   if (!dormant) previous = successor();
   was_alone = is_unprotected();
-  frozen = rejoining = has_turned = false;
+  frozen = rejoining = false;
   mirror = invited = giver = kNoNode;
   lacks_room = 0;
   state = PlacementState::repairing;
@@ -66,10 +66,10 @@ void Placement::forget_dormant_copy() {
 }
 
 void Placement::turn_round() {
-  if (apart || has_turned) return forget_dormant_copy();
+  if (!dormant) return forget_dormant_copy();
   std::swap(primary, mirror);
   previous = mirror;
-  has_turned = true;
+  dormant = false;  // The new primary has answered no get.
   ++epoch;
 }
 

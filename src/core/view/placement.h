@@ -38,8 +38,7 @@ struct Placement {
   NodeId previous = kNoNode;  // Keeps its copy until a new mirror is whole.
   NodeId partial = kNoNode;   // The copying to it broke off, and `previous` is sending it the rest.
   NodeId invited = kNoNode;   // While serving: the primary is making a third copy there, which is to replace one.
-  // A partial copy has come between the primary's and the previous holder's. Their tails no longer tell how they
-  // differ.
+  // A partial copy has come between the primary's and the previous holder's, so no further one can be merged.
   bool apart = false;
   // This repair skips `copying`, and nothing is served until it ends: the copies are apart, or `previous` is itself the
   // new mirror, or the job wants it so.
@@ -47,9 +46,8 @@ struct Placement {
   // The primary may be answering gets without a lease from any mirror, so `previous` must wait for it to fail.
   bool dormant = false;
   // That copy is the new mirror. Nothing is served in such an epoch, and only the primary's tail is sent. It ends with
-  // `rejoin`, or with `forget` if that does not make the two equal.
+  // `rejoin`, or with `forget` if that does not make the two equal. Once they have changed places, neither is dormant.
   bool rejoining = false;
-  bool has_turned = false;  // The two have changed places for this rejoin, so this primary has answered no get.
   bool was_alone = false;  // This repair began without a mirror, and the primary has not failed since.
   std::uint64_t lacks_room = 0;  // While it serves alone: the size of the copy that no node had room for.
   // This epoch began with a move, and the handover may be unfinished: the old primary, and the name of that log.
@@ -60,7 +58,7 @@ struct Placement {
   // The one node whose copy can stand in for the primary's, perhaps after a merge.
   NodeId successor() const {
     if (state == PlacementState::serving) return mirror;
-    return dormant && !has_turned && state != PlacementState::orphaned ? kNoNode : previous;
+    return dormant && state != PlacementState::orphaned ? kNoNode : previous;
   }
   bool may_take_over(NodeId node) const {
     return successor() == node && state != PlacementState::copying && partial == kNoNode;
@@ -95,7 +93,7 @@ struct Placement {
   // The successor becomes the primary, as yet without a mirror.
   void promote_successor();
   void forget_dormant_copy();
-  // The rejoining mirror becomes the primary. If no tail can make the two equal, its copy is forgotten instead.
+  // The rejoining mirror becomes the primary. A second time, each is ahead of the other, and its copy is forgotten.
   void turn_round();
 
   // Right after lose_mirror or promote_successor. Without a node, the primary serves alone.

@@ -161,7 +161,7 @@ bool View::move_shard(const Event& event) {
       take_choice();
       return true;
     case EventKind::forget:
-      if (!shard.dormant || !shard.led_by(shard.primary) || !shard.needs(author)) return false;
+      if (!(shard.dormant || shard.rejoining) || !shard.led_by(shard.primary) || !shard.needs(author)) return false;
       shard.forget_dormant_copy();
       return true;
     case EventKind::rejoin:
