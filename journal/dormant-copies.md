@@ -2,7 +2,7 @@
 
 On full nodes a paused node's copy stays on record while the other holder serves alone ([last-copies](last-copies.md)). The rule is that
 a copy that was whole is never forgotten while it may be the last. It had exceptions, after each of which one crash could lose fenced
-data. Now the copy goes only for a write that is to be confirmed without it, or in the two cases under "What remains".
+data. Now the copy goes only for a write that is to be confirmed without it, or in the case under "What remains".
 
 ## A get
 
@@ -32,8 +32,17 @@ get, so its mirror may take the shard back if it falls silent. `model/dormant.pm
 In 10,000 simulator seeds 2,401 rejoins ended well, 88 of them after a turn, and none gave up a copy. Our first version refused any repeated
 allocation in a tail, which gave up 15 copies in 12,000 seeds. It now compares the results.
 
-**What remains.** A copy is still given up if an allocation in the tail fits only one of the two nodes. So it is if a write or an access was
-under way and a repair has broken off too, since a merged copy's writes are in no tail. Both are reported as `FERRY_ERR_UNPROTECTED`.
+That version still gave a copy up in two cases. [A separate review](reviews.md#dormant-copies-and-rejoining) showed that it had every
+confirmed write in both, and kept it with what was there already:
+
+- **An allocation in the tail that fits only one node** is refused and undone, as with any mirror. The rejoin waits one round trip for that.
+- **After a merge,** the merged copy has a prefix of the primary's log, so the primary's tail works as ever. What the merge brought beyond that
+  goes into the merged copy's own tail. If it may have brought stores of an access, that copy leads, and gets all its bytes from the other,
+  as after a death in an access. That holds the shard up for one round trip for each 256 KiB. Sending blocks ahead of the rejoin
+  would be quicker, but is one more way to copy, for a case that takes two pauses on full nodes.
+
+**What remains.** If each copy is ahead of the other, they may have applied two writes in different orders, and one is given up, with
+`FERRY_ERR_UNPROTECTED`. That takes two pauses with a broken-off repair, and at each a write that nobody sends again, or an open access.
 
 ## Unequal parts
 

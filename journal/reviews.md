@@ -475,6 +475,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves, afresh | `lib/saves`, its C interface, Python's saves and exports, and Fortran's calls. Real sizes, 16 types in 5 shapes, and 19 jobs with two failures around a restore | [Three kinds of save that could not be read back, a save that was missed, and a file that was replaced](#saves-afresh) | **Yes: no confirmed save of 2 GiB a rank could be read,** one wrong "no save", and a user's file lost to an export. No wrong bytes, and no save removed |
 | Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
 | Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** and hidden elements in a sum |
+| Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -584,6 +585,37 @@ while a shard is served alone. The story needed a change to the rig, and was not
 
 The narrower excuse for a late `FERRY_ERR_INEXACT` in the simulator's pools is sound, judged by reading. Whatever it excuses was excused
 before, and it ends just where `Rounds::conclude` stops passing the warning on.
+
+### Dormant copies and rejoining
+
+This read the [rules for dormant copies](dormant-copies.md). It found no wrong answer, and no write that appeared after its rank was
+reported. Each finding below has a scenario in `tests/sim/holders_test.cpp`, and all are fixed.
+
+| Finding | Seeds of 20 that failed |
+|---|--:|
+| After two holders had changed places, both could go on alone, each with some shards. Expelling either would then lose what had been written since. The shard still passed for dormant, so the view saw no rival. It no longer does, and `has_turned` has gone. | 20 |
+| An allocation that fitted only one node cost the other's copy. It then stood, so the shard never got a mirror again. | 19 |
+| After a broken-off repair, a write that the new mirror had missed cost a whole copy. | 20 |
+| So did a write that the merge had brought. | 20 |
+
+Stores of an access that a merge had brought cost a copy too. `AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual` had demanded that. It now demands
+that the copies differ at first, that both stay, and that they are equal at the next get.
+
+A throwaway test paused, cut, half-failed and crashed the holders of full jobs just as they rejoined or turned, with writes of a node that had
+crashed. Before the fixes, 39 rejoins in 2,998 stories gave up a copy. Afterwards none did in 15,998, which had 13,213 rejoins and 2,181 turns.
+It had no pools, so tallies were only read. The last of two nodes answers a waiting get once it has expelled the other, and a scenario now says so.
+
+**Tests.** The two scenarios in which a get now waits both fail if it does not, and the model fails without its renamed safeguard.
+`LastCopies` only lost an excuse, but it objects only to a loss, and only of a copy with equal sequence numbers. So the audit now
+objects to any rejoin that gives up a copy with no merge between the two. `has_room` is sound. But its caller still excused every move
+while any shard had no mirror, and that excuse has gone.
+
+These stay, all found by reading.
+
+- `lacks_room` is the size at which a shard went on alone. If it grows later, it can hold up moves to a node that it no longer fits.
+- A node that wakes may send its own unconfirmed write again before it is heard to be back. That gives up its copy a moment before it would rejoin.
+- An allocation that a third copy refuses in the last step of a move is undone by an entry that is in no tail. If a holder is paused just then,
+  on full nodes, the two may rejoin with that segment in only one of them.
 
 ### Pools
 

@@ -41,7 +41,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     world.require(!was.rejoining || was.apart || !is_given_up || !view().is_live(was.primary) ||
                       !view().is_live(was.mirror) || event.kind == EventKind::join,
                   "a rejoin gave up a copy of s{}, though no merge had come between the two", rank);
-    if ((was.dormant || was.rejoining) && was.led_by(placement.primary) && placement.previous == kNoNode)
+    if ((was.dormant || was.rejoining) && placement.led_by(placement.primary) && placement.previous == kNoNode)
       holders_[rank] = {{{placement.primary, view().node(placement.primary).incarnation}}};  // Only that is left.
     check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
     if (before.started()) last_copies_.on_change(shard, before);

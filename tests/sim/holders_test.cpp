@@ -76,15 +76,20 @@ class Holders : public Scenario {
   }
   // The primary of r0's shard gets a write that nobody will send again. Its origin has sent it no other.
   void write_once(NodeId origin, const Action& action, Bytes payload = {}) {
+    pass(kLease / 16);
     const Placement shard = placement(r0);
     const wire::Write write{.shard = shard_of(r0, false), .epoch = shard.epoch, .sequence = 1, .action = action};
     job->agent(shard.primary).lanes[0].lane->on_message(origin, write, Payload(payload).keep());
     pass(kLease / 16);
   }
-  void put_once() {
-    const std::uint64_t value = 7;
-    write_once(NodeId{4}, {.segment = segment.id, .offset = segment.bytes(), .bytes = sizeof value, .verb = Verb::put},
-               bytes_of(value));
+  // Before the Words, where a repair begins, so that it waits for no block.
+  void put_once(NodeId origin = NodeId{4}) {
+    const std::uint64_t value = raw(origin);
+    write_once(origin, {.segment = segment.id, .bytes = sizeof value, .verb = Verb::put}, bytes_of(value));
+  }
+  auto note_on(NodeId node) {
+    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
+    return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
   }
   // The audit at the end compares the two.
   void expect_both_copies_to_stay(NodeId one, NodeId other) {
@@ -248,7 +253,7 @@ TEST_P(Holders, TwoNodesDoNotEachGoOnAloneAfterTheyHaveChangedPlaces) {
 
 // The put is in the copy of n1 alone. Either that or the merged copy on n2 serves when the other comes back.
 TEST_P(Holders, AWriteThatANewMirrorMissedCostsNoCopy) {
-  segment.extra = 8;
+  segment.start = 8;
   begin_slow_repair(4 * kLease);
   job->cut(n1, n2, kLease);
   put_once();
@@ -258,13 +263,29 @@ TEST_P(Holders, AWriteThatANewMirrorMissedCostsNoCopy) {
 
 // The put is in the copy of n0 alone, and from there it gets into the merged one.
 TEST_P(Holders, AWriteThatAMergeBroughtCostsNoCopy) {
-  segment.extra = 8;
+  segment.start = 8;
   begin_slow_repair(4 * kLease, [&] {
     job->cut(n0, n1, 2 * kLease);
     put_once();
   });
   seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
   expect_both_copies_to_stay(n1, n2);
+}
+
+// Both at once, to the same word. Neither tail can bring the two copies level.
+TEST_P(Holders, CopiesThatEachHaveAWriteOfTheirOwnAreNotRejoined) {
+  segment.start = 8;
+  begin_slow_repair(4 * kLease, [&] {
+    job->cut(n0, n1, 2 * kLease);
+    put_once();
+  });
+  job->cut(n1, n2, kLease);
+  put_once(n2);
+  let_n1_serve_alone();
+  when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
+       [] { ADD_FAILURE() << "unequal copies were rejoined"; });
+  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
+  EXPECT_EQ(placement(r0).primary, n1);
 }
 
 TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
@@ -329,9 +350,12 @@ TEST_P(Holders, AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual) {
   if (seed() % 2 == 0) job->process(r0).resume();
   job->pause(n2, 7 * kLease);
   pause_n0_after_the_merge();
-  when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
-       [] { ADD_FAILURE() << "unequal copies were rejoined"; });
-  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
+  await([&] { return placement(r0).dormant; });
+  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == n2; }));
+  ASSERT_NE(note_on(n2), note_on(n1));
+  expect_both_copies_to_stay(n1, n2);
+  complete(r3, get);
+  EXPECT_EQ(note_on(n2), note_on(n1));
   allowance.set(allowance.get() + room);
   job->process(r0).resume();
 }
@@ -504,10 +528,6 @@ TEST_P(Holders, AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks) {
   job->drain(n1, true);
   await([&] { return placement(r0).invited != kNoNode; });
   pass(kLease);
-  const auto note_on = [&](NodeId node) {
-    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
-    return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
-  };
   const NodeId third = placement(r0).invited;
   ASSERT_NE(note_on(third), note_on(n1));
   bool has_moved = false;

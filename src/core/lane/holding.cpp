@@ -151,7 +151,7 @@ bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) 
   const std::uint32_t epoch = position_of(entry).epoch;
   if (placement_.rejoining && is_from_primary(from, epoch) && may_be_ahead()) {
     // The entry shows that the primary has stopped serving, so the two can change places without a wait.
-    propose(replica_->has_merged_stores() ? EventKind::forget : EventKind::turn, epoch);
+    propose(EventKind::turn, epoch);
     return true;
   }
   Mirror* follower = follower_of(from, epoch);

@@ -72,10 +72,8 @@ bool Primary::poll() {
 void Primary::start() {
   state_ = State::waiting;
   if (placement_.rejoining) {
-    if (replica_.has_merged_stores())
-      forget_dormant_copy();
-    else
-      repair_.emplace(context_, shard_, replica_, log_, Repair::To::dormant_copy, tail_);
+    replica_.doubt_merged_stores();
+    repair_.emplace(context_, shard_, replica_, log_, Repair::To::dormant_copy, tail_);
   } else if (placement_.is_being_repaired() && is_logged()) {
     const bool has_partner = placement_.previous != kNoNode && !placement_.frozen;
     repair_.emplace(context_, shard_, replica_, log_,
@@ -146,8 +144,7 @@ bool Primary::must_withhold() const {
 // A confirmation covers all of its origin's writes that this copy has.
 bool Primary::is_in_both_copies(NodeId origin, std::uint64_t sequence) const {
   const auto is_its_own = [origin](const TailWrite& write) { return write.entry.origin == origin; };
-  return sequence <= replica_.filter()[origin].applied && !replica_.has_merged_stores() &&
-         std::ranges::none_of(tail_, is_its_own);
+  return sequence <= replica_.filter()[origin].applied && std::ranges::none_of(tail_, is_its_own);
 }
 
 void Primary::forget_dormant_copy() {

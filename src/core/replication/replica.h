@@ -74,6 +74,7 @@ class Replica {
   // A merge may have brought stores of a write access that the old primary lacks. Nothing here says where they are.
   bool has_merged_stores() const { return has_merged_stores_; }
   void set_merged_stores(bool has) { has_merged_stores_ = has; }
+  void doubt_merged_stores();  // If there may be any, the whole copy is damaged instead.
   // For a copy that has been given up, and that no rank is inside.
   std::unique_ptr<Leftovers> dismantle();
 

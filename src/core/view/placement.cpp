@@ -66,8 +66,8 @@ void Placement::forget_dormant_copy() {
 }
 
 void Placement::turn_round() {
-  if (!dormant) return forget_dormant_copy();
   std::swap(primary, mirror);
+  if (!dormant) return forget_dormant_copy();
   previous = mirror;
   dormant = false;  // The new primary has answered no get.
   ++epoch;

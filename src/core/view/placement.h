@@ -48,7 +48,7 @@ struct Placement {
   // That copy is the new mirror. Nothing is served in such an epoch, and only the primary's tail is sent. It ends with
   // `rejoin`, or with `forget` if that does not make the two equal. Once they have changed places, neither is dormant.
   bool rejoining = false;
-  bool was_alone = false;  // This repair began without a mirror, and the primary has not failed since.
+  bool was_alone = false;        // This repair began without a mirror, and the primary has not failed since.
   std::uint64_t lacks_room = 0;  // While it serves alone: the size of the copy that no node had room for.
   // This epoch began with a move, and the handover may be unfinished: the old primary, and the name of that log.
   NodeId giver = kNoNode;
@@ -93,7 +93,7 @@ struct Placement {
   // The successor becomes the primary, as yet without a mirror.
   void promote_successor();
   void forget_dormant_copy();
-  // The rejoining mirror becomes the primary. A second time, each is ahead of the other, and its copy is forgotten.
+  // The rejoining mirror becomes the primary. A second time, each is ahead of the other, which is forgotten.
   void turn_round();
 
   // Right after lose_mirror or promote_successor. Without a node, the primary serves alone.
