@@ -474,7 +474,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | A copy that is being made, a fifth time | `core/view`, failover and moves, `lane/holding`, primary, mirror, repair and merge, accesses, and the last fix. 10,500 new simulator seeds | A shard that stays unprotected although all nodes are back | No. Its warning is true |
 | Saves, afresh | `lib/saves`, its C interface, Python's saves and exports, and Fortran's calls. Real sizes, 16 types in 5 shapes, and 19 jobs with two failures around a restore | [Three kinds of save that could not be read back, a save that was missed, and a file that was replaced](#saves-afresh) | **Yes: no confirmed save of 2 GiB a rank could be read,** one wrong "no save", and a user's file lost to an export. No wrong bytes, and no save removed |
 | Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
-| Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** and hidden elements in a sum |
+| Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, Halcyon could not resume, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** another that Halcyon refused, and hidden elements in a sum |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
@@ -943,12 +943,13 @@ These stay.
 
 ### Saves and the bindings, a fourth time
 
-This round began with what the last two had left. Each fix has a test that failed without it.
+This round began with what the last two had left. Each fault was reproduced first, and each fix has a test.
 
 | Finding | Outcome |
 |---|---|
 | In Python, `a.sum()`, `zeros` or the end of a pool took the news of failed ranks, and the next save replaced a good one | Fixed: it raises `NotSaved`. `test_a_save_tells_of_failed_ranks_that_other_calls_passed_over` |
 | `accumulate`, `accumulate_at` and `allreduce` added the elements that a mask hides | Fixed: they raise. An assignment still takes all elements, as NumPy's does |
+| Halcyon could never resume if a rank of the saved job had failed before the allocation, and blamed `--seed` | Fixed: the save names those ranks. `ResumesThoughARankHadFailedBeforeItGotBlocks` |
 | A stall of 5 s of etcd's majority, while one machine left, moved the log from five members to one launcher | Fixed: `TheLogStaysInAnEtcdThatStallsAsAWhole` |
 | A keeper that was warned between its offer and the move could overwrite its successor's note | Fixed: `AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors` |
 
@@ -973,8 +974,8 @@ Nothing was found in the saves of a group, or in Halcyon's loop around a save. B
 saves were only read. These stay.
 
 - Two of five members that are silent for three calls, while the rest answer, still make the log move. Nothing tells them from dead ones.
-- Halcyon gives no blocks to a rank that failed before the allocation. So its save is refused by a job in which none did, and the
-  other way round, with a message that blames `--seed` or `--mib-per-rank`.
+- A resumed Halcyon that loses a rank before its allocation ends, and must be started again. The save stays.
+- Halcyon's `--save` without `--resume` gives up the folder's earlier progress before it saves the new input.
 
 ### Saves, short writes, allocation and the bindings
 

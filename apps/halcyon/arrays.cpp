@@ -21,6 +21,12 @@ Arrays::Arrays(const Options& options)
       words_(patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
       scratch_(patient::buffer(kBlockLength)) {}
 
+void Arrays::narrow_holders(const Survivors& to) {
+  if (!std::ranges::includes(to.failed(), holders_.failed()))
+    throw std::runtime_error("ranks have failed before they got room for their saved blocks; start the job again");
+  holders_ = to;
+}
+
 ferry_address Arrays::address(ferry_segment segment, Block block) const {
   const auto number = static_cast<std::uint64_t>(block);
   return {segment, holders_.rank_at(number / blocks_per_rank_), number % blocks_per_rank_ * kBlockBytes};
@@ -29,7 +35,8 @@ ferry_address Arrays::address(ferry_segment segment, Block block) const {
 // Each survivor looks after its own blocks, and those of failed ranks are dealt out among all survivors.
 void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
   const auto block = [&](int rank, std::uint64_t i) { return Block{holders_.index_of(rank) * blocks_per_rank_ + i}; };
-  for (std::uint64_t i = 0; i < blocks_per_rank_; ++i) visit(block(ferry_rank(), i));
+  if (holders_.contains(ferry_rank()))
+    for (std::uint64_t i = 0; i < blocks_per_rank_; ++i) visit(block(ferry_rank(), i));
 
   const Survivors survivors;
   std::uint64_t i = survivors.index_of(ferry_rank());

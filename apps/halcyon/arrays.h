@@ -17,7 +17,7 @@ namespace halcyon {
 // and is simply done again if a rank fails in the middle of it.
 class Arrays {
  public:
-  // All but the addresses are collective.
+  // These are collective.
   explicit Arrays(const Options& options);
   void fill_input(const Problem& problem);
   void save_input(const std::string& path) const;
@@ -27,6 +27,8 @@ class Arrays {
   void clear_output();
   std::int64_t count_wrong(const Problem& problem);  // All of them, if the check itself is in doubt.
 
+  const Survivors& holders() const { return holders_; }
+  void narrow_holders(const Survivors& to);  // Before anything is stored. Throws unless they all hold blocks now.
   std::uint64_t blocks() const { return blocks_per_rank_ * holders_.count(); }
   ferry_address input(Block block) const { return address(input_, block); }
   ferry_address output(Block block) const { return address(output_, block); }

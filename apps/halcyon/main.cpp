@@ -58,8 +58,6 @@ bool run(Options options) {
   Meter meter;
   Arrays arrays(options);
   Worker worker(options, arrays, meter);
-  const Problem::Shape shape{options.seed,          arrays.blocks(), options.tasks,
-                             options.gets_per_task, options.zipf,    options.full_precision};
 
   say("{} ranks {} {} blocks of 64 KiB, {}", Survivors().count(), options.resume ? "restore" : "fill", arrays.blocks(),
       options.no_mirror ? "unmirrored" : "mirrored");
@@ -70,6 +68,8 @@ bool run(Options options) {
     say("the saved job has done {} iterations already", first_iteration);
     return true;
   }
+  const Problem::Shape shape{options.seed,          arrays.blocks(), options.tasks,
+                             options.gets_per_task, options.zipf,    options.full_precision};
   if (!options.resume) arrays.fill_input(Problem(shape, 0));
   if (!options.resume && !options.save.empty()) checkpoint.save_input();
   if (!options.no_cache) arrays.seal_input();

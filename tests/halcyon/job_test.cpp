@@ -77,6 +77,16 @@ TEST(HalcyonCheckpoint, IsSavedAgainWhenRanksHaveJustFailed) {
   }
 }
 
+TEST(HalcyonCheckpoint, ResumesThoughARankHadFailedBeforeItGotBlocks) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string save = fmt::format("--save {} ", mkdtemp(folder));
+  expect_verified(run(save + "--iterations 1", "0 alloc 2 kill-rank", "--survive"));
+  EXPECT_THAT(run(save + "--resume 2>&1", "3 alloc 1 kill-rank", "--survive").output, HasSubstr("start the job again"));
+  expect_verified(run(save + "--resume --iterations 2"));
+  expect_verified(run(save + "--resume --iterations 3", "0 accumulate 5 kill-node", "--survive"));
+  std::filesystem::remove_all(folder);
+}
+
 using HalcyonOptions = testing::TestWithParam<const char*>;
 TEST_P(HalcyonOptions, Verify) { expect_verified(run(GetParam())); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonOptions,
