@@ -476,6 +476,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
 | Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, Halcyon could not resume, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** another that Halcyon refused, and hidden elements in a sum |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
+| libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -976,6 +977,32 @@ saves were only read. These stay.
 - Two of five members that are silent for three calls, while the rest answer, still make the log move. Nothing tells them from dead ones.
 - A resumed Halcyon that loses a rank before its allocation ends, and must be started again. The save stays.
 - Halcyon's `--save` without `--resume` gives up the folder's earlier progress before it saves the new input.
+
+### libarmci, the C interface and collectives
+
+Each of the three was reproduced before its fix, and has a test.
+
+- **A free that was refused took the segment's sizes with it.** Where sizes make more than 32 steps, the agent keeps their table, and it
+  let go of it in the round of `ferry_free` even if that round was refused, as it is for a pool's output. The segment lived on, and every
+  part seemed to have 0 bytes. Only a round that is not refused releases a table now, and an allocation that fails withdraws its own refusal.
+- **Rows of a get that overlap in the caller's memory landed in any order,** though pieces "apply in order, and may overlap", and do so
+  through shared memory. It showed in 394 of those 9,720 transfers, and in none since. Such a get now goes through the private copy that
+  was there for overlaps with the remote bytes, and so is complete on return. The other choice was to forbid it, as MPI does. That would have
+  saved 25 lines, and narrowed the third promise. A vector whose local pieces do not ascend is now sorted once; that cost was not measured.
+- **`armci_msg_sel` of a NaN,** which is what `ga_select_elem` calls. A NaN has no order, so `MPI_MINLOC` was left to chance. Under Open MPI
+  a sole contributor's record reached nobody in 3 cases of 4, and under MPICH the job hung. A NaN now wins, as it does in `ferry_allreduce`.
+
+**Found by reading, and not changed.**
+
+- If one rank calls `ferry_tasks_end` while another makes a different collective, both are refused, but the first has already closed its
+  side of the pool, which can then never end. Mending that takes another round at the end of every pool.
+- An allocation that is refused for an argument leaves its table of sizes in the agent, if it has one.
+- libarmci does not take negative strides. `armci.h` now says so.
+
+**Nothing was found in these.** Puts and scaled real and complex accumulates with zero and overlapping strides, on three kinds of sums, both
+kinds of memory and in phases, matched a private copy. The rest was only read: 32-bit arithmetic in libarmci, its slabs and handles, settings
+that differ between machines (the lease comes from the log), and Halcyon's check. Global Arrays' `ga_merge_mirrored` takes a node's parts to be
+adjacent, which ours are not, but only if it is built for `OPENIB`.
 
 ### Saves, short writes, allocation and the bindings
 

@@ -82,6 +82,7 @@ void select(const ARMCI_Group& group, void* record, int bytes, std::string_view 
     with_type(type, record, [&](auto* first, MPI_Datatype) {
       least = {(name.starts_with("min") ? 1.0L : -1.0L) * *first, job.world.rank};
     });
+  if (std::isnan(least.key)) least.key = -INFINITY;  // A NaN has no order, so the ranks would choose different roots.
   await([&](MPI_Request* request) {
     MPI_Iallreduce(MPI_IN_PLACE, &least, 1, MPI_LONG_DOUBLE_INT, MPI_MINLOC, group.comm, request);
   });

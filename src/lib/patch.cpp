@@ -155,6 +155,28 @@ bool Patch::may_overlap(const std::byte* part) const {
   return intersect(local_, local_span, part + offset_, remote_span);
 }
 
+bool Patch::rows_may_overlap_locally() const {
+  const auto reaches = [](const ferry_piece& piece, const ferry_piece& next) {
+    return std::uintptr_t(piece.local) + piece.bytes > std::uintptr_t(next.local);
+  };
+  if (std::ranges::adjacent_find(pieces_, reaches) != pieces_.end()) {
+    std::vector<ferry_piece> sorted(pieces_.begin(), pieces_.end());
+    std::erase_if(sorted, [](const ferry_piece& piece) { return piece.bytes == 0; });
+    std::ranges::sort(sorted, {}, &ferry_piece::local);
+    return std::ranges::adjacent_find(sorted, reaches) != sorted.end();
+  }
+  if (shape_ == nullptr || is_empty(*shape_)) return false;
+  // Rows are apart if each stride steps over all that the shorter strides span.
+  const auto& [dimensions, count, stride, remote_stride] = *shape_;
+  for (int d = 1; d < dimensions; ++d) {
+    std::size_t span = count[0];
+    for (int inner = 1; inner < dimensions; ++inner)
+      if (inner != d && stride[inner] <= stride[d]) span += (count[inner] - 1) * stride[inner];
+    if (count[d] > 1 && stride[d] < span) return true;
+  }
+  return false;
+}
+
 void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
   Cutter cutter(emit, runs(), is_packed_ ? local_ : nullptr);
   for (const ferry_piece& piece : pieces_)

@@ -130,6 +130,7 @@ class Patch {
   std::uint64_t bytes() const { return is_one_row() ? bytes_ : Patch(*this).bytes_in_rows(); }
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
+  bool rows_may_overlap_locally() const;
   // The same remote bytes, but with the local rows laid end to end in `copy`, in the order in which they are cut.
   Patch packed_in(std::byte* copy) const {
     Patch packed = *this;

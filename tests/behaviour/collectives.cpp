@@ -180,6 +180,21 @@ TEST_F(InJob, EveryRankKnowsEverySizeWhateverTheirPattern) {
   }
 }
 
+// With 80 ranks the sizes are in a table that the agent keeps, and whose place the next table would take.
+TEST_F(InJob, EverySizeOutlastsAFreeThatIsRefused) {
+  const ferry_segment output = allocate(8 * (me + 1));
+  ferry_tasks pool;
+  ASSERT_OK(ferry_tasks_begin(0, &output, 1, &pool));
+  EXPECT_STATUS(ferry_free(output), FERRY_ERR_STATE);
+  EXPECT_OK(ferry_tasks_end(pool));
+  allocate(8 * (ranks - me));
+  for (int rank = 0; rank < ranks; ++rank) {
+    size_t size;
+    EXPECT_OK(ferry_segment_size(output, rank, &size));
+    ASSERT_EQ(size, 8 * (rank + 1));
+  }
+}
+
 TEST_F(InJob, OneRankWithoutMemoryRefusesAnAllreduceOnEveryRank) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer ends the process instead";

@@ -1,4 +1,6 @@
 // Contiguous, strided and vector transfers give the reference's bits on every path.
+#include <unistd.h>
+
 #include <algorithm>
 #include <cfenv>
 
@@ -183,6 +185,29 @@ TEST_P(OnEveryPath, VectorPiecesApplyInOrderAndMayOverlap) {
     for (const auto& piece : pieces) EXPECT_EQ(std::memcmp(piece.local, &model[base + piece.offset], piece.bytes), 0);
     expect_range(0, model.size());
   }
+}
+
+// From another node the second row lands in the buffer by itself, but the first is copied there by the wait.
+TEST_P(OnEveryPath, RowsOfAGetThatOverlapLocallyApplyInOrder) {
+  constexpr size_t kRow = 128 * KiB;
+  const auto wait_late = [](ferry_request& request) {
+    if (request.id != 0) usleep(20'000);
+    EXPECT_OK(ferry_wait(&request));
+  };
+  fill(2 * kRow);
+  char* buffer;
+  ASSERT_OK(ferry_buffer_alloc(2 * kRow, reinterpret_cast<void**>(&buffer)));
+  const ferry_piece pieces[] = {{buffer + 8, 0, 8}, {buffer, kRow, kRow}};
+  ferry_request request;
+  EXPECT_OK(ferry_get_vector(at(0), pieces, 2, &request));
+  wait_late(request);
+  EXPECT_EQ(std::memcmp(buffer, &model[kRow], kRow), 0);
+
+  const ferry_shape second_row_on_whole_pages = {2, {kRow, 2}, {0, 4088}, {0, kRow}};
+  EXPECT_OK(ferry_get_strided(buffer + 8, at(0), &second_row_on_whole_pages, &request));
+  wait_late(request);
+  EXPECT_EQ(std::memcmp(buffer + 4096, &model[kRow], kRow), 0);
+  EXPECT_OK(ferry_buffer_free(buffer));
 }
 
 TEST_P(OnEveryPath, BuffersWorkLikeAnyMemory) {

@@ -4,6 +4,7 @@
 #include <signal.h>
 
 #include <atomic>
+#include <cmath>
 #include <complex>
 #include <numeric>
 #include <thread>
@@ -173,6 +174,15 @@ TEST(Armci, ReducesAndSelects) {
   long record[] = {(1L << 60) + me, me};
   armci_msg_sel(record, sizeof record, "max", ARMCI_LONG, me != 3);
   EXPECT_EQ(record[1], 2);
+}
+
+TEST(Armci, ANaNIsSelectedOnEveryRank) {
+  for (int holder = 0; holder < kRanks; ++holder)
+    for (const bool alone : {false, true}) {
+      double record[] = {me == holder ? NAN : 1.0 + me, 1.0 * me};
+      armci_msg_sel(record, sizeof record, alone ? "min" : "max", ARMCI_DOUBLE, me == holder || !alone);
+      EXPECT_EQ(record[1], holder);
+    }
 }
 
 TEST(Armci, ReductionsOfAnyLengthFollowEachOther) {

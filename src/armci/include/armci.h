@@ -93,7 +93,8 @@ int ARMCI_NbPut(void* from, void* to, int bytes, int rank, armci_hdl_t* handle);
 int ARMCI_NbGet(void* from, void* to, int bytes, int rank, armci_hdl_t* handle);
 int ARMCI_NbAcc(int type, void* scale, void* from, void* to, int bytes, int rank, armci_hdl_t* handle);
 
-/* count[0] is a row in bytes; level i repeats it count[i + 1] times, stride[i] bytes apart. At most 7 levels. */
+/* count[0] is a row in bytes; level i repeats it count[i + 1] times, stride[i] bytes apart. At most 7 levels.
+ * No stride or count is negative. */
 int ARMCI_PutS(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int rank);
 int ARMCI_GetS(void* from, int from_stride[], void* to, int to_stride[], int count[], int levels, int rank);
 int ARMCI_AccS(int type, void* scale, void* from, int from_stride[], void* to, int to_stride[], int count[], int levels,

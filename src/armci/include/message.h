@@ -53,7 +53,8 @@ void armci_msg_group_dgop(double* values, int count, const char* operation, ARMC
 void armci_msg_reduce(void* values, int count, const char* operation, int type);
 void armci_msg_reduce_scope(int scope, void* values, int count, const char* operation, int type);
 
-/* Everyone gets the record whose first value is the "min" or "max" among those who contribute one. */
+/* Everyone gets the record whose first value is the "min" or "max" among those who contribute one.
+ * A NaN counts as both. */
 void armci_msg_sel(void* record, int bytes, const char* operation, int type, int contribute);
 void armci_msg_sel_scope(int scope, void* record, int bytes, const char* operation, int type, int contribute);
 

@@ -268,7 +268,7 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
     keep_table(call, values);
   else if (agreed && values.size() <= entry.values.size())
     std::ranges::copy(values, entry.values.begin());
-  if (agreed && !is_table)
+  if (agreed && !is_table && team.outcome.tally.refusal == FERRY_OK)  // After a refusal the segment may live on.
     if (const auto table = tables_.extract(call.segment))
       heap_.release_metadata(table.mapped().place, table.mapped().bytes);
   call.tally = team.outcome.tally;

@@ -167,10 +167,7 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   const Status status =
       create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
              plan.bytes, scratch);
-  if (status == FERRY_ERR_NO_MEMORY) {
-    rounds.withdraw_refusal();
-    return FERRY_OK;
-  }
+  if (status == FERRY_ERR_NO_MEMORY) return FERRY_OK;
   if (status != FERRY_OK) return status;
   segment.partial_sums = std::make_shared<PartialSums>(client.attachment, client.rma, std::move(plan), *scratch);
   return rounds.confirm();  // Or the survivors could take a part that holds sums for one that was never made.

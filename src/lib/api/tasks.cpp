@@ -55,7 +55,6 @@ Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind
     const Status refusal = create_segment(client, rounds, kind, plan);
     if (refusal != FERRY_ERR_NO_MEMORY) return refusal;
     if (plan.cells == fewest) return elaborate(refusal, "that was for the pool's counter and receipts");
-    rounds.withdraw_refusal();
     if (const Status status = rounds.fence()) return status;  // After the next round, all parts of that try are gone.
     if (const Status status = rounds.run()) return status;
   }

@@ -9,7 +9,8 @@ thread_local RequestId interrupted_atomic;
 
 // A transfer whose two sides are the same memory must act as if it read all of its source before it wrote anything, as
 // memmove does. Left alone, its result would depend on how it is cut into pieces and on when each is copied, and so on
-// its route. So these two give it a private copy for its local side.
+// its route. So these two give it a private copy for its local side. So it is with a get whose own rows overlap
+// in the caller's memory, since pieces land in any order.
 [[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, const Target& target, const Patch& patch) {
   const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
   if (const Status status = client.rma.reader.get(target, patch.packed_in(copy.get()), nullptr)) return status;
@@ -35,7 +36,8 @@ template <class Issue>
 // The short paths below are inlined into each caller, where the form of the patch is known. They hand the long paths
 // only copies, since a value whose address is passed on must be kept in memory, and is read again after each atomic.
 [[gnu::noinline]] Status get_by_pieces(Client& client, Target target, Patch patch, ferry_request* request) {
-  if (client.accesses.may_overlap(target, patch)) return get_through_copy(client, target, patch);
+  if (client.accesses.may_overlap(target, patch) || patch.rows_may_overlap_locally())
+    return get_through_copy(client, target, patch);
   RequestId id{};
   const Status status = client.rma.reader.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);

@@ -40,6 +40,7 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   }
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
   rma_.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
+  rounds_.withdraw_refusal();  // A round that is refused releases nothing.
   if (status != FERRY_ERR_ARGUMENT && rounds_.release_sizes(id) == FERRY_ERR_EXPELLED) return FERRY_ERR_EXPELLED;
   memory.give_back(id);
   if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY)
