@@ -19,6 +19,12 @@ class Budget {
   std::size_t limit() const { return limit_; }
   std::size_t total() const { return total_; }
 
+  std::size_t largest_share() const {  // Of one machine.
+    std::size_t most = 0;
+    for (const auto& [holder, charge] : charges_) most = std::max(most, by_machine_.at(holder->machine));
+    return most;
+  }
+
   // After this many bytes more, its machine has as much as is left.
   std::size_t room_for(const Holder& holder) const {
     const auto machine = by_machine_.find(holder.machine);

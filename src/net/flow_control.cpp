@@ -57,10 +57,12 @@ bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instan
 }
 
 // Requests may have twice as much, since most may be for one machine, which gets only half.
+// Replies give way only so far that no machine has more than half of theirs, or a silent one would stop them all.
 void FlowControl::divide_budget() {
   const std::size_t limit = sending_limit();
   requests_.set_limit(2 * limit);
-  replies_.set_limit(limit - std::min(requests_.total(), limit * 3 / 4));
+  const std::size_t left = limit - std::min(requests_.total(), limit * 3 / 4);
+  replies_.set_limit(std::clamp(2 * most_replies_to_one_, left, limit));
 }
 
 bool FlowControl::needs_grant(Flow& flow, const Message& header) {
@@ -159,6 +161,7 @@ void FlowControl::review(Instant now) {
   const auto still_owed = [](Flow& flow) { return flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged()); };
   for (Budget<Flow>* budget : {&requests_, &replies_}) budget->review(now, now - limits_.patience, still_owed);
   receiving_.review(now, now - limits_.patience, [](Flow&) { return SIZE_MAX; });
+  most_replies_to_one_ = replies_.largest_share();
   const bool was_late = under_way() < before / 2;
   review_gap_ = std::clamp(was_late ? review_gap_ / 2 : review_gap_ * 2, kLeastReviewGap, kMostReviewGap);
   const double fading = std::exp(-1.0 * (now - reviewed_at_) / kLately);

@@ -106,7 +106,7 @@ class FlowControl {
   Budget<Flow> requests_, replies_;  // The two parts of the sender's.
   Budget<Flow> receiving_;
   FlowLimits limits_{};
-  std::size_t lately_sent_ = 0;
+  std::size_t lately_sent_ = 0, most_replies_to_one_ = 0;
   std::size_t held_bytes_ = 0;
   Instant reviewed_at_;
   Duration review_gap_{};

@@ -189,6 +189,53 @@ TEST_F(FlowControlTest, ASilentMachineWithManyNodesHoldsNobodyUp) {
   EXPECT_EQ(healthy.dialler.received.size(), 1u);
 }
 
+// It took its half of the replies' budget before the requests came, and that is more than they leave.
+TEST_F(FlowControlTest, ASilentMachineStopsNoRepliesWhenTheyGiveWayToRequests) {
+  Connection& silent = connect(1, 0);
+  silent.is_stalled = true;
+  for (int i = 0; i < 32; ++i) send(silent.acceptor, wire::Data{}, kBlock);
+  for (std::uint64_t target = 2; target <= 100; ++target) {
+    Connection& connection = connect(0, target);
+    for (int i = 0; i < 100; ++i) send_write(connection, kBlock);
+  }
+  run_for(2ms);
+  Connection& healthy = connect(2, 0);
+  for (int i = 0; i < 10; ++i) send(healthy.acceptor, wire::Data{}, kBlock);
+  run_for(20ms);
+  EXPECT_EQ(healthy.dialler.received.size(), 10u);
+}
+
+TEST_F(FlowControlTest, ASilentMachineStopsNoRepliesWithTheWritesThatItHasGranted) {
+  Connection& writing = connect(0, 1);
+  Connection& answering = connect(1, 0);
+  for (int i = 0; i < 100; ++i) send_write(writing, kBlock), send(answering.acceptor, wire::Data{}, kBlock);
+  answering.is_stalled = true;
+  run_for(4ms);
+  writing.is_stalled = true;
+  run_for(2ms);
+  Connection& healthy = connect(2, 0);
+  for (int i = 0; i < 10; ++i) send(healthy.acceptor, wire::Data{}, kBlock);
+  run_for(20ms);
+  EXPECT_EQ(healthy.dialler.received.size(), 10u);
+}
+
+TEST_F(FlowControlTest, WhatOneLaneHasUnderWayIsBoundedWithRequestsAndRepliesOfAnySize) {
+  constexpr std::size_t kLargest = 4 * kBlock;
+  std::mt19937 random(1);
+  for (std::uint64_t other = 1; other <= 100; ++other) {
+    Connection &writing = connect(0, other), &answering = connect(other, 0);
+    for (int i = 0; i < 20; ++i) {
+      send_write(writing, KiB + random() % (kLargest - KiB));
+      send(answering.acceptor, wire::Data{}, KiB + random() % (kLargest - KiB));
+    }
+  }
+  for (int steps = 0; lanes_[0].held_bytes() > 0; ++steps, step()) {
+    ASSERT_LT(steps, 5000);
+    ASSERT_LE(under_way(&Connection::dialler), 2 * kLimits.most_sending + kLargest);
+    ASSERT_LE(under_way(&Connection::acceptor), kLimits.most_sending + kLargest);
+  }
+}
+
 TEST_F(FlowControlTest, OneSilentMachineDoesNotMakeALinkFull) {
   const auto answer_silent = [&](std::uint64_t machine) {
     Connection& connection = connect(machine, 0);

@@ -36,6 +36,61 @@ TEST(Links, WaitAtMostASecondBeforeALostPacketIsSentAgain) {
   EXPECT_EQ(most_ms, 1000);
 }
 
+// Node 0 shares its machine with node 1. Node 2 is on another, and so is node 3, whose port refuses every call.
+class LinksAtTheStart : public testing::Test, public Links::Listener {
+ protected:
+  static constexpr std::uint32_t kNodeOf[] = {0, 1, 2, 3};
+
+  LinksAtTheStart() {
+    for (Fd& port : ports) port = listen_tcp({kLoopback});
+    for (std::uint32_t id : kNodeOf)
+      view.apply({.kind = EventKind::join,
+                  .author = NodeId{id},
+                  .incarnation = Incarnation{1},
+                  .endpoint = local_endpoint(ports[id].get()),
+                  .machine = std::max(id, 1u)});
+    ports[3] = {};
+  }
+  void on_message(NodeId, const Message&, Payload) override {}
+  void on_reset(NodeId node) override { resets.push_back(node); }
+
+  Fd take_call(std::uint32_t node, int patience_ms) {
+    pollfd called{.fd = ports[node].get(), .events = POLLIN};
+    return poll(&called, 1, patience_ms) == 1 ? Fd(accept(called.fd, nullptr, nullptr)) : Fd();
+  }
+  void await_resets(Links& links, std::size_t count) {
+    for (links.flush(); resets.size() < count; links.flush()) ASSERT_TRUE(poller.wait(60s, [] {}));
+  }
+
+  Fd ports[4];
+  View view{kNodeOf};
+  NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{16 * MiB}}};
+  const Secret secret{"secret", "job"};
+  Poller poller;
+  std::vector<NodeId> resets;
+};
+
+TEST_F(LinksAtTheStart, ALaneDialsOtherMachinesOnceAndThenOnDemand) {
+  Links links{poller, secret, {NodeId{0}, 0, Incarnation{1}}, file, *this};
+  links.on_view(view);
+  ASSERT_TRUE(take_call(2, 60'000));  // And we hang up, as an agent does that has not heard of the caller yet.
+  await_resets(links, 2);
+  links.on_view(view);
+  EXPECT_FALSE(links.flush());
+  for (const std::uint32_t node : {0, 1, 2}) EXPECT_FALSE(take_call(node, 0)) << node;
+  std::ranges::sort(resets);
+  EXPECT_EQ(resets, (std::vector{NodeId{2}, NodeId{3}}));
+
+  links.send(NodeId{2}, wire::Get{}, {});
+  EXPECT_TRUE(take_call(2, 60'000));
+}
+
+TEST_F(LinksAtTheStart, TheConductorDialsNobody) {
+  Links links{poller, secret, {NodeId{0}, NodeHeader::kConductor, Incarnation{1}}, file, *this};
+  links.on_view(view);
+  for (const std::uint32_t node : {0, 1, 2}) EXPECT_FALSE(take_call(node, 0)) << node;
+}
+
 // The end of the other connection would lose it, and nothing would then move the requests that wait for it.
 TEST(Links, AGrantTakesTheConnectionOfItsWantAndRidesOnNoOther) {
   constexpr std::uint32_t kNodeOf[] = {0, 1};
