@@ -71,6 +71,72 @@ TEST(Phase, KeepsAHotBlockOffItsHome) {
   job.on(1, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, kBlock, 100)); });
 }
 
+TEST(Phase, SendsOneSumHomeForABlockThatIsHotFromTheStart) {
+  Job job(ring(3, 2));
+  const ferry_address hot = {job.allocate(kPart), 0, 0};
+  job.on_all([=] { begin(hot.segment); });
+  const uint64_t before = job.counter(0, &ferry_counters::requests_served);
+  for (const int rank : {2, 3, 2, 3}) job.on(rank, [=] { add_pattern(hot, kBlock, 1), flush(0); });
+  EXPECT_EQ(job.counter(0, &ferry_counters::requests_served), before + 1);
+  job.on_all([=] {
+    EXPECT_OK(end(hot.segment));
+    EXPECT_TRUE(holds_pattern(hot, kBlock, 4));
+  });
+}
+
+// Rank 2 has stopped between taking a slot and making it ready.
+class ASlotThatIsBeingTaken : public testing::Test {
+ protected:
+  static constexpr int kSums = 40;
+
+  ASlotThatIsBeingTaken() {
+    job.on_all([hot = hot] { begin(hot.segment); });
+    job.on(2, [hot = hot] { add_pattern(hot, kBlock, 1), flush(0); });
+    job.pause_agent(2);
+    const uint64_t before = job.counter(3, &ferry_counters::requests_served);
+    job.start(2, [hot = hot] { add_pattern(hot, kBlock, 1); });
+    await("its two requests", [&] { return job.counter(3, &ferry_counters::requests_served) >= before + 2; });
+    job.pause_rank(2);
+    job.resume(2);
+  }
+
+  void expect_one_wait() {
+    job.on(3, [hot = hot] {
+      const auto start = std::chrono::steady_clock::now();
+      add_pattern(hot, kBlock, 1);
+      EXPECT_GE(std::chrono::steady_clock::now() - start, 500ms);
+      for (int i = 1; i < kSums; ++i) add_pattern(hot, kBlock, 1);
+      EXPECT_LT(std::chrono::steady_clock::now() - start, kSums * 500ms / 2);
+    });
+  }
+  void expect_sum(uint64_t sum) {
+    job.on_all([sum, hot = hot] {
+      EXPECT_PRED1(is_done, end(hot.segment));
+      EXPECT_TRUE(holds_pattern(hot, kBlock, sum));
+    });
+  }
+
+  Job job{{3, 2, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=2"}}};
+  const ferry_address hot = {job.allocate(kPart), 0, 0};
+};
+
+TEST_F(ASlotThatIsBeingTaken, IsWaitedForOnceIfItsTakerDies) {
+  job.crash_rank(2);
+  expect_one_wait();
+  expect_sum(1 + kSums);
+}
+
+TEST_F(ASlotThatIsBeingTaken, IsUsedWhenItsTakerWakes) {
+  expect_one_wait();
+  job.resume(1);
+  job.finish(2);
+  for (const int rank : {2, 3}) job.on(rank, [] { flush(0); });
+  const uint64_t before = job.counter(0, &ferry_counters::requests_served);
+  job.on(3, [hot = hot] { add_pattern(hot, kBlock, 1), flush(0); });
+  EXPECT_EQ(job.counter(0, &ferry_counters::requests_served), before);
+  expect_sum(3 + kSums);
+}
+
 // Finding a slot for a hot block waits for the node's own mirror. Each block of the call used to wait anew.
 TEST(Phase, AnAccumulateIntoManyHotBlocksTimesOutOnce) {
   Job job(without_failover());
