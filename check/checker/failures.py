@@ -46,7 +46,8 @@ def saved_without(history, read) -> bool:
     """Whether the others may have gone on without the reader, and replaced the save."""
     collectives = history.of("collective")
     entered = max((c.index for c in collectives if c.rank == read.rank and c.start < read.start), default=-1)
-    later = (c for c in collectives if c.name == "save" and c.index > entered and not history.before(read.end, c))
+    saves = (c for c in collectives if c.name == "save" and c.status != "NOT_SAVED")
+    later = (c for c in saves if c.index > entered and not history.before(read.end, c))
     return history.doomed(read.rank, read.end) and any(c.end == NEVER or read.rank in (c.failed or ()) for c in later)
 
 

@@ -11,7 +11,7 @@ def _which(call) -> tuple:
 def check(history: History):
     saves = [call for call in history.of("collective") if call.name == "save" and call.status not in TIMED_OUT]
     confirmed = {save.save: save for save in saves if save.status in DONE}
-    refused = {save.save for save in saves if save.status == "NOT_SAVED"} - set(confirmed)
+    refused = {save.save: save for save in saves if save.status == "NOT_SAVED" and save.save not in confirmed}
     parts = [call for call in history.of("saved_part", "restored_part", "read_part") if call.status in DONE]
     for part in parts:
         if part.holds[3]:
@@ -21,8 +21,9 @@ def check(history: History):
     saved = {}
     for part in sorted((part for part in parts if part.op == "saved_part"), key=lambda p: history.last_heard[p.rank]):
         saved[part.save, _which(part)] = part
+    fenced = confirmed | refused
     for put in filter(accepted, history.of("save_put")):
-        save, part = confirmed.get(put.save), saved.get((put.save, _which(put)))
+        save, part = fenced.get(put.save), saved.get((put.save, _which(put)))
         if save and part and put.rank not in save.failed and part.holds[1] != put.save:
             yield Violation("save", "a save did not complete a survivor's put", (put, save, part))
 

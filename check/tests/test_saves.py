@@ -78,6 +78,14 @@ class Saves(Story):
         self.look("saved_part", 5, 2, 1)
         self.breaks("save")
 
+    def test_so_does_one_that_is_refused(self):
+        self.call(1, "save_put", 3.5, 3.6, segment="saved", save=2, target=0)
+        self.save_without_rank_0("NOT_SAVED", restored=1)
+        self.breaks()
+        self.call(1, "save_put", 3.6, 3.7, segment="saved", save=2, target=2)
+        self.look("saved_part", 6, 2, 2, 2, 1)
+        self.breaks("save")
+
     def test_no_fault_excuses_a_bad_file(self):
         self.collective(4, index=2, name="restore", status="DISK")
         self.breaks("status")
@@ -89,3 +97,10 @@ class Saves(Story):
         self.breaks("status")
         self.collective(6, index=2, name="save", save=2, failed=[1], status="RANKS_FAILED")
         self.breaks()
+
+    def test_not_to_one_that_was_refused(self):
+        self.call(1, "read_part", 5, 9, "DISK", segment="saved", save=1, target=0)
+        self.faults = [{"note": "settings"}]
+        self.crash(1, 4)
+        self.collective(6, index=2, name="save", save=2, failed=[1], status="NOT_SAVED")
+        self.breaks("status")

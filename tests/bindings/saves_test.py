@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import ctypes
+import fcntl
 import importlib.util
 import mmap
 import os
@@ -81,7 +82,10 @@ def save_through_crashes():
         os.kill(os.getpid(), signal.SIGKILL)
     assert_raises(ferry.NotSaved, square.save, "save")
     assert ferry.load("save") == {"earlier": True} and ferry.failed_ranks() == [0, 2]
+    if ferry.rank() == 3:  # SIGIO ends it once the new save has a folder, and that save is made all the same.
+        fcntl.fcntl(os.open("save", os.O_RDONLY), fcntl.F_NOTIFY, fcntl.DN_CREATE)
     square.save("save")
+    assert ferry.failed_ranks() == [0, 2, 3]
 
 
 def die_if(rank):

@@ -672,6 +672,20 @@ TEST_F(Saves, OfLostMemoryReportTheFailedRanksOnce) {
   });
 }
 
+TEST_F(Saves, OfMemoryThatWasLostBeforeTheCallReplaceNothing) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job, {.unmirrored = 1});
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.crash_node(2);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_LOST);
+  job.on_all([] {
+    EXPECT_TRUE(ferry_rank_failed(2));
+    EXPECT_OK(ferry_barrier());
+  });
+  EXPECT_THAT(names_in("save-1"), testing::Contains(testing::HasSubstr("rank-2")));
+}
+
 TEST_F(Saves, AreNotRestoredIntoMemoryThatIsLost) {
   Job job({.nodes = 3, .ranks_per_node = 1});
   EXPECT_EQ(save(job, allocate(job, {.unmirrored = 1})), FERRY_OK);
