@@ -477,6 +477,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, Halcyon could not resume, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** another that Halcyon refused, and hidden elements in a sum |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
+| Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
@@ -1032,3 +1033,36 @@ Nothing was found in these:
 - **The change of holder,** by reading. A get asks at most three times, and never has two requests open at one node.
 - **`scripts/nwchem`** ran from an empty folder. Its build took 19.5 minutes with 8 jobs on a crowded machine, and 50 processor-minutes.
   On 4 nodes of 2 ranks, all five inputs were right to 4e-11 hartree on ferry, also through 1,682 to 26,619 resets each.
+
+### Flow control and the start of a job
+
+**One silent machine stopped a lane's replies to all others,** for a quarter of a lease at a time. It took its half of the replies'
+budget, and then requests cut that budget to a quarter. Its own granted writes were enough for that. In the tests' model a healthy
+reader got none of ten replies in 20 ms. Replies now give way only so far that no machine has more than half of theirs.
+That changes nothing while replies are spread over many machines, but it was not run on real ones. We did not raise the quarter, which
+was measured, nor let every machine have one reply, which would give up the bound. Two machines that fall silent together can still do it.
+
+Dialling at the start and the wait for a slot had no tests. `LinksAtTheStart`, `ASlotThatIsBeingTaken` and
+`SendsOneSumHomeForABlockThatIsHotFromTheStart` now cover a port that refuses, a peer that hangs up, and a taker that pauses or dies.
+
+Nothing else was found, by reading. A failed dial resets only what is under way, and begins no trial. The launcher's check of descriptors
+already counted every pair of nodes. No move depends on a choice of mirror coming out the same twice. Pages that are taken ahead keep
+their bytes, lie in backed ranges, and were earmarked. These costs stay:
+
+- A lane's turn may take 16 MiB of pages for each repair that reaches it. Sixteen such steps took 58 and 1,276 ms on one core of a crowded
+  machine, and 124 and 133 ms on sixteen. A lane counts as stuck only after seven leases.
+- A taker that gets no memory for its slot leaves it taken, so the other ranks of its node each wait once in that phase.
+- While one thread of a rank takes a slot, its other threads send their sums home.
+- Nobody dials a node that rejoins until there is something to send.
+
+The changed tests:
+
+| Test | Verdict |
+|---|---|
+| `IncludeThePartsOfFailedRanks...`, `AreSafeFromARankThatWakes...`, the crashes in `to_hdf5`, and the rule `leave` | As strict as before, or stricter |
+| `OfLostMemoryReportTheFailedRanksOnce` | No test saved memory that was lost before the call any more. `OfMemoryThatWasLostBeforeTheCallReplaceNothing` does |
+| `save_through_crashes` | It no longer had Python's save go ahead through a failure. Now a rank also dies within the save |
+| The rule `save` | It no longer asked a save that finds failed ranks to complete the survivors' puts. It does again |
+| The excuse for `FERRY_ERR_DISK` | Stricter than before, but it accepted a later save that was refused, and so had replaced nothing. No longer |
+
+With these rules, six jobs of the history check had 16 faults in saves and 64 refusals in 1.2 million calls, and no violation.
