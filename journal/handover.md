@@ -31,7 +31,8 @@ Four things followed, each with a scenario that fails without it:
 - **In a swap, either holder may be serving.** The view's primary must therefore wait out a lease before it goes on without its
   "mirror". The event `handed_over` ends that, and nothing waits for it but the next move.
 - **A third copy that is waited for must not give up.** It used to decline if an allocation did not fit, which takes the store.
-  Now it refuses the allocation as a mirror does, and the other two copies undo it.
+  Now it refuses the allocation as a mirror does. The other two keep the segment until its rank drops it
+  ([why](reviews.md#moves-that-never-stop-for-the-store)).
 - **Agents pass on the log only as far as its last move.** So they stay quiet in all other cases, and a node without the store is
   still found and expelled as before. The price is a copy of the log in each agent.
 
@@ -49,7 +50,7 @@ The change adds more lines than it removes. We had hoped for the opposite.
 tell a store that has recorded the move from one that has not. In the first case the view names that node as the only successor. A write
 confirmed without it would be lost if the node were only paused, and the primary then crashed. So it must wait in both cases. Keeping
 the old mirror on record for longer only shifts this to the event that lets it go. It is the same wait as for a mirror that fails just
-after a move, or at any other time.
+after a move, or at any other time. [A review](reviews.md#moves-that-never-stop-for-the-store) found one case in which news could end it.
 
 While a proposal hangs, the primary's own ranks go through the lane, and so are slower. An open write access would hold up the handover
 for as long as its rank liked.

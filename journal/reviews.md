@@ -617,7 +617,42 @@ These stay, all found by reading.
 - `lacks_room` is the size at which a shard went on alone. If it grows later, it can hold up moves to a node that it no longer fits.
 - A node that wakes may send its own unconfirmed write again before it is heard to be back. That gives up its copy a moment before it would rejoin.
 - An allocation that a third copy refuses in the last step of a move is undone by an entry that is in no tail. If a holder is paused just then,
-  on full nodes, the two may rejoin with that segment in only one of them.
+  on full nodes, the two may rejoin with that segment in only one of them. The next review removed that entry.
+
+### Moves that never stop for the store
+
+This read the [handover](handover.md). It found one wrong answer, and two ways in which a move cost protection. Each finding has a scenario
+in `tests/sim/moves_test.cpp`, and all are fixed. The first three scenarios propose the late or crossing event by hand.
+
+| Finding | Fix | Seeds of 6 that failed |
+|---|---|--:|
+| **A stale get.** A new mirror said that its primary was silent, and that landed only after the two had swapped. The view took it for a failed handover. So the old primary went on without waiting out the lease that it had granted. | Such a complaint is void. | 3 |
+| A mirror was replaced by a node that had been told to go since the proposal. If that node is leaving, it had no role and has exited. The old choice of the best two had covered this. | The move then only ends the invitation. | 6 |
+| An invitation of the home crossed a swap. The new primary could not yet swap back, so it let the home replace its mirror, and both copies were on one machine. | No move begins before the last is recorded as over. The audit checks every move for this. | 6 |
+| The primary dropped a segment that the third copy had refused, before the mirror knew. The mirror could then take over alone and confirm it, while the dormant copy lacked it. The scenario shows only that first state. | The segment stays until its rank drops it, as after any failed allocation. `LogUndo` has gone. | 6 |
+| Gets began to need the third copy's lease before one had been granted, and waited if none came. | The lease comes first. | 6 |
+
+One more was only read, and has no test. Requests that had waited for a repair's blocks could be served after the log's last entry, and
+a write would then count twice on the old primary. A primary that hands over now does nothing but end its log, which also saved three conditions.
+
+Nothing was found, by reading, in skipped views, in takeovers and failures during a swap, or in an agent that is ahead of its launcher.
+The fuzzers now deliver rumours with whole events, unless those are in the victim's own name, and found nothing in 79,000 runs.
+A rumour goes only to a node that is behind, and has at most eight events, so its cost grows with a node's partners and not with the job.
+That was not measured at 256 nodes.
+
+**Tests.** The audit's changes and that of `AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks` are as strict as before. The fuzzer's was not.
+The scenario of a refused allocation only ever refused a reserve, so nothing had tested the dropping of a segment. It no longer
+demands that the copy which had room records the refusal.
+
+These stay, all found by reading.
+
+- **The remaining wait** is unavoidable while nobody has the store. If others have it, and it records the failure of the third copy's node
+  before the move, then the move is void for good. The primary could go on, but agents pass on no news beyond the last move.
+- A proposal cannot be taken back. If that node has crashed unreported while the proposal hung, the move still lands and gives up
+  the old mirror. The shard then needs a repair, as after the crash of any mirror.
+- If the primary or the mirror is drained, and the one that is not shares a machine with the home, a failed copy to the home is followed
+  by a swap back. The next invitation is in a new epoch, and so has no back-off.
+- If a rank dies before it drops a segment that one of three copies refused, the others keep it until its slot is used again.
 
 ### Pools
 

@@ -134,18 +134,6 @@ struct LogEnd {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-// While a move has two nodes follow the log: one of them had no room for this allocation, so it has failed on all.
-struct LogUndo {
-  LogPosition at;
-  std::uint64_t sequence = 0;
-  SegmentId defined{};  // None for a reserve.
-  NodeId origin{};
-  std::uint32_t unused = 0;
-
-  Handling handling() const { return {.in_order_for = at.shard}; }
-  bool is_valid(Bytes payload) const { return payload.empty(); }
-};
-
 // The last entry of a log whose sender has moved the shard. The receiver has acknowledged all others, so the two copies
 // are equal, and it may start on `next_epoch`.
 struct LogHandOver {
@@ -157,7 +145,7 @@ struct LogHandOver {
 };
 
 using LogEntry = std::variant<LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest,
-                              LogEnd, LogUndo, LogHandOver>;
+                              LogEnd, LogHandOver>;
 
 inline LogPosition position_of(const LogEntry& entry) {
   return std::visit([](const auto& body) { return body.at; }, entry);

@@ -44,7 +44,7 @@ struct BodyList {
 using Bodies = BodyList<
     Write, Get, Data, Repay, Durable, Retry,
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
-    LogUndo, LogHandOver, Logged, LogRetry,
+    LogHandOver, Logged, LogRetry,
     Ping, Pong, Probe, Echo, AskSpeed, Speed, Rumour,
     Arrive, Query, Outcome,
     Want, Grant>;

@@ -1,5 +1,5 @@
 // What an agent reads from the event log: into a view from its first event on, and into a running agent,
-// which also gets confirmations with any time in them.
+// which also gets them as rumours, and confirmations with any time in them.
 #include "base/debug/check.h"
 #include "fuzz/victim.h"
 
@@ -27,10 +27,17 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (input.below(8) == 7) return victim.confirm_at(Instant(Duration(input.number())));
     Event event = input.event();
     if (input.ConsumeBool()) {
-      // Only this agent speaks in its name.
-      if (event.author != NodeId{0} || event.incarnation != Incarnation{1}) victim.apply(event);
+      if (!Victim::is_own(event)) victim.apply(event);
       return;
     }
+    if (input.ConsumeBool()) {
+      const std::array events{event, input.event()};
+      const wire::Rumour rumour{.first = std::uint32_t(input.mostly(victim.events())),
+                                .last_move = std::uint32_t(input.number())};
+      return victim.deliver(input.peer(), rumour, Payload(std::as_bytes(std::span(events).first(input.below(3)))));
+    }
+    event.status = input.number() | input.below(2) * Placement::kTransferBit;
+    event.epoch |= input.below(2) * Placement::kTransferBit;
     event.rules = {std::uint32_t(input.number()), std::uint32_t(input.number())};
     view.apply(event);
     check(view);

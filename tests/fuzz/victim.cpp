@@ -77,14 +77,19 @@ void Victim::propose(Event event) {
 }
 
 void Victim::deliver(NodeId from, const Message& message, Payload payload) {
-  // Whole events in a rumour are the log's word, which events.cpp covers.
-  if (message.is<wire::Rumour>() && payload.bytes().size() >= sizeof(Event)) return;
+  if (message.is<wire::Rumour>() && std::ranges::any_of(load_all<Event>(payload.bytes()), is_own)) return;
   conductor_->on_message(from, message, payload.bytes());
   lane->on_message(from, message, std::move(payload));
+  show_view();
 }
 
 void Victim::apply(const Event& event) {
   conductor_->on_events({&event, 1});
+  ++events_;
+  show_view();
+}
+
+void Victim::show_view() {
   if (!conductor_->is_in_job() || (shown_ && shown_->version() == conductor_->view().version())) return;
   lane->on_view(shown_ = std::make_shared<const View>(conductor_->view()));
 }

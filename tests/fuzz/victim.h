@@ -40,6 +40,9 @@ class Victim : Outbox {
   // Gives the message to the lane and to the conductor, since a peer may send anything on either connection.
   void deliver(NodeId from, const Message& message, Payload payload);
   void apply(const Event& event);
+  std::uint32_t events() const { return events_; }  // That the log has delivered.
+  // Only this agent speaks in its name, so neither the log nor a rumour may make up such an event.
+  static bool is_own(const Event& event) { return event.author == NodeId{0} && event.incarnation == Incarnation{1}; }
   void confirm_at(Instant asked);  // The log's answer to a question that may never have been put.
   // An op that the agent does not own, with its staging as payload and landing; or null.
   Op* take_op();
@@ -56,6 +59,7 @@ class Victim : Outbox {
   std::function<void(const Message&, Bytes)> on_send;
 
  private:
+  void show_view();
   Instant now() override { return now_; }
   void send(NodeId to, const Message& message, Bytes payload) override;
   bool congested(NodeId) override { return false; }
@@ -64,6 +68,7 @@ class Victim : Outbox {
   void confirm(Instant) override {}
 
   Instant now_{1000s};
+  std::uint32_t events_ = 0;
   std::vector<Event> proposed_;
   std::optional<Conductor> conductor_;
   std::shared_ptr<const View> shown_;

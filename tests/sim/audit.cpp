@@ -37,6 +37,9 @@ void Cluster::on_view_change(const Event& event, const View& before) {
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
                   "a move cost s{} its service or its mirror", rank);
+    if (event.kind == EventKind::move)
+      world.require(view().are_apart(placement.primary, placement.mirror) || !view().are_apart(was.primary, was.mirror),
+                    "a move put both copies of s{} on one machine", rank);
     const bool is_given_up = placement.previous == kNoNode && placement.mirror == kNoNode;
     world.require(!was.rejoining || was.apart || !is_given_up || !view().is_live(was.primary) ||
                       !view().is_live(was.mirror) || event.kind == EventKind::join,

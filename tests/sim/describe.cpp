@@ -63,10 +63,11 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote",  "remirror",
-                                    "move",         "invite",    "handed_over", "repaired",  "decline",  "offer",
-                                    "agent_exited", "node_gone", "abort",       "deserted",  "joined",   "merged",
-                                    "forget",       "rejoin",    "vacate",      "reoccupy",  "launcher", "log_moves"};
+  constexpr const char* kKinds[] = {"join",     "expel",  "rank_failed",  "node_done",   "promote",
+                                    "remirror", "move",   "invite",       "handed_over", "repaired",
+                                    "decline",  "offer",  "agent_exited", "node_gone",   "abort",
+                                    "deserted", "joined", "merged",       "forget",      "rejoin",
+                                    "turn",     "vacate", "reoccupy",     "launcher",    "log_moves"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

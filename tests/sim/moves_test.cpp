@@ -14,7 +14,8 @@ class Moves : public Scenario {
   // Each node has one rank. Draining n1 replaces the mirror of r0, and draining n0 first swaps its holders.
   // Runs until the log has taken `events` events about that shard, and a random part of a round trip more.
   void move_until(NodeId drained, int events, int writes = 20) {
-    start({.node_of = {0, 1, 2, 3, 4, 5}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}});
+    start(config_);
+    pass(idle_);
     job->store.on_change = [this, earlier = job->store.on_change](const Event& event, const View& before) {
       earlier(event, before);
       steps_ += before.placement(shard_of(r0, false)) != placement(r0);
@@ -74,6 +75,11 @@ class Moves : public Scenario {
     pass(kLease);
   }
 
+  const Replica& copy_on(NodeId node) { return *job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false)); }
+  bool has_refusal(NodeId node) { return !const_cast<Replica&>(copy_on(node)).filter()[n0].results.empty(); }
+
+  Config config_{.node_of = {0, 1, 2, 3, 4, 5}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}};
+  Duration idle_{};  // Before the move.
   std::function<void()> strike_;
   int steps_ = 0, last_step_ = 0;
   NodeId third_ = kNoNode;
@@ -136,25 +142,108 @@ TEST_P(Moves, AProposalThatLandsLateFindsEveryFencedWriteInTheThirdCopy) {
   complete(Rank{raw(kOrigin)}, get);
 }
 
-TEST_P(Moves, AnAllocationThatOneOfThreeCopiesRefusesFailsOnAllAndHoldsNothingUp) {
+TEST_P(Moves, AnAllocationThatOneOfThreeCopiesRefusesFailsAndHoldsNothingUp) {
   leave_proposal_hanging(8 * kLease);
-  job->machines[raw(seed() % 2 == 0 ? n1 : third_)].full_until = job->world.now() + kLease;
+  const NodeId full = seed() % 2 == 0 ? n1 : third_;
+  job->machines[raw(full)].full_until = job->world.now() + kLease;
   const Segment first = std::exchange(segment, Segment{SegmentId{kSegmentSlots + 2}});
   job->give_all({alloc, segment});
-  const auto has_refusal = [&](NodeId node) {
-    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
-    return !const_cast<Replica*>(copy)->filter()[n0].results.empty();
-  };
   for (const Time end = job->world.now() + kLease; !has_refusal(n0) && job->world.now() < end;) pass(1us);
   job->process(r0).pause_until(job->world.now() + kLease / 2);  // Its next write would say that it has heard.
   pass(kLease / 4);
-  for (const NodeId node : {n0, n1, third_}) EXPECT_TRUE(has_refusal(node));
+  for (const NodeId node : {n0, full}) EXPECT_TRUE(has_refusal(node));
   pass(2 * kLease);
   segment = first;
   expect_service(3);
   EXPECT_EQ(placement(r0).epoch, 1);
   await([&] { return placement(r0).mirror == third_ && placement(r0).giver == kNoNode; });
   EXPECT_EQ(placement(r0).epoch, 2);
+}
+
+// The mirror could take over alone and confirm the allocation, and the primary's dormant copy would still count.
+TEST_P(Moves, ThePrimaryKeepsASegmentThatItsMirrorMayYetConfirm) {
+  config_.memory = {16 * MiB, 16 * MiB, 16 * MiB, 16 * MiB, 32 * KiB, 16 * MiB};
+  leave_proposal_hanging(4 * kLease);
+  ASSERT_EQ(third_, NodeId{4});
+  job->agent(third_).lanes[0].pause_until(job->world.now() + kLease / 4);
+  segment = Segment{.id = SegmentId{kSegmentSlots + 2}, .start = 64 * KiB};
+  job->cut(n1, n0, kLease / 2);
+  job->give_all({alloc, segment});
+  pass(kLease / 8);
+  job->cut(n0, n1, kLease / 2);
+  pass(kLease / 4);
+  ASSERT_TRUE(has_refusal(n0) && !has_refusal(n1) && copy_on(n1).segments().contains(segment.id));
+  EXPECT_TRUE(copy_on(n0).segments().contains(segment.id));
+}
+
+// The mirror said that while its copy was still being made, as far as it knew. It has since taken the shard.
+TEST_P(Moves, ALateComplaintOfSilenceDoesNotUndoASwap) {
+  strike_ = [this] {
+    job->store.cut_off(n1, kLease / 2);
+    job->agent(n1).conductor.propose({.kind = EventKind::decline, .rank = r0, .epoch = 1, .status = kOutOfTouch});
+  };
+  is_prompt_ = true;
+  move_until(n0, 1, 0);
+  last_step_ = 2;
+  strike_ = [this] { job->store.cut_off(n1, 4 * kLease); };
+  await([&] { return !strike_; });
+  for (const Order::What what : {put, fence}) complete(Rank{raw(kOrigin)}, what);
+  complete(r1, get);
+}
+
+// A node that leaves with no roles exits at once.
+TEST_P(Moves, AMirrorIsNotReplacedByANodeThatHasBeenToldToGoMeanwhile) {
+  leave_proposal_hanging(2 * kLease);
+  const NodeId leaver = third_;
+  job->agent(leaver).conductor.propose({.kind = EventKind::vacate, .subject = leaver, .status = raw(Vacancy::drained)});
+  job->on_placement = [=, this](const Placement&) { EXPECT_NE(placement(r0).mirror, leaver); };
+  await([&] { return placement(r0).mirror != n1; });
+  job->on_placement = [](const Placement&) {};
+}
+
+// The primary invites the home and then swaps for another reason, with a mirror on the home's machine.
+TEST_P(Moves, AnInvitationThatCrossesASwapLeavesTheCopiesOnTwoMachines) {
+  config_.nodes_per_machine = 2;
+  start(config_);
+  job->drain(n0, true);
+  await([&] { return job->view().roles_of(n0) == 0 && placement(r0).giver == kNoNode; });
+  const NodeId leader = placement(r0).primary;
+  const auto propose = [&](EventKind kind, NodeId subject) {
+    job->agent(leader).conductor.propose({.kind = kind, .subject = subject, .rank = r0, .epoch = placement(r0).epoch});
+  };
+  if (placement(r0).mirror != n1) propose(EventKind::remirror, n1);
+  await([&] { return placement(r0).mirror == n1 && placement(r0).state == PlacementState::serving; });
+  job->agent(leader).lanes[0].pause_until(job->world.now() + kLease / 4);
+  job->drain(leader, true);
+  pass(kLease / 5);
+  job->store.cut_off(leader, kLease / 2);
+  propose(EventKind::invite, n0);
+  job->agent(n0).conductor.propose({.kind = EventKind::reoccupy, .subject = n0, .status = raw(Vacancy::drained)});
+  bool has_crossed = false;
+  job->on_placement = [&](const Placement&) {
+    const Placement shard = placement(r0);
+    EXPECT_TRUE(job->view().are_apart(shard.primary, shard.mirror));
+    if (shard.primary == n1 && shard.invited == n0 && !std::exchange(has_crossed, true))
+      job->store.cut_off(n1, kLease / 4);
+  };
+  await_return();
+  job->on_placement = [](const Placement&) {};
+  EXPECT_TRUE(has_crossed);
+}
+
+TEST_P(Moves, GetsDoNotWaitForAThirdCopysNodeThatHasGrantedNoLease) {
+  config_.node_of = {0, 1, 2, 3, 4, 5, 6, 7};  // So that it is no neighbour of n0.
+  idle_ = 4 * kLease;                          // And no partner in a collective.
+  strike_ = [this] {
+    job->agent(n0).conductor.pause_until(job->world.now() + kLease / 8);
+    job->world.after(kLease / 10, [this] { job->agent(third_).conductor.pause_until(job->world.now() + kLease); });
+  };
+  is_prompt_ = true;
+  move_until(n1, 1, 0);
+  pass(kLease / 2);
+  issue(Rank{raw(kOrigin)}, get);
+  pass(kLease / 4);
+  EXPECT_TRUE(is_idle(Rank{raw(kOrigin)}));
 }
 
 }  // namespace

@@ -110,12 +110,6 @@ bool Mirror::apply(const wire::LogJoin&, Bytes) {
   return true;
 }
 
-bool Mirror::apply(const wire::LogUndo& undo, Bytes) {
-  if (!is_node(undo.origin) || state_ != State::following) return false;
-  replica_.undo_allocation(undo);
-  return true;
-}
-
 bool Mirror::apply(const wire::LogBegin& begin, Bytes table) {
   if (applied_ != 0 || role_ == Role::merger || !replica_.segments().empty()) return false;
   const auto rows = load_all<wire::TableRow>(table);

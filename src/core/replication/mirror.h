@@ -51,7 +51,6 @@ class Mirror {
   bool apply(const wire::LogFilter& filter, Bytes results);
   bool apply(const wire::LogTail& write, Bytes payload);
   bool apply(const wire::LogJoin&, Bytes);
-  bool apply(const wire::LogUndo& undo, Bytes);
   bool apply(const wire::LogChunk& chunk, Bytes bytes) {
     return replica_.fill(chunk, wire::unpack_image(bytes, chunk.format).bytes());
   }

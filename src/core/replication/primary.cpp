@@ -29,7 +29,8 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
 bool Primary::poll() {
   if (state_ == State::starting) start();
   if (state_ == State::waiting && repair_) repair_->advance();
-  if (state_ != State::serving) return false;
+  if (move_.step == Move::Step::draining) end_log();
+  if (state_ != State::serving || is_handing_over()) return false;
 
   bool worked = has_local_writes();
   take_local_log();
@@ -56,8 +57,7 @@ bool Primary::poll() {
   if (repair_) repair_->advance();
   if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
-  if (move_.step == Move::Step::draining) end_log();
-  if (move_.step >= Move::Step::proposed) return worked;
+  if (move_.step == Move::Step::proposed) return worked;
   if (should_move()) poll_at_ = move_backoff_.after(context_.outbox.now());
   if (should_move() && context_.is_in_job()) {
     prepare_move();
@@ -155,7 +155,7 @@ void Primary::forget_dormant_copy() {
 // short.
 void Primary::mend() {
   if (!is_logged() && !placement_.dormant) return replica_.accept_damage();
-  if (move_.step >= Move::Step::proposed) return replica_.accept_damage();  // It found the gate closed.
+  if (move_.step == Move::Step::proposed) return replica_.accept_damage();  // It found the gate closed.
   abandon_third_copy();                                                     // It may have been sent those stores.
   bar_gate();
   if (placement_.state == PlacementState::serving && is_logged() && parked_.empty() && log_.weight() == 0)
@@ -185,7 +185,7 @@ void Primary::drop_third_copy() {
 
 bool Primary::should_move() const {
   if (placement_.state != PlacementState::serving || !is_logged() || replica_.is_damaged()) return false;
-  return has_third_copy() || context_.view->should_swap(owner_of(shard_));
+  return placement_.giver == kNoNode && (has_third_copy() || context_.view->should_swap(owner_of(shard_)));
 }
 
 // With the gate closed, no write access can begin once none has been seen.
@@ -201,26 +201,27 @@ void Primary::prepare_move() {
   }
   // The puts that ended those accesses have reached the stream by now. Some copies have their stores, and some do not.
   if (move_.step == marked && takers_log().durable() >= move_.due) move_.step = flushing, move_.due = own_.puts_begun();
-  if (move_.step == flushing && own_.puts_finished() >= move_.due) {
+  if (move_.step == flushing && own_.puts_finished() >= move_.due && has_lease_from(takers_log().awaited_node())) {
     if (move_.to_third_copy) third_copy_->log.append(wire::LogJoin{});
     move_.step = joint, move_.due = takers_log().end();
   }
-  if (move_.step != joint || takers_log().durable() < move_.due || !has_lease_from(takers_log().awaited_node())) return;
+  if (move_.step != joint || takers_log().durable() < move_.due) return;
   move_.step = proposed;
   propose(EventKind::move, placement_.epoch, move_.to_third_copy ? third_copy_->name : 0);
 }
 
-// The taker starts as soon as it has the last entry, so it need not wait out our lease.
+// The taker starts as soon as it has the last entry, so it need not wait out our lease. Requests that still wait here
+// are left: their origins send them again in the next epoch.
 void Primary::hand_over() {
   FERRY_CHECK(move_.step >= Move::Step::proposed);
   if (move_.step != Move::Step::proposed) return;
   move_.step = Move::Step::draining;
-  if (move_.to_third_copy) held_acks_.clear();
+  retry_lock_at_ = poll_at_ = kNever;
   bar_gate();
 }
 
 void Primary::end_log() {
-  if (!parked_.empty() || takers_log().weight() > 0) return;
+  if (takers_log().weight() > 0) return;
   move_.step = Move::Step::ended;
   takers_log().append(wire::LogHandOver{.next_epoch = placement_.epoch + 1});
 }
@@ -272,7 +273,7 @@ void Primary::take_local_writes(Place newest) {
 // Every node gets its turn: the local log gives way to another node's writes once it has used up a stream's window, and
 // the quota never keeps out a node that has no write in the log.
 bool Primary::admit(const Request& request) {
-  if (state_ != State::serving || move_.step >= Move::Step::draining) return false;
+  if (state_ != State::serving || is_handing_over()) return false;
   const auto* write = std::get_if<wire::Write>(&request.message);
   const bool is_write = write != nullptr;
   if (is_write && placement_.dormant) {
@@ -462,17 +463,16 @@ void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   }
   if (!log_.listens_to(from, logged.epoch)) return;
   if (!waits_for_third_copy() && held_acks_.empty()) return settle(logged.index, listed);
-  if (move_.step >= Move::Step::draining && move_.to_third_copy) return;  // That node is the mirror no longer.
   held_acks_.push_back({third_copy_ ? third_copy_->log.end() : 0, logged.index, Payload(listed).keep()});
 }
 
-// A third copy has carried the allocation out, unless it is the one that refused.
+// Of two nodes that follow the log, one may have carried the allocation out. It could take over and confirm that, so
+// the segment then stays here too, until its rank drops it.
 void Primary::undo_allocation(const wire::LogWrite& write) {
-  const SegmentId defined = write.action.verb == Verb::define ? write.action.segment : SegmentId{};
-  const wire::LogUndo undo{.sequence = write.sequence, .defined = defined, .origin = write.origin};
-  replica_.undo_allocation(undo);
-  if (!waits_for_third_copy()) return abandon_third_copy();
-  for_each_log([&](ReplicationLog& log) { log.append(undo); });
+  replica_.record_refusal(write);
+  if (waits_for_third_copy()) return;
+  if (write.action.verb == Verb::define) replica_.drop(write.action.segment);
+  abandon_third_copy();
 }
 
 void Primary::settle_held_acks() {

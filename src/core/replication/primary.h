@@ -79,6 +79,7 @@ class Primary {
   bool should_move() const;
   void prepare_move();
   void end_log();
+  bool is_handing_over() const { return move_.step >= Move::Step::draining; }
   ReplicationLog& takers_log() { return move_.to_third_copy ? third_copy_->log : log_; }
   bool waits_for_third_copy() const { return move_.to_third_copy && move_.step >= Move::Step::joint; }
   void unbar_gate();

@@ -142,12 +142,11 @@ void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked,
 }
 
 // Pages that were reserved stay until their segment goes. Nobody writes to them.
-void Replica::undo_allocation(const wire::LogUndo& undo) {
-  drop(undo.defined);
-  auto& results = filter_[undo.origin].results;
-  const auto at = std::ranges::lower_bound(results, undo.sequence, {}, &SavedResult::sequence);
-  if (at == results.end() || at->sequence != undo.sequence)
-    results.insert(at, {undo.sequence, {0, FERRY_ERR_NO_MEMORY}});
+void Replica::record_refusal(const wire::LogWrite& entry) {
+  auto& results = filter_[entry.origin].results;
+  const auto at = std::ranges::lower_bound(results, entry.sequence, {}, &SavedResult::sequence);
+  if (at == results.end() || at->sequence != entry.sequence)
+    results.insert(at, {entry.sequence, {0, FERRY_ERR_NO_MEMORY}});
 }
 
 }  // namespace ferry

@@ -51,7 +51,8 @@ class Replica {
   Result execute(const Action& action, Bytes payload, Result elsewhere = {});
   void record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result);
   // Makes a logged define or reserve one that failed for lack of memory. Its result must not have been confirmed.
-  void undo_allocation(const wire::LogUndo& undo);
+  void record_refusal(const wire::LogWrite& entry);
+  void drop(SegmentId segment);
   void clear_slot_of(SegmentId segment) { drop(gate_.extents[slot_of(segment)].segment); }
 
   // Of the nodes among this many failures, the copy has exactly those writes that the shard keeps for good.
@@ -127,7 +128,6 @@ class Replica {
   std::vector<ByteRange> accessed_ranges(bool for_writing = false) const;
   ferry_status define(SegmentId segment, std::uint64_t bytes);
   ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
-  void drop(SegmentId segment);
   void install(SegmentId segment, std::uint64_t bytes, Place place);
   void note_backed(const ByteRange& range);
   bool populate(const ByteRange& range);

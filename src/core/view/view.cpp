@@ -179,6 +179,8 @@ bool View::move_shard(const Event& event) {
       const std::uint32_t transfer = event.status;
       if (!may_move || (transfer != 0 && transfer != shard.transfer())) return false;
       const NodeId invited = shard.invited;
+      // A node that is to go has no role yet, and so may be gone already.
+      if (transfer != 0 && is_vacating(invited)) return shard.invited = kNoNode, true;
       transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
       if (transfer == 0 && invited == layout_->home(event.rank)) shard.invited = invited, ++shard.transfers;
       shard.giver = author;
@@ -210,7 +212,8 @@ bool View::end_handover(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   if (event.author != shard.taker() || event.epoch != shard.handed_log) return false;
   if (event.kind == EventKind::handed_over) return shard.giver = kNoNode, true;
-  if (event.kind != EventKind::decline) return false;
+  // A complaint of silence is from before the move, and its author may have served since.
+  if (event.kind != EventKind::decline || event.status == kOutOfTouch) return false;
   // It could not follow that log to its end, so it has served nothing, and is a mirror that gives up.
   nodes_[raw(event.author)].too_large = event.too_large;
   shard = shard.seen_by(event.author);
