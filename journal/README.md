@@ -69,6 +69,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [real-machines](real-machines.md) | Lanes, congestion control and the limit on slow links |
 | [full-links](full-links.md) | A window on gets, against more connections and quicker resends |
 | [flow-control](flow-control.md) | Why 256 nodes stalled: budgets and grants, holders that refuse, and mirrors spread over machines |
+| [hot-logs](hot-logs.md) | Why 256 nodes still stalled: a starved log, first sums, and handshakes on full links |
 | [second-round-at-scale](second-round-at-scale.md) | What `d9f0e9b` and the versions before it showed on 16 and 64 machines |
 | [links-at-scale](links-at-scale.md) | Each goal on 16 and 64 machines, with its figure |
 

@@ -49,4 +49,21 @@ probably warm, except in the first.
 - Eight threads that touched private memory took only 0.3 to 0.4 s in that program. Probably they were given small pages that had
   been used before, while whole huge pages had gone back to the host. On a machine that is only partly cold, ferry may therefore
   stay well behind such processes.
-- A repair, and the cache as it grows, still take their pages on one thread.
+- The cache, as it grows, still takes its pages on one thread. A repair [no longer does](leaving.md#on-real-machines).
+
+## On real machines
+
+On 32 fresh machines an allocation took 1.65 times as long as eight processes took on 32 others, where the goal is 1.3. So we tried the designs again on
+two such machines, each taking 8 GiB after 16 s of rest, in which the host takes free pages back.
+
+| Seconds | One machine | The other |
+|---|---|---|
+| Eight processes touch private memory | 4.06 (first), 2.89 | 3.15, 2.85 |
+| `ferry_alloc`, one node, so without mirrors | 3.46, 3.03 | 4.32 (first), 2.77 |
+| Eight threads, in steps of 32 MiB | 3.00 | 2.96, 2.75 |
+| In steps of 128 MiB | 3.02 | 2.43 |
+| Eight threads that never wait for each other | 1.81, 1.99 | 2.38 |
+
+So one node alone is level with the eight processes. Waiting for a step's slowest thread does cost a third here, against what we found above, and larger steps
+hardly help. In a job, each step also waits for its mirror's, and the allocation ends with the slowest machine, while we compared it with the median one.
+Threads that run ahead would win back that third, at the price of the queue and the cancelling named above. They were not built into the agent.

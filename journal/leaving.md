@@ -74,12 +74,21 @@ With a window of 16 MiB in place of 4, one run of 16 × 2 left after 14 s and no
 - That Slurm ends a job once it has marked the batch host as down. Slurm 22.05 with `--no-kill` leaves it running.
 - That a script could probe `srun`'s own port to learn whether the batch host lives. `srun` prints an error for each such call.
 
-## On real machines: the goal is missed
+## On real machines
 
-Sixteen machines of 8 cores ran Halcyon with 128 MiB a rank and an etcd of their own. Four neighbours were warned together, and destroyed 29 s later.
-The job verified, and nobody waited `FERRY_EXPEL`. But the four had not finished leaving: there were 18 failovers, and a survivor stalled for 5.2 s,
-where the goal is 1.5. That was one run, and no remedy was tried. With both holders of a shard among the four, it could have lost data.
+Sixteen machines of 8 cores ran Halcyon with 128 MiB a rank, and four neighbours were warned together. The first time they had not finished leaving
+when they were destroyed 29 s later: there were 18 failovers, and a survivor stalled for 5.2 s. We suspected that nothing slowed the job down, and that
+writes waited behind chunks. [Traces](hot-logs.md#how-we-found-it) showed two other things.
 
-By arithmetic, each leaver has 8 GiB of copies, of which 4 must go over its own link of about 350 MB/s, beside the job's traffic.
-The suspects are that nothing slows the job down meanwhile, that a write waits in its connection behind another shard's 4 MiB, and that a
-receiving lane takes cold pages on one thread.
+- **One node got 3.7 times its share of the copies.** A shard whose first and second choices of mirror were both leaving took the next fit node, and that
+  was the same one for all: the one behind the row that left. Such a choice is now drawn by lot.
+- **That node's lane spent 19 of 27 s taking pages,** 5 ms for each huge page, since the host had to find them. A copy now takes 16 MiB at a time, on four threads.
+
+| One run each; all verified, with no failover | The last had left after, s | A lane's time taking pages, s | Longest stall, s | Operations/s a machine |
+|---|--:|--:|--:|--:|
+| With replies giving way to logs | 29.6, when the job ended | 3.9 to 19.1 | 3.2 | 2,430 |
+| And by lot, on another cluster | 12.1 | 5.2 to 7.2 | 1.27 | 4,920 |
+| And on four threads | 16.6 | 1.2 to 3.9 | 1.36 | 5,550 |
+
+In the last run 122 of 128 copies were made within 11 s, and six took until 16. We do not know why; they went between the same two machines.
+The stalls that remain are writes that share a connection with several copies, each of which may have 4 MiB under way.
