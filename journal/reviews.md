@@ -638,7 +638,8 @@ a write would then count twice on the old primary. A primary that hands over now
 Nothing was found, by reading, in skipped views, in takeovers and failures during a swap, or in an agent that is ahead of its launcher.
 The fuzzers now deliver rumours with whole events, unless those are in the victim's own name, and found nothing in 79,000 runs.
 A rumour goes only to a node that is behind, and has at most eight events, so its cost grows with a node's partners and not with the job.
-That was not measured at 256 nodes.
+That was not measured at 256 nodes. After the fixes, a throwaway test drained nodes and allocated, some of the time on full nodes, and paused,
+cut or crashed a shard's holders as it moved, or took the store from them. None of its 4,000 stories failed.
 
 **Tests.** The audit's changes and that of `AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks` are as strict as before. The fuzzer's was not.
 The scenario of a refused allocation only ever refused a reserve, so nothing had tested the dropping of a segment. It no longer
