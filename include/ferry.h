@@ -201,7 +201,8 @@ ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_s
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request);
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
                                       const void* scale, ferry_request* request);
-/* Pieces apply in order, and may overlap. The array itself is not needed after the call. */
+/* Pieces apply in order, and may overlap. A get whose buffers overlap goes through a private copy, and is complete when
+ * it returns. The array itself is not needed after the call. */
 ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_request* request);
 ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request);
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
@@ -213,7 +214,8 @@ ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces
 ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request);
 
 /* FERRY_INT32 or FERRY_INT64, aligned. The old value is handed out only once the update is mirrored; old may be NULL.
- * After a blocking call returns FERRY_ERR_TIMEOUT, only waiting for or testing ferry_resume's request stores *old. */
+ * If the call leaves a request, only waiting for it or testing it stores *old; a flush does not. The same goes for
+ * ferry_resume's request, after a blocking call has returned FERRY_ERR_TIMEOUT. */
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request);
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request);
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,

@@ -1102,3 +1102,29 @@ The changed tests:
 | The excuse for `FERRY_ERR_DISK` | Stricter than before, but it accepted a later save that was refused, and so had replaced nothing. No longer |
 
 With these rules, six jobs of the history check had 16 faults in saves and 64 refusals in 1.2 million calls, and no violation.
+
+### The library's data path, afresh
+
+**A get could pass a flushed put,** against the first promise. Two ranks of a node each put a word, flushed, and got the other's, and
+both got the old value. A write in shared memory ends with plain stores, which wait in the processor while later loads go ahead, and a
+flush with nothing to do had no barrier. The bug is older than the flush without a lock: `d9f0e9b` showed it 9 times in 4 million rounds,
+and today's code up to 94 times in 2 million.
+
+Our first 43 million rounds showed nothing. They built each address just before its call, and copying it then waits for all earlier
+stores, which acts as a barrier. `AGetDoesNotPassAFlushedPut` makes its addresses in advance. It failed 8 runs of 8, with 1 to 23 bad
+rounds in a million, and needs at least two cores to fail.
+
+Every flush now begins with a barrier. A put and a flush take 43, 48 and 77 ns for 8 bytes, 1 KiB and 4 KiB, where they took 39, 41 and 71
+(the best of four runs on a crowded machine). Marking the stripes before the writer's own barrier would cost nothing, but a rank that
+had slept through a change of mirror would then leave them unsettled. We did not build that.
+
+A vector get whose buffers overlapped let the earlier piece win, through the cache. Another review found and fixed that at the same time.
+
+Nothing was found in these:
+
+- **`Placement::check`.** `NoLogBreaksTheirInvariants` tries every event about a shard, and every restart, on each placement that four
+  nodes can reach. It vacates no node. The other new assertions were only read.
+- **Packed copies, waits that ignore later ops, and resumed atomics,** by reading.
+- **An atomic's old value.** libarmci, the programs, Python and Fortran all wait for the request. `ferry.h` now says that a flush does not
+  store it.
+- **The load that `Resets` and `Damage` now share** is the same line for line, with their 12 and 8 rounds.

@@ -55,7 +55,7 @@ target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
-target_sources(sim_scenarios PRIVATE blocks_test.cpp)
+target_sources(sim_scenarios PRIVATE blocks_test.cpp placements_test.cpp)
 # In four processes, like the seeds.
 set(scenarios sh -c "seq 0 3 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=4 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
   $<TARGET_FILE:sim_scenarios>)

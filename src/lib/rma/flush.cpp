@@ -4,6 +4,8 @@ namespace ferry {
 
 // A write passes from each of these three to the next, and always joins that before it leaves the last.
 Status Flusher::flush(std::optional<Rank> target) {
+  // A write in shared memory ends with plain stores, which a later get's loads could otherwise pass.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
   if (deferred_.is_empty() && !in_flight_.may_have_writes() && in_flight_.write_errors().is_empty()) return FERRY_OK;
   Lock lock = in_flight_.lock();
   if (const Status status = settle(lock, target)) return status;
