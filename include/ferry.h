@@ -322,6 +322,9 @@ ferry_status ferry_save(ferry_segment segment, const char* path);
  * every rank, padding included, or every rank gets FERRY_ERR_ARGUMENT. What differs belongs in a segment. */
 ferry_status ferry_save_all(const ferry_segment* segments, int count, const void* state, size_t state_bytes,
                             const char* path);
+/* Not collective. For a binding or a library that keeps FERRY_ERR_RANKS_FAILED from its caller: the next save in which
+ * this rank takes part gives FERRY_ERR_NOT_SAVED on every rank, so that the program hears of the failure first. */
+ferry_status ferry_refuse_next_save(void);
 /* Collective, in this job or a later one with as many ranks, on any number of nodes. Allocates a segment with the
  * sizes, options and bytes of the one that was saved, for failed ranks too. It belongs to the whole job, and is not
  * sealed. A save that is missing, cut short or altered gives FERRY_ERR_DISK on every rank. The segment's id is 0 unless

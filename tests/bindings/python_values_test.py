@@ -59,6 +59,11 @@ class Values(unittest.TestCase):
                     self.assertRaises(TypeError, combine, a, special)
                     self.assertRaises(TypeError, combine, special, a)
 
+    def test_a_view_times_a_matrix_is_their_product(self):
+        matrix = np.arange(4).reshape(2, 2).view(np.matrix)
+        assert_array_equal(self.remote[:, :2] * matrix, self.model[:, :2] * matrix, strict=True)
+        assert_array_equal(matrix * self.remote[:, :2], matrix * self.model[:, :2], strict=True)
+
     def test_masked_elements_go_into_no_sum(self):
         masked = np.ma.array([5, 6, 7], mask=[0, 1, 0])
         with ferry.zeros(3, int) as a:

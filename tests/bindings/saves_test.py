@@ -12,12 +12,13 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from unittest import mock
 
 import ferry
 import numpy as np
-from ferry import _c, datasets, saved
+from ferry import _c, datasets, saved, survival
 from global_array_test import random_index
 from numpy.testing import assert_array_equal, assert_equal, assert_raises
 
@@ -131,6 +132,30 @@ def save_in_groups():
             ferry.save("group", segment=segment)
         ferry.save("group", segment=segment)
     expect_one_refusal(lambda: a.save("save"))
+
+
+def save_after_a_group_has_carried_on():
+    """Only some ranks pass over the group's news, and all must get the same answer from each save."""
+    a = ferry.zeros(8)
+    segment = ferry.alloc(8, group=[0, 1, 2]) if ferry.rank() < 3 else None
+    a.save("save")
+    die_if(2)
+    assert_raises(ferry.RanksFailed, ferry.barrier)
+    if segment is not None:
+        survival.collective(segment.seal)
+    expect_one_refusal(lambda: a.save("save"))
+
+
+def look_after_a_refusal():
+    """Whoever finishes the work of a failed rank needs to see that of the others."""
+    a = ferry.zeros(1)
+    die_if(2)
+    a.sum()
+    if ferry.rank() == 1:
+        time.sleep(0.2)
+        a[0] = 1
+    assert_raises(ferry.NotSaved, a.save, "save")
+    assert a[0] == 1
 
 
 def load_through_a_crash():
@@ -250,6 +275,12 @@ class Saves(unittest.TestCase):
     def test_a_save_tells_of_failed_ranks_that_other_calls_passed_over(self):
         run(5, save_after_calls_that_carry_on)
         run(5, save_in_groups)
+
+    def test_all_ranks_are_refused_if_one_has_passed_over_a_failure(self):
+        run(4, save_after_a_group_has_carried_on)
+
+    def test_a_refused_save_is_a_barrier(self):
+        run(3, look_after_a_refusal)
 
     def test_segments(self):
         run(3, save_a_segment)

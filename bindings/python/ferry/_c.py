@@ -110,6 +110,7 @@ _PARAMETERS = {
     "save": [Handle, c_char_p],
     "restore": [c_char_p, _handle],
     "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
+    "refuse_next_save": [],
     "saved_open": [c_char_p, c_int, POINTER(POINTER(Saved))],
     "saved_restore": [POINTER(Saved), c_int, _handle],
     "saved_size": [POINTER(Saved), c_int, c_int, POINTER(c_size_t)],
@@ -163,14 +164,10 @@ lib.ferry_last_error.restype = c_char_p
 open_pools: list = []
 
 
-def end_pools():
-    while open_pools:
-        open_pools[-1].close()
-
-
 def _after_ending_pools(collective):
     def call(*arguments):
-        end_pools()
+        while open_pools:
+            open_pools[-1].close()
         return collective(*arguments)
     return call
 

@@ -80,9 +80,7 @@ def write(path: str | os.PathLike, contents: Any) -> None:
     segments = [getattr(item, "_segment", item) for item in stored]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     arguments = handles, len(handles), state, len(state), _c.path(path)
-    group = segments[0]._group if segments else None
-    survival.refuse_half_done_save(group)
-    survival.collective_in(group, lambda: check(lib.ferry_save_all(*arguments)))
+    survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:

@@ -12,7 +12,7 @@ from typing import Iterator, Sequence
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _c, job, survival
+from . import _c, job
 from ._c import lib
 from .errors import check
 from .remote import RemoteArray, strides_of
@@ -27,7 +27,6 @@ class Segment(NoValue):
     def __init__(self, shape, dtype):
         self._handle = _c.Handle()
         self._shape = shape
-        self._group = None  # Its ranks, unless they are the whole job.
         self.dtype = dtype
 
     def __getitem__(self, rank: int) -> RemoteArray:
@@ -63,7 +62,6 @@ class Segment(NoValue):
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save.
         It may raise NotSaved, as ferry.save() does."""
-        survival.refuse_half_done_save(self._group)
         check(lib.ferry_save(self._handle, _c.path(path)))
 
     def free(self) -> None:
@@ -105,7 +103,6 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     if group is None:
         return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
     ranks = (ctypes.c_int * len(group))(*map(_c.integer, group))
-    segment._group = frozenset(ranks) if len(ranks) < job.size() else None
     return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
 
 

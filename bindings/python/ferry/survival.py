@@ -4,19 +4,13 @@ Mirrored memory outlives its rank, and a silent node either returns or is expell
 repeating, and the news that ranks have failed matters only to work that was shared out among them.
 """
 
-import collections
 import zlib
 
 import numpy as np
 
-from . import _c, job
+from . import job
 from ._c import lib
-from .errors import NotSaved, RanksFailed, Timeout, Unreachable, check, class_of, persist, status_of
-
-# The library tells of a failure once, so if a call here passes that over, the next save must tell the program.
-# Invariant: a group's members have the same counts for it, and for None, the whole job. Only collectives change them.
-_passed_over: collections.Counter = collections.Counter()  # By job and group.
-_told: collections.Counter = collections.Counter()
+from .errors import RanksFailed, Timeout, Unreachable, check, class_of, persist, status_of
 
 
 def survivors():
@@ -27,33 +21,21 @@ def survivors():
 
 def collective(call, *arguments, **options):
     """The result of a collective among the survivors. One that timed out has not been entered."""
-    return collective_in(None, lambda: call(*arguments, **options))
-
-
-def collective_in(group, call):
     while True:
         try:
-            return call()
+            return call(*arguments, **options)
         except Timeout:
             continue
         except RanksFailed as failure:
-            pass_over(group)
+            pass_over()
             result = failure.result
             break
     return check(persist(lib.ferry_fence), result)  # A collective that reports failed ranks leaves Inexact to this.
 
 
-def pass_over(group=None):
-    _passed_over[job.jobs_joined, group] += 1
-
-
-def refuse_half_done_save(group):
-    _c.end_pools()  # That may pass over a failure too.
-    news = sum(_passed_over[job.jobs_joined, team] for team in {None, group})
-    if _told[job.jobs_joined, group] != news:
-        _told[job.jobs_joined, group] = news
-        raise NotSaved(f"the ranks {job.failed_ranks()} have failed, so the earlier save stays: "
-                       "finish their work, and save again")
+def pass_over():
+    """The library tells of a failure once, so if a call here keeps that from the program, the next save must tell it."""
+    check(lib.ferry_refuse_next_save())
 
 
 def started(operation, *arguments):

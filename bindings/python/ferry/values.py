@@ -65,6 +65,16 @@ class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
     __deepcopy__ = __copy__
 
 
+def _on_copies(operation):
+    return (lambda view, other: operation(view.get(), _fetched(other)), lambda view, other: operation(other, view.get()))
+
+
+# The mixin would call a ufunc, and so pass over the other operand's own arithmetic, such as the product of np.matrix.
+for _name in "add sub mul truediv floordiv pow matmul".split():
+    for _prefix, _method in zip(("", "r"), _on_copies(getattr(operator, _name))):
+        setattr(RemoteValues, f"__{_prefix}{_name}__", _method)
+
+
 def converted(values, dtype):
     """The values as an array of that type, unless that would change more than their rounding."""
     given = np.asarray(values)

@@ -59,10 +59,12 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       if (segment) refuse_while_writing(client, rounds, *segment);
       segments.push_back(segment);
     }
+    rounds.flags = client.history.refuses_next_save;
     if (const Status status = rounds.run()) return status;
     // Work may be half done, and the program has not been told yet. A loss is reported as the call's warning.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
-    if (rounds.warning() == FERRY_ERR_RANKS_FAILED) return FERRY_ERR_NOT_SAVED;
+    client.history.refuses_next_save = false;
+    if (rounds.warning() == FERRY_ERR_RANKS_FAILED || rounds.flags) return FERRY_ERR_NOT_SAVED;
     return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
   });
 }
@@ -117,6 +119,13 @@ ferry_status ferry_save(ferry_segment segment, const char* path) {
 ferry_status ferry_save_all(const ferry_segment* segments, int count, const void* state, size_t state_bytes,
                             const char* path) {
   return in_job(__func__, [&](Client& client) { return save(client, path, segments, count, state, state_bytes); });
+}
+
+ferry_status ferry_refuse_next_save(void) {
+  return in_job(__func__, [](Client& client) {
+    client.history.refuses_next_save = true;
+    return FERRY_OK;
+  });
 }
 
 ferry_status ferry_restore(const char* path, ferry_segment* segment) {

@@ -11,6 +11,7 @@ struct CollectiveHistory {
   std::uint64_t world_round = 0;
   // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
+  std::atomic<bool> refuses_next_save = false;
 };
 
 class Rounds {
