@@ -475,7 +475,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves, afresh | `lib/saves`, its C interface, Python's saves and exports, and Fortran's calls. Real sizes, 16 types in 5 shapes, and 19 jobs with two failures around a restore | [Three kinds of save that could not be read back, a save that was missed, and a file that was replaced](#saves-afresh) | **Yes: no confirmed save of 2 GiB a rank could be read,** one wrong "no save", and a user's file lost to an export. No wrong bytes, and no save removed |
 | Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
 | Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, Halcyon could not resume, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** another that Halcyon refused, and hidden elements in a sum |
-| Saves and the bindings, a fifth time | The fourth's fixes, the Python package with 19 kinds of operand, Halcyon's resume, and the examples of saves | [A refused save was no barrier, ranks could differ on it, and a product was wrong](#saves-and-the-bindings-a-fifth-time) | **Yes: a remote view times a matrix,** and a stale read after a refused save. No save lost or changed |
+| Saves and the bindings, a fifth time | The fourth's fixes, the Python package with 19 kinds of operand, Fortran's pools, Halcyon's resume, and the examples of saves | [Half-done work replaced a save in Fortran, two faults of Python's refusal, and a wrong product](#saves-and-the-bindings-a-fifth-time) | **Yes: a good checkpoint replaced by a half-done one,** a remote view times a matrix, and a stale read after a refused save |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 | Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
@@ -1041,22 +1041,24 @@ Each of the three was reproduced before its fix, and has a test.
 kinds of memory and in phases, matched a private copy. The rest was only read: 32-bit arithmetic in libarmci, its slabs and handles, settings
 that differ between machines (the lease comes from the log), and Halcyon's check. Global Arrays' `ga_merge_mirrored` takes a node's parts to be
 adjacent, which ours are not, but only if it is built for `OPENIB`.
+
 ### Saves and the bindings, a fifth time
 
-Each fault was reproduced first, and each fix has a test. No way was found to lose or change a confirmed save.
+Each fault was reproduced first, and each fix has a test.
 
 | Finding | Outcome |
 |---|---|
+| In Fortran, a pool without `stat` took the news of failed ranks, and the next save replaced a good one | Fixed: `Bindings.FortranSurvives` |
 | Python raised `NotSaved` with no fence and no barrier, so a rank that went on to finish the work missed the others' writes | Fixed: `test_a_refused_save_is_a_barrier` |
 | `survival.collective` on a group's segment counted for the whole job. Members then refused a save that the others had entered | Fixed: `test_all_ranks_are_refused_if_one_has_passed_over_a_failure` |
 | A remote view times a `np.matrix` multiplied elements, and times a sparse matrix gave an array of matrices | Fixed: the operators act on the copy. `test_a_view_times_a_matrix_is_their_product` |
 
-**Python's counts have gone.** The first two faults had one cause: each rank decided alone. We weighed three ways, and built the last.
+**Python's counts have gone.** Its two faults around `NotSaved` had one cause: each rank decided alone. We weighed three ways, and built the last.
 
-- An exception could name its group, so that the right count rises. That mends only the second fault, and a group has no barrier.
+- An exception could name its group, so that the right count rises. That mends only the second, and a group has no barrier.
 - The library could refuse the first save after any failure. That still refuses a C program that has been told.
 - `ferry_refuse_next_save` sets one flag, which the save's first round spreads. The ranks need not agree beforehand, and Python knows
-  nothing of groups. The price is one more call in `ferry.h`. A rank is now refused once, and not once in each of its groups.
+  nothing of groups. Fortran uses it too. The price is one more call in `ferry.h`. A rank is now refused once, and not once in each of its groups.
 
 The 19 kinds of operand included subclasses, objects, reversed, broadcast and misaligned views, and the other byte order. Each went through
 eight operators on four kinds of array, seven ways to store, `allreduce` and saves, and was compared with NumPy.
@@ -1066,7 +1068,7 @@ as before: it has one more assertion, and lost none. The one example of a save t
 
 - A list of masked arrays loses its masks in a sum, as it does in NumPy's `+=`.
 - `sparse == a` is `False` for a remote view, a global array or a saved one. SciPy answers that without asking the other operand.
-- Fortran has no `ferry_refuse_next_save`. Its module passes over no failure.
+- A Fortran program of pools whose saves have no `stat` now stops at the first save after any failure, and not just after a late one.
 
 ### Saves, short writes, allocation and the bindings
 

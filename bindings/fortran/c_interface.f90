@@ -116,6 +116,9 @@ module ferry_c_interface
       type(ferry_segment), value :: segment
       character(kind=c_char), intent(in) :: path(*)
     end function
+    integer(c_int) function c_refuse_next_save() bind(c, name='ferry_refuse_next_save')
+      import
+    end function
     integer(c_int) function c_restore(path, segment) bind(c, name='ferry_restore')
       import
       character(kind=c_char), intent(in) :: path(*)

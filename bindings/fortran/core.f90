@@ -154,14 +154,14 @@ contains
   end subroutine
 
   ! A pool exists to outlive ranks and silent nodes. So without `stat`, these three wait through timeouts, and take
-  ! failed ranks for no error.
+  ! failed ranks for no error. The next save tells of them, since their other work may be half done.
   logical function must_repeat(status, stat)
     integer(c_int), intent(inout) :: status
     integer, optional :: stat
     must_repeat = .false.
     if (present(stat)) return
     must_repeat = status == FERRY_ERR_UNREACHABLE .or. status == FERRY_ERR_TIMEOUT
-    if (status == FERRY_ERR_RANKS_FAILED) status = FERRY_OK
+    if (status == FERRY_ERR_RANKS_FAILED) status = c_refuse_next_save()
   end function
 
   subroutine ferry_tasks_begin(count, outputs, pool, stat)

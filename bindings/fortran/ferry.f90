@@ -2,7 +2,8 @@
 !
 !  - Calls are subroutines with an optional last argument `stat`. Without it, an error stops the program with a message.
 !    Only ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
-!    So do the calls of a pool of tasks, which also go on if ranks have failed.
+!    So do the calls of a pool of tasks, which also go on if ranks have failed. The next save then gives FERRY_ERR_NOT_SAVED,
+!    so a program that is to survive passes `stat` to its saves, and repeats them.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
 !    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section

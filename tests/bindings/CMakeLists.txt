@@ -12,6 +12,11 @@ if(TARGET ferry_fortran)
   add_executable(fortran_test fortran_test.f90)
   target_link_libraries(fortran_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.Fortran COMMAND ${run} $<TARGET_FILE:fortran_test>)
+  add_executable(fortran_survival_test fortran_survival_test.f90)
+  target_link_libraries(fortran_survival_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+    -- $<TARGET_FILE:fortran_survival_test> ${CMAKE_CURRENT_BINARY_DIR}/survivors-save)
+  set_tests_properties(Bindings.FortranSurvives PROPERTIES PASS_REGULAR_EXPRESSION "refused once.*refused once")
 endif()
 
 # The system's interpreter comes first, since that is the one for which its packages are installed.
