@@ -1033,7 +1033,7 @@ Each of the three was reproduced before its fix, and has a test.
 **Found by reading, and not changed.**
 
 - If one rank calls `ferry_tasks_end` while another makes a different collective, both are refused, but the first has already closed its
-  side of the pool, which can then never end. Mending that takes another round at the end of every pool.
+  side of the pool, which can then never end. Mending that takes another round at the end of every pool. (It does not: see the next round.)
 - An allocation that is refused for an argument leaves its table of sizes in the agent, if it has one.
 - libarmci does not take negative strides. `armci.h` now says so.
 
@@ -1041,6 +1041,41 @@ Each of the three was reproduced before its fix, and has a test.
 kinds of memory and in phases, matched a private copy. The rest was only read: 32-bit arithmetic in libarmci, its slabs and handles, settings
 that differ between machines (the lease comes from the log), and Halcyon's check. Global Arrays' `ga_merge_mirrored` takes a node's parts to be
 adjacent, which ours are not, but only if it is built for `OPENIB`.
+
+### libarmci, the C interface and collectives, again
+
+A second review of the same parts, and of the first one's fixes. It found no wrong answer that was given as `FERRY_OK`, but one way to
+damage a node's memory. Each row was reproduced first. All but the last have a test that fails without the fix.
+
+| Finding | Outcome |
+|---|---|
+| With standard output or error closed, as by `program >&-`, the node's memory file or the agent's socket took that number. What the program printed then overwrote the start of the node's memory, and the job ended with `FERRY_ERR_EXPELLED`. Under `ferry run`, the ranks inherited the launcher's `signalfd` as their input | `ferry_init` and `ferry` first open `/dev/null` in such a place. `AProgramMayPrintToAStreamThatWasClosed`, `NoneOfItsDescriptorsTakesThePlaceOfAClosedStream` |
+| A get that was still open at `ferry_free` gave its bytes within a node, but between nodes 78 of 800 gave `FERRY_ERR_BOUNDS`, against the third promise | A free waits for the caller's gets, as unsealing does. `GetsThatAreOpenWhenTheirSegmentIsFreedGiveItsBytes` |
+| A pool could never end once its end had met another collective | It needed no further round: the pool is closed after its rounds instead of before them. `AnEndThatIsRefusedMayBeCalledAgain` |
+| An allocation that was refused for an argument left a page in each agent, with 80 ranks | A refused round makes no table, just as it releases none. A first try withheld its values too, which `sim.mixed` caught. `EverySizeOfARefusedAllocationIsForgotten` |
+| The new check for overlapping rows sorted every vector of `ga_gather`, which Global Arrays builds from a linked list, last element first | Pieces that descend are not sorted either |
+
+The processor time of the caller, in nanoseconds for each piece of a get of 100,000 pieces of 8 bytes. Each is the best of 20, on a crowded
+machine. The two rows of a pair are from different runs, so compare within a row:
+
+| Local pieces | ascend | descend | are shuffled |
+|---|---|---|---|
+| Same node, before | 21 | 34 | 97 |
+| Same node, after | 17 | 17 | 101 |
+| Another node, before | 22 | 38 | 93 |
+| Another node, after | 29 | 28 | 108 |
+
+So a large shuffled vector still costs four to six times as much as an ordered one. Sending all such gets through the private copy would
+spare the sort, but make them block. By reading, the check is sound, and no patch whose leading dimensions cover its rows, as those of Global
+Arrays do, is taken for an overlapping one. Such gets do not block.
+
+**Found by reading, and not changed.** A group's collective waits only until its members' nodes have cut a failed rank off, but
+`ferry_rank_failed` then names failed ranks outside the group too. A late write of such a rank might still land on a third node. That was not
+reproduced, and a collective of the whole job closes the gap.
+
+**Nothing was found in these,** which were only read: the refusal that `Allocation::create` withdraws, libarmci's slabs, meetings and
+handles, what `apps/bench` checks and how it counts, and Halcyon's stop by the clock. Sizes above 2 GiB were run once, on unmirrored memory: a vector put
+of one piece, a scaled accumulate of two rows and a get in three dimensions, each of 4.06 GiB, were right in every word on both paths.
 
 ### Saves and the bindings, a fifth time
 

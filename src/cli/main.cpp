@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/config/settings.h"
+#include "base/sys/standard_streams.h"
 #include "cli/commands.h"
 
 namespace {
@@ -28,6 +29,7 @@ const struct {
 }  // namespace
 
 int main(int argc, char** argv) {
+  ferry::fill_closed_standard_streams();
   spdlog::set_default_logger(spdlog::stderr_color_mt("ferry"));
   spdlog::set_pattern("%^ferry:%$ %v");
 

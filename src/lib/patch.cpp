@@ -159,7 +159,9 @@ bool Patch::rows_may_overlap_locally() const {
   const auto reaches = [](const ferry_piece& piece, const ferry_piece& next) {
     return std::uintptr_t(piece.local) + piece.bytes > std::uintptr_t(next.local);
   };
-  if (std::ranges::adjacent_find(pieces_, reaches) != pieces_.end()) {
+  // Most vectors ascend, and those of Global Arrays' gathers descend. Only the others are sorted.
+  if (std::ranges::adjacent_find(pieces_, reaches) != pieces_.end() &&
+      std::adjacent_find(pieces_.rbegin(), pieces_.rend(), reaches) != pieces_.rend()) {
     std::vector<ferry_piece> sorted(pieces_.begin(), pieces_.end());
     std::erase_if(sorted, [](const ferry_piece& piece) { return piece.bytes == 0; });
     std::ranges::sort(sorted, {}, &ferry_piece::local);

@@ -195,6 +195,25 @@ TEST_F(InJob, EverySizeOutlastsAFreeThatIsRefused) {
   }
 }
 
+// With 80 ranks each table takes a page. Under `ferry run`, the agent leads its node's process group.
+TEST_F(InJob, EverySizeOfARefusedAllocationIsForgotten) {
+  if (ranks < 80) GTEST_SKIP() << "the sizes of this job need no table";
+  constexpr int kTries = 64;
+  const auto agents_kib_after_refusals = [&] {
+    ferry_segment segment;
+    for (int i = 0; i < kTries; ++i)
+      EXPECT_STATUS(ferry_alloc(me % 2 * (4 * MiB + me), nullptr, me == 0 ? nullptr : &segment), FERRY_ERR_ARGUMENT);
+    std::ifstream status("/proc/" + std::to_string(getpgrp()) + "/status");
+    for (std::string word; status >> word && word != "RssShmem:";) continue;
+    int kib = 0;
+    EXPECT_TRUE(status >> kib);
+    return kib;
+  };
+  // The agent also touches other pages for the first time, but not in every batch.
+  const int first = agents_kib_after_refusals(), second = agents_kib_after_refusals();
+  EXPECT_LT(std::min(second - first, agents_kib_after_refusals() - second), kTries * 3);
+}
+
 TEST_F(InJob, OneRankWithoutMemoryRefusesAnAllreduceOnEveryRank) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer ends the process instead";

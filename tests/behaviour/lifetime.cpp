@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 
@@ -42,6 +43,23 @@ TEST(Lifetime, AForkedChildIsOutsideTheJob) {
   ASSERT_EQ(status, 0);
   EXPECT_OK(ferry_barrier());
   EXPECT_OK(ferry_finalize());
+}
+
+// Otherwise one of ferry's descriptors takes the free number, and the program prints into the node's memory.
+TEST(Lifetime, AProgramMayPrintToAStreamThatWasClosed) {
+  for (const int closed : {STDOUT_FILENO, STDERR_FILENO}) {
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(60);
+      close(closed);
+      if (ferry_init() != FERRY_OK) _exit(1);
+      for (int line = 0; line < 20'000; ++line) dprintf(closed, "line %d of a program with much to say\n", line);
+      _exit(ferry_barrier() != FERRY_OK || ferry_finalize() != FERRY_OK);
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    EXPECT_EQ(status, 0);
+  }
 }
 
 TEST(Lifetime, AMistypedSettingIsNamed) {

@@ -278,6 +278,22 @@ TEST_F(InPool, AnUnmirroredOutputServesUntilATaskIsLeftUnfinished) {
   expect_failure(ferry_tasks_end(pool), "unmirrored");
 }
 
+TEST_F(InPool, AnEndThatIsRefusedMayBeCalledAgain) {
+  if (ranks == 1) GTEST_SKIP() << "this job has one rank";
+  for (const bool has_output : {false, true}) {
+    begin(20, std::vector(has_output, output));
+    for (int64_t task; (task = next()) >= 0;)
+      if (has_output) run_task(output, task);
+    EXPECT_STATUS(me == 0 ? ferry_tasks_end(pool) : ferry_barrier(), FERRY_ERR_ARGUMENT);
+    ASSERT_OK(ferry_tasks_end(pool));
+  }
+  expect_sums(output, 20);
+
+  begin(0, {output});  // Here the end is refused earlier, while the ranks still look for unfinished tasks.
+  EXPECT_STATUS(me == 0 ? ferry_tasks_end(pool) : ferry_barrier(), FERRY_ERR_ARGUMENT);
+  EXPECT_OK(ferry_tasks_end(pool));
+}
+
 TEST_F(InPool, RefusesWhatItCannotPromise) {
   EXPECT_STATUS(ferry_tasks_begin(-1, &output, 1, &pool), FERRY_ERR_ARGUMENT);
   EXPECT_STATUS(ferry_tasks_begin(1, nullptr, 1, &pool), FERRY_ERR_ARGUMENT);

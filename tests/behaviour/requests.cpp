@@ -52,6 +52,23 @@ TEST_P(OnEveryPath, GetsThatNobodyWaitsForHoldUpNothing) {
   }
 }
 
+TEST_P(OnEveryPath, GetsThatAreOpenWhenTheirSegmentIsFreedGiveItsBytes) {
+  const ferry_alloc_options options = {.size = sizeof options, .unmirrored = unmirrored()};
+  for (int64_t round = 1; round <= 10; ++round) {
+    ferry_segment doomed;
+    ASSERT_OK(ferry_alloc(MiB, &options, &doomed));
+    EXPECT_OK(ferry_fill({doomed, me, 0}, MiB, FERRY_INT64, &round, nullptr));
+    EXPECT_OK(ferry_barrier());
+    std::array<ferry_request, 8> requests;
+    std::vector<int64_t> words(requests.size() * MiB / 8);
+    for (size_t i = 0; i < requests.size(); ++i)
+      EXPECT_OK(ferry_get(&words[i * MiB / 8], {doomed, target, 0}, MiB, &requests[i]));
+    EXPECT_OK(ferry_free(doomed));
+    for (ferry_request& request : requests) EXPECT_OK(ferry_wait(&request));
+    EXPECT_EQ(size_t(std::ranges::count(words, round)), words.size());
+  }
+}
+
 TEST_P(OnEveryPath, AbandoningGivesTheBufferBack) {
   expose(2 * MiB);
   Bytes buffer = random_bytes(random, 2 * MiB);

@@ -203,6 +203,11 @@ TEST_P(OnEveryPath, RowsOfAGetThatOverlapLocallyApplyInOrder) {
   wait_late(request);
   EXPECT_EQ(std::memcmp(buffer, &model[kRow], kRow), 0);
 
+  const ferry_piece descending[] = {{buffer + kRow + 8, 0, 8}, {buffer + 8, 0, 8}, {buffer, kRow, kRow}};
+  EXPECT_OK(ferry_get_vector(at(0), descending, 3, &request));
+  wait_late(request);
+  EXPECT_EQ(std::memcmp(buffer, &model[kRow], kRow), 0);
+
   const ferry_shape second_row_on_whole_pages = {2, {kRow, 2}, {0, 4088}, {0, kRow}};
   EXPECT_OK(ferry_get_strided(buffer + 8, at(0), &second_row_on_whole_pages, &request));
   wait_late(request);

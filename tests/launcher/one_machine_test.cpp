@@ -53,6 +53,11 @@ TEST(Run, OnlyRankZeroReadsStandardInput) {
             "0:hello\n");
 }
 
+TEST(Run, NoneOfItsDescriptorsTakesThePlaceOfAClosedStream) {
+  EXPECT_EQ(shell(FERRY_PROGRAM " run --nodes 2 -- readlink /proc/self/fd/0 /proc/self/fd/2 <&- 2>&-"),
+            "/dev/null\n/dev/null\n/dev/null\n/dev/null\n");
+}
+
 TEST(Run, RankZeroReadsATerminal) {
   EXPECT_THAT(
       shell("echo hello | script -qec '" FERRY_PROGRAM " run --nodes 2 -- sed -n \"s/hello/heard/p;q\"' /dev/null"),

@@ -262,13 +262,14 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
   CollectiveCall call = entry.call;
   const Bytes values = team.outcome.values;
   const bool agreed = team.outcome.tally.signature == call.tally.signature;
-  const bool is_table = agreed && call.tally.combine == Combine::sizes;
+  const bool goes_ahead = agreed && team.outcome.tally.refusal == FERRY_OK;  // Otherwise no table comes or goes.
+  const bool is_table = goes_ahead && call.tally.combine == Combine::sizes;
   if (is_table) call.steps = values.size() / sizeof(SizeStep);
   if (is_table && values.size() > entry.values.size())
     keep_table(call, values);
   else if (agreed && values.size() <= entry.values.size())
     std::ranges::copy(values, entry.values.begin());
-  if (agreed && !is_table && team.outcome.tally.refusal == FERRY_OK)  // After a refusal the segment may live on.
+  if (goes_ahead && !is_table)
     if (const auto table = tables_.extract(call.segment))
       heap_.release_metadata(table.mapped().place, table.mapped().bytes);
   call.tally = team.outcome.tally;

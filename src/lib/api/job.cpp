@@ -5,6 +5,7 @@
 
 #include "base/config/other_launchers.h"
 #include "base/sys/programs.h"
+#include "base/sys/standard_streams.h"
 #include "lib/api/collective.h"
 #include "memory/pages/process_limits.h"
 
@@ -44,6 +45,7 @@ constexpr ferry_bootstrap kAlone{
 
 Status join(const ferry_bootstrap* bootstrap) {
   if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
+  fill_closed_standard_streams();
   const Settings settings = bootstrap ? read_settings_together(*bootstrap) : Settings::from_environment();
   check_launcher(bootstrap, settings);
   const bool launched = bootstrap == nullptr && !settings.connect.empty();

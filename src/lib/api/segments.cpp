@@ -218,6 +218,9 @@ ferry_status ferry_free(ferry_segment handle) {
   return in_job(__func__, [&](Client& client) {
     Segment* segment;
     if (const Status status = find_together(client, handle, segment)) return status;
+    // Otherwise the parts could be dropped before this rank's open gets have reached them.
+    if (const Status status = client.rma.requests.wait_for_gets(segment->id, Timeout::usual(client.attachment)))
+      return status;
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       refuse_while_in_pool(rounds, *segment);

@@ -89,14 +89,13 @@ void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
   }
 }
 
+// The pool stays open until the last round, since the first is refused if some rank makes another call.
 Status end_pool(Client& client, Rounds& rounds) {
-  const Pool::Plan plan = client.pool->plan();
+  const Pool::Plan& plan = client.pool->plan();
   const Meetings::Verdict verdict = client.pool->verdict();
   rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
   if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);
-  for (Segment* output : plan.outputs) output->in_pool = false;
-  client.pool.reset();
   for (Segment* output : plan.outputs)
     if (const Status status = end_phase(client, rounds, *output)) return status;
   // A node counts as a failure even if all its ranks had failed before.
@@ -105,6 +104,8 @@ Status end_pool(Client& client, Rounds& rounds) {
       rounds.warn(FERRY_ERR_RANKS_FAILED);
   for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
+  for (Segment* output : plan.outputs) output->in_pool = false;
+  client.pool.reset();
   if (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST)
     rounds.warn(explain(verdict.status, verdict.reason));
   return FERRY_OK;
