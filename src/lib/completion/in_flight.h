@@ -36,6 +36,8 @@ class InFlight {
   // It does not fail for lack of memory, since the ops go on whatever it says.
   template <class IsAwaited>
   Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited);
+  // Waits once, until that op is done or the limit has passed.
+  void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
 
   // ---- What is in flight ----
 
@@ -60,7 +62,6 @@ class InFlight {
   void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
-  void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
   Status report_silence(ShardId shard) const;
 
   const Attachment& attachment_;

@@ -45,6 +45,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
     lock.lock();
   }
 
+  if (is_bulk_write(action)) keep_pace(lock, write.shard, action);
   PendingOp* pending;
   const Timeout timeout = Timeout::usual(attachment_);
   if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
@@ -125,6 +126,19 @@ Status PieceWriter::wait_for_long_fills(Lock& lock, ShardId shard) {
     return pending.slot.shard == shard && is_long_fill(pending.op->action);
   });
   return refuse_if_timed_out(status, attachment_, shard);
+}
+
+// This is only for speed, so a piece never waits long, even for a target that is stopped.
+void PieceWriter::keep_pace(Lock& lock, ShardId shard, const Action& action) {
+  const NodeHeader& header = attachment_.memory().header();
+  const auto is_ahead = [](const PendingOp* other) {
+    return !other->op->is_done() && is_bulk_write(other->op->action);
+  };
+  const auto ops = in_flight_.ops();
+  PacingFacts facts{packing_facts(shard, action).leaves_machine, std::size_t(std::ranges::count_if(ops, is_ahead))};
+  for (const Inbox& inbox : std::span(header.inboxes, header.lanes)) facts.of_node += inbox.bulk_writes.get();
+  const auto oldest = std::ranges::find_if(ops, is_ahead);
+  if (should_pause(facts) && oldest != ops.end()) in_flight_.sleep_on(lock, **oldest, 1ms);
 }
 
 WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access) {

@@ -39,6 +39,7 @@ class PieceWriter {
   Status wait_for_other_shard(Lock& lock, ShardId shard);
   Status wait_for_writes(Lock& lock, ShardId shard);
   Status wait_for_long_fills(Lock& lock, ShardId shard);
+  void keep_pace(Lock& lock, ShardId shard, const Action& action);
   WriteRoute route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access);
   bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
   void send(PendingOp& pending, RequestId request);

@@ -27,7 +27,8 @@ struct Inbox {
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
   std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
   Counter requests_served, bytes_sent, bytes_received, merges, retries;
-  Counter busy_ns;  // How long a lane has worked, page faults included. Polling and sleeping do not count.
+  Counter busy_ns;      // How long a lane has worked, page faults included. Polling and sleeping do not count.
+  Counter bulk_writes;  // That it has taken from ranks, and not finished.
   MirrorLag mirror_lag;
 };
 

@@ -91,6 +91,11 @@ struct Action {
 };
 static_assert(std::has_unique_object_representations_v<Action>, "actions are compared and sent as their bytes");
 
+constexpr bool is_bulk_write(const Action& action) {
+  const bool has_data = action.verb == Verb::accumulate || (action.verb == Verb::put && !action.has(Action::fill));
+  return has_data && action.bytes >= kMaxPayload / 2;
+}
+
 struct Result {
   std::int64_t value = 0;  // The old value of an atomic.
   std::int64_t status = FERRY_OK;
