@@ -53,6 +53,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [loans](loans.md) | Who owns a buffer that was lent to the network |
 | [lending-replies](lending-replies.md) | Lending sealed replies again, from the one copy that a single thread writes |
 | [small-and-large](small-and-large.md) | A short path for writes within a node, the slices of threads that poll, and why large puts keep their bounce copy |
+| [shapes-against-peers](shapes-against-peers.md) | Why large puts now wait, what small writes and gets still pay for, and how much any runtime could gain on NWChem |
 | [against-peers](against-peers.md) | Each goal for fewer copies, with its figure, and a regression that measuring them found |
 | [what-a-block-costs](what-a-block-costs.md) | Why lending did not show, what limits Halcyon and `libarmci`, and lanes that share the time to poll |
 | [transfer-shapes](transfer-shapes.md) | Every size against the peers: an alignment that slows copies, and lent replies, which were withdrawn |

@@ -1,5 +1,7 @@
 # Small writes, small gets and large puts
 
+> [Later work](shapes-against-peers.md) shortened the path within a node again, and found when large puts should wait.
+
 **Problem.** Three [shapes](transfer-shapes.md) lost to a peer: writes of 1 and 4 KiB within a node (0.25 and 0.55 of the best),
 blocking gets of 1 to 16 KiB between nodes (0.55), and puts of 256 KiB and more (0.7).
 

@@ -44,7 +44,7 @@ ROWS = {
     "small": Row(4, 4, ["bench", "small"], ARMCI, ("openmpi",)),
     "latency": Row(2, 2, ["bench", "latency"], ARMCI, ("mpich", "mpi-pr"), LATENCIES),
     "hot": Row(4, 4, ["bench", "hot"], ARMCI, ("mpi-pr",), ("ops_per_s", "slowest_rank_ops_per_s")),
-    "transfers": Row(4, 8, ["shapes", "all"], ARMCI, ("mpich", "mpi-pr2"), TRANSFERS),
+    "transfers": Row(4, 8, ["shapes", "all"], ARMCI, ("mpich", "mpi-pr2", "mpi-pr4"), TRANSFERS),
     "transfers-one": Row(2, 2, ["shapes", "one"], ARMCI, ("mpich", "mpi-pr"), TRANSFERS),
     "transfers-near": Row(2, 2, ["shapes", "same-node"], ARMCI, ("mpi-pr",), TRANSFERS),
     "allocate": Row(4, 8, ["shapes", "allocate"], ARMCI, ("mpi-pr",), ARRAYS),
