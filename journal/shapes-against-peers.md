@@ -37,7 +37,8 @@ three unfinished pieces waits for the oldest, for up to 1 ms:
 | **If they have one** | 23,717 | 23,665 | 21,834 |
 | Always | 23,125 | 22,104 | 22,009 |
 
-A lone sender then never waits. Nor does a write that leaves the machine, since no processor reads its buffer, and a link needs a deep
+Only pieces for the same shard count among the three, so a stopped target slows no other; a separate review asked for that.
+A lone sender never waits. Nor does a write that leaves the machine, since no processor reads its buffer, and a link needs a deep
 queue. So **this helps only where nodes share a machine.** At 1 MiB it also gained 25% at 4×4 and 48% at 4×2. Mirrored puts gained
 9%, 14% and 16% at 4×8, 4×4 and 4×2. The price is overlap: a rank that puts megabytes and then computes starts later.
 
@@ -55,7 +56,7 @@ could go:
 - The short path passed addresses of its values to the long one, so the compiler kept all of them in memory and folded nothing. It also cleared a
   whole `Write` with a string instruction. Now the long path gets copies, and the short one a function for each row.
 - `libarmci` stored an address field by field, and then copied it 16 bytes at a time. That waits for all stores of the last put.
-- A fence with nothing to do took two mutexes.
+- A fence with nothing to do took two mutexes. It still needs one barrier, as a separate review found after these measurements.
 
 | 2×2, one sender | Put, 1 KiB | 4 KiB | Accumulate, 1 KiB | 4 KiB | Get, 1 KiB | 4 KiB |
 |---|--:|--:|--:|--:|--:|--:|

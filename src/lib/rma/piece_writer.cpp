@@ -128,17 +128,18 @@ Status PieceWriter::wait_for_long_fills(Lock& lock, ShardId shard) {
   return refuse_if_timed_out(status, attachment_, shard);
 }
 
-// This is only for speed, so a piece never waits long, even for a target that is stopped.
+// This is only for speed. So a piece never waits long, and never for another target, which may be stopped.
 void PieceWriter::keep_pace(Lock& lock, ShardId shard, const Action& action) {
+  PacingFacts facts{.leaves_machine = packing_facts(shard, action).leaves_machine};
+  const PendingOp* oldest = nullptr;
+  for (const PendingOp* other : in_flight_.ops()) {
+    if (other->op->is_done() || !is_bulk_write(other->op->action)) continue;
+    ++facts.of_rank;
+    if (other->slot.shard == shard && facts.to_shard++ == 0) oldest = other;
+  }
   const NodeHeader& header = attachment_.memory().header();
-  const auto is_ahead = [](const PendingOp* other) {
-    return !other->op->is_done() && is_bulk_write(other->op->action);
-  };
-  const auto ops = in_flight_.ops();
-  PacingFacts facts{packing_facts(shard, action).leaves_machine, std::size_t(std::ranges::count_if(ops, is_ahead))};
   for (const Inbox& inbox : std::span(header.inboxes, header.lanes)) facts.of_node += inbox.bulk_writes.get();
-  const auto oldest = std::ranges::find_if(ops, is_ahead);
-  if (should_pause(facts) && oldest != ops.end()) in_flight_.sleep_on(lock, **oldest, 1ms);
+  if (should_pause(facts)) in_flight_.sleep_on(lock, *oldest, 1ms);
 }
 
 WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access) {

@@ -73,13 +73,13 @@ constexpr bool should_pack(const PackingFacts& write) {
 // For a bulk write, before it takes a bounce buffer.
 struct PacingFacts {
   bool leaves_machine = true;
-  std::size_t of_rank = 0, of_node = 0;  // Unfinished bulk writes.
+  std::size_t to_shard = 0, of_rank = 0, of_node = 0;  // Unfinished bulk writes. Each count includes the one before.
 };
 
 // Within a machine a processor reads the bounce buffer, which is cheap only while that is still in the cache. So ranks
 // that together run far ahead wait for their own writes. One alone keeps a deep pipeline, and so does a real link.
 constexpr bool should_pause(const PacingFacts& write) {
-  return !write.leaves_machine && write.of_rank >= 3 && write.of_node > write.of_rank;
+  return !write.leaves_machine && write.to_shard >= 3 && write.of_node > write.of_rank;
 }
 
 }  // namespace ferry
