@@ -6,7 +6,6 @@ Whether ranks polled was looked up in [a table](full-nodes.md) of cores, ranks a
 
 **The rule** (`base/time/spinner.h`) is now the same for every thread: it polls only if it expects to wait less than a third of
 `FERRY_SPIN`. It expects the longer of its own recent waits and two round trips to the node's farthest partner.
-Later, [lanes came to share that time](what-a-block-costs.md) unless a rank is in a hurry.
 
 ## Which round trip
 

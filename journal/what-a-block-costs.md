@@ -91,17 +91,23 @@ and yielding was a fifth of the agent's profile. The passes do not matter: witho
 
 | A lane's rule | CPU for a request, µs | What else it does |
 |---|--:|---|
-| As it was | 57 | |
+| **As it is** | 57 | |
 | Never poll, or only through waits under 100 µs | 49, 50 | `libarmci` falls to 0.67 |
 | Under 100 µs, unless a rank of its node polls | 52 | One rank's gets of 1 MiB fall to 0.89 |
 | Or unless a rank asks it directly | 54, from 59 | `libarmci` at 4×16, with one lane a node, falls to 0.95 |
-| **In those cases as before, and otherwise the lanes divide `FERRY_SPIN`** | 55, from 60 | `libarmci` at 4×4 is level, also without direct gets. One lane polls as it always did |
+| In those cases as before, and otherwise the lanes divide `FERRY_SPIN` | 55, from 60 | `libarmci` at 4×4 is level, but puts are slower |
 
-| Six whole runs in turn | Cores | p99, ms | Median, ms | Unpaced, thousands/s |
+The last rule is the commit "Let an agent's lanes share the time to poll unless a rank is in a hurry for them".
+
+| Six whole runs in turn (worst) | Cores | p99, ms | Median, ms | Unpaced, thousands/s |
 |---|--:|--:|--:|--:|
-| Before | 3.62 (3.69) | 13 (44) | 0.43 | 97 |
-| **After** | 3.28 (3.44) | 8.4 (16) | 0.87 | 100 |
+| **As it is** | 3.62 (3.69) | 13 (44) | 0.43 | 97 |
+| With that rule | 3.28 (3.44) | 8.4 (16) | 0.87 | 100 |
 
-**The trade.** The median doubles, since each hop now pays for a wake-up. And the p99 hangs on that: each sender has one request open and
+The median doubles, since each hop now pays for a wake-up. And the p99 hangs on that: each sender has one request open and
 1.07 ms for it, so it falls behind for as long as answers take longer. In three earlier pairs, with the machine busier, the new rule fell behind twice (p99 of 55 and 153 ms),
-and the old one had 9 to 61 ms. We chose the rule that leaves the cores to the program.
+and the old one had 9 to 61 ms.
+
+**We took the rule out again,** since it cost blocking puts. Their ranks wait long in a fence and so do not poll, yet each wake-up of a lane delays them.
+At 4×4, puts of 256 KiB fell to 0.90 with a quarter of `FERRY_SPIN`. With an eighth they fell to 0.85, those of 64 KiB to 0.78, and a lone sender's to 0.68.
+None of our rules could tell that load from this one, whose lanes see waits of the same length. An agent that must spare its cores can be given a smaller `FERRY_SPIN`.

@@ -14,7 +14,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
     : Worker(file, secret, name),
       log_(log),
       spin_(spin),
-      header_(file.memory().header()),
+      round_trip_(file.memory().header().round_trip),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   transport_->on_view(*view);
   lane_.on_view(std::move(view));
@@ -76,7 +76,7 @@ void LaneThread::run() {
     }
     count_busy_time();
     const Instant due = std::min(lane_.next_poll(), transport_->next_flush());
-    spinner.wait(header_.hurry.spin_of_lane(spin_, header_.lanes, now), header_.round_trip, due - now, finds_work, [&] {
+    spinner.wait(spin_, round_trip_, due - now, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       sleep_until(due, has_work);
     });

@@ -35,7 +35,7 @@ class LaneThread final : public Worker {
 
   EventLog& log_;
   const Duration spin_;
-  const NodeHeader& header_;
+  const std::atomic<Duration>& round_trip_;
   Lane lane_;
   bool stopping_ = false;
   std::future<void> ended_;

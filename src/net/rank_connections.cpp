@@ -69,7 +69,6 @@ void RankConnections::receive(Connection& connection) {
   const bool intact = count > 0 && connection.decoder.feed({bytes, std::size_t(count)}, connection);
   connection.is_gathering = false;
   if (intact && connection.socket && !connection.full) transmit(connection);
-  file_.memory().header().hurry.note(Clock::now());
   if (intact) return;
   if (connection.decoder.found_damage()) ++file_.memory().entry(connection.hello.from.node).damaged;
   drop(connection);

@@ -98,15 +98,5 @@ TEST(Scheduling, AThreadPollsOnlyWhileItsWaitsAreShort) {
   await("polling", [&] { return polls(spinner, {}); });
 }
 
-TEST(Scheduling, LanesShareTheTimeToPollUnlessARankIsInAHurry) {
-  Hurry hurry{};
-  const Instant now = Instant{} + 1h;
-  EXPECT_EQ(hurry.spin_of_lane(16ms, 1, now), 16ms);
-  EXPECT_EQ(hurry.spin_of_lane(16ms, 16, now), 1ms);
-  hurry.note(now);
-  EXPECT_EQ(hurry.spin_of_lane(16ms, 16, now + 5ms), 16ms);
-  EXPECT_EQ(hurry.spin_of_lane(16ms, 16, now + 1s), 1ms);
-}
-
 }  // namespace
 }  // namespace ferry::test

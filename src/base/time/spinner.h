@@ -5,7 +5,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "base/time/clock.h"
 
@@ -17,38 +16,20 @@ inline void relax_cpu() {
 #endif
 }
 
-// Whether a rank is in a hurry for a node's lanes: one of its own that polls, or one of another node that asks them
-// itself. If none is, the lanes share one thread's time to poll, so that an agent does not spend a core on each.
-class Hurry {
- public:
-  void note(Instant now) {
-    if (now > noted_at_.load(std::memory_order_relaxed) + kLasts / 10) noted_at_.store(now, std::memory_order_relaxed);
-  }
-  Duration spin_of_lane(Duration spin, std::uint32_t lanes, Instant now) const {
-    return now < noted_at_.load(std::memory_order_relaxed) + kLasts ? spin : spin / lanes;
-  }
-
- private:
-  static constexpr Duration kLasts = 10ms;
-  alignas(64) std::atomic<Instant> noted_at_;  // Every lane reads it all the time, so it is seldom written.
-};
-
 // Belongs to one thread.
 class Spinner {
  public:
-  // Polls `ready` for up to `spin`, within the caller's `limit`, and calls `sleep` unless it came true. Returns whether
-  // it polled.
+  // Polls `ready` for up to `spin`, within the caller's `limit`, and calls `sleep` unless it came true.
   //
   // Polling saves a few wake-ups, which is nothing beside a long wait. So a thread whose waits have lately been long
   // sleeps at once. So does one whose peers are far, however quickly their messages follow each other: each write
   // waits for two round trips anyway.
   template <class Ready, class Sleep>
-  bool wait(Duration spin, Duration round_trip, Duration limit, Ready ready, Sleep sleep) {
+  void wait(Duration spin, Duration round_trip, Duration limit, Ready ready, Sleep sleep) {
     const Instant began = Clock::now();
     const bool pays = std::max(usual_wait_, 2 * round_trip) < spin / 3 && began >= resume_at_;
     if (!pays || !poll(began, began + std::min(spin, limit), ready)) sleep();
     usual_wait_ += (std::min(Clock::now() - began, 2 * spin) - usual_wait_) / 16;
-    return pays;
   }
 
  private:

@@ -136,14 +136,12 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   const ShardId shard = op.shard;
   lock.unlock();
   const auto is_done = [&] { return op.is_done(); };
-  NodeHeader& header = attachment_.memory().header();
-  const bool polled = spinner.wait(attachment_.settings().spin, header.round_trip, limit, is_done, [&] {
+  spinner.wait(attachment_.settings().spin, attachment_.memory().header().round_trip, limit, is_done, [&] {
     Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
       sleep_while(op.state, Op::watched, limit);
   });
-  if (polled) header.hurry.note(Clock::now());
   lock.lock();
 }
 

@@ -10,7 +10,6 @@
 
 #include "base/job/layout.h"
 #include "base/time/clock.h"
-#include "base/time/spinner.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
 #include "memory/pages/window.h"
@@ -127,7 +126,6 @@ struct NodeHeader {
   static constexpr std::uint32_t kConductor = kMaxLanes;  // The inbox for collectives.
 
   AgentInfo agent;
-  Hurry hurry;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
   std::uint32_t cores;               // This node's share of its machine's, which may be less than one.
