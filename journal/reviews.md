@@ -1191,4 +1191,5 @@ Nothing was found in these:
 - **Packed copies, waits that ignore later ops, and resumed atomics,** by reading.
 - **An atomic's old value.** libarmci, the programs, Python and Fortran all wait for the request. `ferry.h` now says that a flush does not
   store it.
+- **The pacing of large writes,** by reading. Its first form let writes to a stopped target slow those to others, and no longer does.
 - **The load that `Resets` and `Damage` now share** is the same line for line, with their 12 and 8 rounds.
