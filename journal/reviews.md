@@ -476,6 +476,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a third time | `lib/saves`, its C interface, all of the Python package, and Fortran's arrays and saves | [Half-done work replaced a save, a stranger's folder hid one, and three smaller faults](#saves-and-the-bindings-a-third-time) | **Yes: a good checkpoint replaced by a half-done one,** and a save that could not be read while that folder stayed |
 | Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, Halcyon could not resume, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** another that Halcyon refused, and hidden elements in a sum |
 | Saves and the bindings, a fifth time | The fourth's fixes, the Python package with 19 kinds of operand, Fortran's pools, Halcyon's resume, and the examples of saves | [Half-done work replaced a save in Fortran, two faults of Python's refusal, and a wrong product](#saves-and-the-bindings-a-fifth-time) | **Yes: a good checkpoint replaced by a half-done one,** a remote view times a matrix, and a stale read after a refused save |
+| Saves and the bindings, a sixth time | `ferry_refuse_next_save` with groups, deaths and threads, every call of both bindings that can hide failed ranks, and 46 uses of views of 13 types | [Two ways past a refusal, and three wrong conversions](#saves-and-the-bindings-a-sixth-time) | **Yes: a good checkpoint replaced after a `TaskError`,** and a remote flag taken for a position |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 | Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
@@ -1104,6 +1105,33 @@ as before: it has one more assertion, and lost none. The one example of a save t
 - A list of masked arrays loses its masks in a sum, as it does in NumPy's `+=`.
 - `sparse == a` is `False` for a remote view, a global array or a saved one. SciPy answers that without asking the other operand.
 - A Fortran program of pools whose saves have no `stat` now stops at the first save after any failure, and not just after a late one.
+
+### Saves and the bindings, a sixth time
+
+Each fault was reproduced first, and each fix has a test.
+
+| Finding | Outcome |
+|---|---|
+| In Python, `TaskError` outranked a failure, and the next save replaced a good one. A program whose ranks all `break` expects that error, so it learnt nothing | Fixed: `test_a_save_tells_of_failed_ranks_that_a_task_error_has_hidden` |
+| A save that went ahead cleared a refusal that another thread had asked for while it waited | Fixed: only a refusal clears it. `DoNotForgetARefusalThatAnotherThreadAsksForMeanwhile` |
+| `x[flag]` took a remote bool for the position 0 or 1, where NumPy takes a mask. So `x[flag] = 9` stored although the flag was false | Fixed: `test_a_flag_is_a_mask_and_no_position` |
+| `x[0] = element` rounded a remote long double to a double | It raises: `test_a_long_double_is_not_rounded_on_the_way` |
+| `bytes(view)` gave one byte for each integer | Fixed: `test_sequences_agree_with_numpy` |
+
+The end of a pool could instead keep the failed ranks for the next collective, as it does behind an inexact sum. We did not build that:
+it changes what C programs are told, and `ferry.h` says that a later status outranks an earlier one. The price is that Python also refuses
+one save after a `TaskError` if the ranks had failed before the pool.
+
+Nothing was found in these:
+
+- **Groups.** If each rank is refused by its group's save, the whole job's next save goes ahead. We ran that. Every rank has then had
+  an exception that says that ranks have failed, which is what the guide promises. If any rank has not, its flag refuses the save.
+- **A rank that dies with its flag,** by reading. Its death is itself news, for each team that it was in.
+- **The new operators of views,** against NumPy.
+
+These stay. `bytearray(view)` has a byte for each integer, as for a list, since Python 3.11 gives a class no way to be a buffer.
+A remote `int64` that is stored in a local long double is probably rounded by `float()` too, but we did not run that.
+A list of masked arrays and `sparse == a` are as the fifth review left them.
 
 ### Saves, short writes, allocation and the bindings
 

@@ -1,4 +1,5 @@
 """Whatever Python or NumPy does with a remote view gives the true answer, or raises. Runs on two nodes of two ranks."""
+import contextlib
 import copy
 import operator
 import pickle
@@ -40,10 +41,29 @@ class Values(unittest.TestCase):
             for index in (0, 0), (1, 2):
                 self.assertEqual(function(self.remote[index]), function(self.model[index]))
 
+    def test_a_flag_is_a_mask_and_no_position(self):
+        with ferry.alloc(2, bool) as flags, ferry.zeros(2) as a:
+            own = flags[ferry.rank()]
+            own.put([False, True])
+            for flag in own[0], own[1]:
+                assert_array_equal(self.model[flag], self.model[flag.get()], strict=True)
+                self.assertRaises(TypeError, lambda: self.remote[flag])
+                self.assertRaises(TypeError, lambda: a[flag])
+
+    def test_a_long_double_is_not_rounded_on_the_way(self):
+        for third in np.longdouble(1) / 3, np.clongdouble(1j) / 3:
+            with ferry.alloc((), third.dtype) as segment:
+                element, local = segment[ferry.rank()], np.zeros(1, third.dtype)
+                element.put(third)
+                with contextlib.suppress(TypeError, ValueError):
+                    local[0] = element
+                    self.assertEqual(local[0], third)
+
     def test_sequences_agree_with_numpy(self):
         for function in (len, sum, np.sum, np.array, np.any, lambda x: 4 in x, lambda x: 9 in x, lambda x: max(x[1]),
                          lambda x: any(x[0, :1]), lambda x: list(reversed(x[1])), lambda x: x @ np.ones(3),
-                         lambda x: np.array([x[0, 1], x[1, 1]]), lambda x: np.add.reduce(x, axis=1)):
+                         lambda x: np.array([x[0, 1], x[1, 1]]), lambda x: np.add.reduce(x, axis=1),
+                         lambda x: list(bytes(x[1]))):
             assert_array_equal(function(self.remote), function(self.model))
 
     def test_what_has_no_true_answer_raises(self):

@@ -118,6 +118,17 @@ def save_after_calls_that_carry_on():
     assert ferry.failed_ranks() == [0, 1, 2]
 
 
+def save_after_all_have_left_a_pool():
+    """TaskError outranks the failure, and a program that leaves its loops on purpose expects that error anyway."""
+    a = ferry.zeros(8)
+    a.save("save")
+    for _ in ferry.tasks(100):
+        die_if(2)
+        break
+    assert_raises(ferry.TaskError, ferry.barrier)
+    expect_one_refusal(lambda: a.save("save"))
+
+
 def save_in_groups():
     """Only one group saves, and then all ranks do. They must still agree on what they have been told."""
     members = [0, 1, 2] if ferry.rank() < 3 else [3, 4]
@@ -278,6 +289,9 @@ class Saves(unittest.TestCase):
 
     def test_all_ranks_are_refused_if_one_has_passed_over_a_failure(self):
         run(4, save_after_a_group_has_carried_on)
+
+    def test_a_save_tells_of_failed_ranks_that_a_task_error_has_hidden(self):
+        run(3, save_after_all_have_left_a_pool)
 
     def test_a_refused_save_is_a_barrier(self):
         run(3, look_after_a_refusal)

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "faults/job.h"
@@ -235,6 +236,27 @@ TEST_F(Saves, OfAGroupAreRefusedOnceOnAllMembersIfOneOfThemHasFailed) {
   expect_save({1, 3}, FERRY_ERR_NOT_SAVED, "save-1");
   job.on_all([path = path] { EXPECT_STATUS(ferry_save_all(nullptr, 0, "", 1, path.text), FERRY_ERR_NOT_SAVED); });
   expect_save({1, 3}, FERRY_OK, "save-2");
+}
+
+TEST_F(Saves, DoNotForgetARefusalThatAnotherThreadAsksForMeanwhile) {
+  Job job({.nodes = 1, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job), gate = allocate(job);
+  job.on_all([=, path = path] {
+    const ferry_address word{gate, 0, 0};
+    int64_t is_open = 0;
+    ferry_status first = FERRY_OK;
+    while (ferry_rank() == 1 && !is_open) EXPECT_OK(ferry_get(&is_open, word, 8, nullptr));
+    std::thread saver([&] { first = ferry_save(segment, path.text); });
+    if (ferry_rank() == 0) {
+      usleep(200'000);  // The save is waiting for rank 1. If it has not yet begun, the test only proves less.
+      EXPECT_OK(ferry_refuse_next_save());
+      EXPECT_OK(ferry_put(word, &++is_open, 8, nullptr));
+      EXPECT_OK(ferry_fence());
+    }
+    saver.join();
+    EXPECT_THAT((std::vector{first, ferry_save(segment, path.text)}),
+                testing::UnorderedElementsAre(FERRY_OK, FERRY_ERR_NOT_SAVED));
+  });
 }
 
 TEST_F(Saves, AreNotReplacedWhenALossOutranksTheFailedRanks) {

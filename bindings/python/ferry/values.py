@@ -35,13 +35,16 @@ class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
         return int(self.get())
 
     def __float__(self):
-        return float(self.get())
+        return float(_at_most_double(self.get()))
 
     def __complex__(self):
-        return complex(self.get())
+        return complex(_at_most_double(self.get()))
 
     def __index__(self):
-        return operator.index(self.get())
+        return operator.index(np.asarray(self.get()))  # That refuses a bool, which NumPy then takes for a mask.
+
+    def __bytes__(self):
+        return bytes(self.get())
 
     def __format__(self, spec):
         return format(self.get(), spec) if spec else repr(self)
@@ -88,6 +91,13 @@ def unmasked(values):
     """For the terms of a sum, to which np.asarray would add the elements that a mask hides."""
     if isinstance(values, np.ma.MaskedArray):
         raise TypeError("a mask would be ignored: pass x.filled(0), or np.asarray(x) for all elements")
+    return values
+
+
+def _at_most_double(values):
+    """NumPy stores a remote element in an array by way of float() or complex(), even in one of long doubles."""
+    if values.dtype.char in "gG":
+        raise TypeError("a long double would be rounded: use get()")
     return values
 
 

@@ -63,9 +63,10 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
     if (const Status status = rounds.run()) return status;
     // Work may be half done, and the program has not been told yet. A loss is reported as the call's warning.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
-    client.history.refuses_next_save = false;
-    if (rounds.warning() == FERRY_ERR_RANKS_FAILED || rounds.flags) return FERRY_ERR_NOT_SAVED;
-    return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
+    if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
+      return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
+    client.history.refuses_next_save = false;  // Only a refusal clears it: another thread may have set it meanwhile.
+    return FERRY_ERR_NOT_SAVED;
   });
 }
 
