@@ -50,7 +50,8 @@ double cpu_seconds() { return double(std::clock()) / CLOCKS_PER_SEC; }
 // A lane whose messages stay in a queue.
 class Holder : public Outbox {
  public:
-  explicit Holder(Cluster& job, NodeId node) : context(job.agent(node).memory, job.agent(node).heap, *this, 0, {}) {
+  Holder(Cluster& job, NodeId node, const LaneLimits& limits = {})
+      : context(job.agent(node).memory, job.agent(node).heap, *this, 0, limits) {
     context.view = std::make_shared<View>(job.view());
     begin_afresh();
   }
@@ -271,6 +272,53 @@ TEST_P(Blocks, ARanksOwnGetIsNotTakenForARefetch) {
   EXPECT_TRUE(holding.answer_refetch(n0, get, {}));
   get.rank_connection = 1;
   EXPECT_FALSE(holding.answer_refetch(n0, get, {}));
+}
+
+// Their origin sends them again in the next epoch, so here they would count twice.
+TEST_P(Blocks, WritesThatWaitedForARepairAreLeftOnceThePrimaryHandsOver) {
+  Holder holder(*job, n0, {.repair_window = KiB});
+  Stream own(holder.context, kShard);
+  Holding holding(holder.context, holder.old_copies, kShard);
+  View view = job->view();
+  const auto show = [&] {
+    holder.context.view = std::make_shared<View>(view);
+    holding.on_view(view.placement(kShard), true, [&]() -> Stream& { return own; });
+  };
+  const auto apply = [&](EventKind kind, NodeId author, NodeId subject = kNoNode, std::int32_t status = 0) {
+    EXPECT_TRUE(view.apply({.kind = kind,
+                            .author = author,
+                            .incarnation = view.node(author).incarnation,
+                            .subject = subject,
+                            .epoch = view.placement(kShard).epoch,
+                            .status = status}));
+    show();
+  };
+  const auto round_trip = [&] {
+    holding.poll();
+    holding.on_logged(n2, {.shard = kShard, .epoch = 2, .index = UINT64_MAX}, {});
+  };
+  show();
+  Replica& copy = *holding.replica();
+  ASSERT_EQ(copy.execute({.segment = kSegment, .offset = MiB, .verb = Verb::define}, {}), Result{});
+  ASSERT_EQ(copy.execute({.segment = kSegment, .bytes = MiB, .verb = Verb::reserve}, {}), Result{});
+  apply(EventKind::remirror, n0, n2);
+  holding.poll();
+  apply(EventKind::joined, n2);
+  constexpr std::uint64_t kWrites = 64;
+  for (std::uint64_t sequence = 1; sequence <= kWrites; ++sequence) {
+    const Request sum = add(MiB - 8, 1);
+    const wire::Write write{.shard = kShard, .epoch = 2, .sequence = sequence, .action = sum.action};
+    holding.primary()->on_request({n1, write, Payload(sum.payload).keep()});
+  }
+  apply(EventKind::repaired, n2);
+  apply(EventKind::vacate, n0, n0, raw(Vacancy::drained));
+  for (int trip = 0; trip < 4; ++trip) round_trip();
+  apply(EventKind::move, n0);
+  const std::uint64_t applied = copy.filter()[n1].applied;
+  ASSERT_LT(applied, kWrites);
+  for (int turn = 0; turn < 4; ++turn) holding.poll();
+  EXPECT_TRUE(holder.sent.back().message.is<wire::LogHandOver>());
+  EXPECT_EQ(copy.filter()[n1].applied, applied);
 }
 
 // Each of 32 ranks has a blocked write, with a thousand more behind it.

@@ -246,5 +246,102 @@ TEST_P(Moves, GetsDoNotWaitForAThirdCopysNodeThatHasGrantedNoLease) {
   EXPECT_TRUE(is_idle(Rank{raw(kOrigin)}));
 }
 
+// A failed node's last write has reached the mirror, and not the third copy, which then takes over.
+TEST_P(Moves, AMirrorThatMayBeReplacedShowsNoSealedWriteThatTheThirdCopyLacks) {
+  leave_proposal_hanging(4 * kLease);
+  job->network.back_off(n0, third_, kLong);
+  issue(Rank{raw(kOrigin)}, accumulate);
+  pass(kLease / 16);
+  job->crash(kOrigin, true);
+  job->give_all({seal, segment});
+  pass(kLease / 8);
+  // The news of these moves brings n0 that of the crash.
+  job->agent(n2).conductor.propose({.kind = EventKind::vacate, .subject = n2, .status = raw(Vacancy::drained)});
+  await([&] { return is_idle(r1); });
+  ASSERT_EQ(placement(r0).mirror, n1);
+  issue(r1, get);
+  last_step_ = 2;
+  strike_ = [this] { job->crash(n0, true); };
+  await([&] { return !strike_; });
+  complete(r2, get);
+}
+
+TEST_P(Moves, APrimaryWithoutTheStoreHearsThatTheThirdCopysNodeHasFailed) {
+  leave_proposal_hanging(8 * kLease);
+  job->crash(third_, true);
+  for (const Order::What what : {accumulate, fence, get}) issue(Rank{raw(kOrigin)}, what);
+  pass(kLease);
+  EXPECT_TRUE(is_idle(Rank{raw(kOrigin)}));
+}
+
+// The home shares a machine with the one holder that is not drained, so each try takes a swap, and then a swap back.
+TEST_P(Moves, AWayHomeThatKeepsFailingIsTriedEverMoreRarely) {
+  config_.nodes_per_machine = 2;
+  start(config_);
+  job->drain(n0, true);
+  await([&] { return job->view().roles_of(n0) == 0 && placement(r0).giver == kNoNode; });
+  const NodeId leader = placement(r0).primary;
+  if (placement(r0).mirror != n1)
+    job->agent(leader).conductor.propose(
+        {.kind = EventKind::remirror, .subject = n1, .rank = r0, .epoch = placement(r0).epoch});
+  await([&] { return placement(r0).mirror == n1 && placement(r0).state == PlacementState::serving; });
+  for (NodeId node = n2; raw(node) < job->nodes(); node = NodeId{raw(node) + 1}) job->drain(node, true);
+  await([&] { return placement(r0).primary == n1 && job->view().roles_of(n0) == 0; });
+  pass(kLease);
+  std::set<std::uint32_t> tries;
+  job->on_placement = [&](const Placement&) {
+    const Placement shard = placement(r0);
+    if (shard.invited != n0 || shard.primary == n1 || !tries.insert(shard.transfer()).second) return;
+    job->store.cut_off(n0, kLease / 8);
+    job->agent(shard.primary).conductor.propose(
+        {.kind = EventKind::decline, .rank = r0, .epoch = shard.transfer(), .status = kOutOfTouch});
+  };
+  job->drain(n0, false);
+  pass(16 * kLease);
+  job->on_placement = [](const Placement&) {};
+  EXPECT_GE(tries.size(), 2u);
+  EXPECT_LE(tries.size(), 6u);
+}
+
+// Its rank dies before it drops the segment, so the copies differ by that until one of them is made anew.
+TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeoverOrMerge) {
+  constexpr NodeId n4{4};
+  config_.memory = {16 * MiB, 16 * MiB, 16 * MiB, 16 * MiB, 1 * MiB, 16 * MiB};
+  config_.limits = {.repair_window = 4 * KiB, .image_bytes = 4 * KiB};
+  segment.extra = 32 * KiB;
+  int merges = 0;
+  for (int story = 0; story < 8; ++story) {
+    SCOPED_TRACE(story);
+    const bool swaps = story & 1, pauses_n0 = story & 2, breaks_repair = story & 4;
+    if (job) end_story();
+    steps_ = 0;
+    leave_proposal_hanging(3 * kLease);
+    const Segment refused{.id = SegmentId{kSegmentSlots + 2}, .start = 1 * MiB};
+    job->give_all({alloc, refused});
+    for (const Time end = job->world.now() + kLease; !has_refusal(n0) && job->world.now() < end;) pass(1us);
+    job->kill(r0);
+    await([&] { return placement(r0).mirror == n4 && placement(r0).giver == kNoNode; });
+    ASSERT_TRUE(copy_on(n0).segments().contains(refused.id) && !copy_on(n4).segments().contains(refused.id));
+    if (swaps) {
+      job->agent(n0).conductor.propose({.kind = EventKind::vacate, .subject = n0, .status = raw(Vacancy::slow)});
+      await_move();
+      job->agent(n0).conductor.propose({.kind = EventKind::reoccupy, .subject = n0, .status = raw(Vacancy::slow)});
+    }
+    bool is_breaking = breaks_repair;
+    job->on_placement = [&](const Placement&) {
+      merges += placement(r0).partial != kNoNode;
+      if (placement(r0).state == PlacementState::copying && std::exchange(is_breaking, false))
+        job->pause(placement(r0).primary, 6 * kLease);
+    };
+    job->pause(pauses_n0 ? n0 : n4, 3 * kLease);
+    for (int round = 0; round < 24; ++round, pass(kLease / 2))
+      for (const Order::What what : {accumulate, fence, get}) issue(Rank{raw(kOrigin)}, what);
+    job->on_placement = [](const Placement&) {};
+    await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror != kNoNode; });
+    job->crash(placement(r0).mirror, true);  // The audit demands equal copies.
+  }
+  EXPECT_GT(merges, 0);
+}
+
 }  // namespace
 }  // namespace ferry::sim

@@ -26,10 +26,11 @@ void Conductor::apply(std::span<const Event> events) {
   for (const Event& event : events) {
     const NodeId concerned = event.kind == EventKind::join ? event.author : event.subject;
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
-    const bool is_effective = view_.apply(event), is_move = is_effective && event.kind == EventKind::move;
-    gossip_.record(event, is_move);
+    const std::uint64_t moves_decided = view_.moves_decided();
+    const bool is_effective = view_.apply(event);
+    gossip_.record(event, view_.moves_decided() != moves_decided);
     if (!is_effective) continue;
-    if (is_move && published_version_ != 0) {
+    if (event.kind == EventKind::move && published_version_ != 0) {
       const Placement shard = view_.placement(shard_of(event.rank, false));
       if (shard.needs(self_)) gossip_.announce(shard.primary == self_ ? shard.mirror : shard.primary);
     }

@@ -18,11 +18,12 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
   if (node == kNoNode || is_room_needed(node)) return;
 
   Attempt& attempt = attempts_[rank];
-  const bool is_repeat = attempt.epoch == shard.epoch;
+  // On the way home, a try that fails may have taken a swap, and a swap back.
+  const bool is_repeat = attempt.mirror == shard.mirror && shard.epoch <= attempt.epoch + 2;
   if (is_repeat && now < attempt.again_at) return;
   // A move that keeps failing, say because the node cannot keep up, is tried ever more rarely.
   const Duration pause = is_repeat ? std::min(2 * attempt.pause, view_.rules().expel) : lease() / 2;
-  attempt = {shard.epoch, pause, now + pause};
+  attempt = {shard.epoch, shard.mirror, pause, now + pause};
   outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = shard.epoch});
 }
 

@@ -33,8 +33,9 @@ class Moves : ConductorPart {
   // What this node last proposed for a shard.
   struct Attempt {
     std::uint32_t epoch = 0;
+    NodeId mirror = kNoNode;
     Duration pause{};
-    Instant again_at;             // No other invitation follows in that epoch before then.
+    Instant again_at;             // No other invitation follows with that mirror before then.
     std::uint32_t withdrawn = 0;  // A transfer.
   };
 

@@ -96,8 +96,9 @@ void Primary::on_view() {
 }
 
 // Until the mirror has the mark, either copy could still turn out to be the one that counts. The mark also tells the
-// mirror that it need withhold nothing if it takes over.
+// mirror that it need withhold nothing if it takes over. A third copy may replace it, so that must not lag behind.
 void Primary::mark_cut_off() {
+  if (waits_for_third_copy() && log_.durable() < cut_off_index_) return;
   if (must_withhold() || std::exchange(failures_marked_, failures_seen_) == failures_seen_) return;
   if (is_logged())
     log_.append(wire::LogCutOff{.failures = failures_marked_});

@@ -125,7 +125,7 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   if (was == NodeState::absent)
     arrived();
   else if (started())
-    for (Placement& shard : placements_) failovers_ += shard.lose_holder(id);
+    for (Placement& shard : placements_) moves_decided_ += shard.invited == id, failovers_ += shard.lose_holder(id);
   return true;
 }
 
@@ -179,6 +179,7 @@ bool View::move_shard(const Event& event) {
       const std::uint32_t transfer = event.status;
       if (!may_move || (transfer != 0 && transfer != shard.transfer())) return false;
       const NodeId invited = shard.invited;
+      ++moves_decided_;
       // A node that is to go has no role yet, and so may be gone already.
       if (transfer != 0 && is_vacating(invited)) return shard.invited = kNoNode, true;
       transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
@@ -236,6 +237,7 @@ bool View::end_transfer(const Event& event) {
   if (event.kind != EventKind::decline || (author != shard.invited && author != shard.primary)) return false;
   if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
   shard.invited = kNoNode;
+  ++moves_decided_;
   return true;
 }
 

@@ -61,6 +61,8 @@ class View {
   std::uint32_t failures() const { return failures_; }
   std::uint32_t failed_at(Rank rank) const { return failed_at_[raw(rank)]; }
   std::uint64_t failovers() const { return failovers_; }
+  // Counts the events that made a move, or ended an invitation and so any move to that node.
+  std::uint64_t moves_decided() const { return moves_decided_; }
 
   // The best mirror for the rank's shard among live nodes that are `usable`, on another machine if there is one.
   NodeId choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const;
@@ -82,7 +84,7 @@ class View {
   std::vector<std::uint32_t> failed_at_;
   JobRules rules_;
   bool has_rules_ = false;
-  std::uint64_t version_ = 0, failovers_ = 0;
+  std::uint64_t version_ = 0, failovers_ = 0, moves_decided_ = 0;
   std::uint32_t failures_ = 0;
   std::uint32_t absent_;
   std::uint32_t busy_ = 0;     // Live, original nodes that are not done.
