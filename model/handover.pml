@@ -18,6 +18,9 @@ bool moved, knows[3]; /* The event is in the log; this node has seen it. */
 byte copy[3], confirmed;
 bool lease[3], deposes[3];
 bool taken_over; /* And so there are writes that the old primary lacks. */
+byte due; /* The old primary's copy when it began to wait for the taker. */
+bool failed, marked; /* Some other node; and the log says that its writes have ended. */
+byte last, shown; /* The last of those; and what the mirror has shown of them in a sealed get. */
 
 #define SUCCESSOR (moved -> taker : MIRROR)
 #define SERVES (step != draining && step != handed_over)
@@ -32,7 +35,13 @@ bool taken_over; /* And so there are writes that the old primary lacks. */
 #ifdef WITHOUT_CATCHING_UP
 #define HAS_CAUGHT_UP true
 #else
-#define HAS_CAUGHT_UP (copy[taker] >= confirmed)
+#define HAS_CAUGHT_UP (copy[taker] >= due)
+#endif
+
+#ifdef WITHOUT_HOLDING_BACK_THE_MARK
+#define MAY_MARK true
+#else
+#define MAY_MARK (step == serving || taker == MIRROR || confirmed >= last)
 #endif
 
 #ifdef WITHOUT_A_LEASE_FROM_THE_TAKER
@@ -69,7 +78,10 @@ end:
   do
   :: d_step { SERVES && copy[GIVER] < WRITES -> copy[GIVER]++ }
   :: d_step { copy[MIRROR] > confirmed && TAKER_HAS_NEXT -> confirmed++ }
-  :: d_step { step == serving -> step = joint }
+  :: d_step { !failed -> failed = 1; last = copy[GIVER] }
+  :: d_step { SERVES && failed && !marked && MAY_MARK -> marked = 1 }
+  :: d_step { marked && copy[MIRROR] >= last && shown < last -> shown = last }
+  :: d_step { step == serving -> step = joint; due = copy[GIVER] }
   :: d_step { step == joint && HAS_CAUGHT_UP -> step = proposed }
   :: d_step { step == proposed && moved -> step = draining }
   :: d_step { step == draining && DRAINED && knows[taker] && !taken_over ->
@@ -79,8 +91,8 @@ end:
   :: d_step { step == proposed && !moved && !taken_over -> moved = 1 }
   :: d_step { MAY_GO_ON && !taken_over -> taken_over = 1 }
 
-  /* The successor has every confirmed write, and no read misses one. */
-  :: d_step { copy[SUCCESSOR] < confirmed -> assert(false) }
+  /* The successor has every write that was confirmed or shown, and no read misses one. */
+  :: d_step { copy[SUCCESSOR] < confirmed || copy[SUCCESSOR] < shown -> assert(false) }
   :: d_step { SERVES && LEASED && taken_over -> assert(false) }
   od
 }

@@ -153,6 +153,7 @@ TEST_P(Moves, AnAllocationThatOneOfThreeCopiesRefusesFailsAndHoldsNothingUp) {
   pass(kLease / 4);
   for (const NodeId node : {n0, full}) EXPECT_TRUE(has_refusal(node));
   pass(2 * kLease);
+  EXPECT_TRUE(is_idle(r0) && !job->process(r0).allocations().contains(segment.id));
   segment = first;
   expect_service(3);
   EXPECT_EQ(placement(r0).epoch, 1);
