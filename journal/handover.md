@@ -33,10 +33,10 @@ Four things followed, each with a scenario that fails without it:
 - **A third copy that is waited for must not give up.** It used to decline if an allocation did not fit, which takes the store.
   Now it refuses the allocation as a mirror does. The other two keep the segment until its rank drops it
   ([why](reviews.md#moves-that-never-stop-for-the-store)).
-- **Agents pass on the log only as far as its last move.** So they stay quiet in all other cases, and a node without the store is
+- **Agents pass on the log only as far as its last move,** or the last invitation that ended without one. So they stay quiet in all other cases, and a node without the store is
   still found and expelled as before. The price is a copy of the log in each agent.
 
-`model/handover.pml` has the safety rules, in 7,441 states, and fails without each of five safeguards.
+`model/handover.pml` has the safety rules, in 156,737 states, and fails without each of six safeguards.
 
 ## The result
 
@@ -50,7 +50,15 @@ The change adds more lines than it removes. We had hoped for the opposite.
 tell a store that has recorded the move from one that has not. In the first case the view names that node as the only successor. A write
 confirmed without it would be lost if the node were only paused, and the primary then crashed. So it must wait in both cases. Keeping
 the old mirror on record for longer only shifts this to the event that lets it go. It is the same wait as for a mirror that fails just
-after a move, or at any other time. [A review](reviews.md#moves-that-never-stop-for-the-store) found one case in which news could end it.
+after a move, or at any other time. If others have the store, and it records that node's failure, they pass that on and the wait ends.
+
+**If that node has crashed unreported while the proposal hung, the move still lands,** and the shard needs a repair. Nobody can take a
+proposal back. But the primary has confirmed nothing without that node. So the data stands as if the move had landed at once and the new
+mirror had then crashed, which no design avoids. What is lost is the chance of doing better. We built neither way of taking it:
+
+- The old mirror could watch that node, and end the invitation. A sick mirror could then veto its own replacement, and that is when it matters.
+- The invited node could propose the move, so that a hanging proposal would mostly die with it. Then the primary could not give up
+  without the store from the moment that it asks, and a proposal that had reached a launcher would still land.
 
 While a proposal hangs, the primary's own ranks go through the lane, and so are slower. An open write access would hold up the handover
 for as long as its rank liked.

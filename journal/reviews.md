@@ -478,6 +478,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a fifth time | The fourth's fixes, the Python package with 19 kinds of operand, Fortran's pools, Halcyon's resume, and the examples of saves | [Half-done work replaced a save in Fortran, two faults of Python's refusal, and a wrong product](#saves-and-the-bindings-a-fifth-time) | **Yes: a good checkpoint replaced by a half-done one,** a remote view times a matrix, and a stale read after a refused save |
 | Saves and the bindings, a sixth time | `ferry_refuse_next_save` with groups, deaths and threads, every call of both bindings that can hide failed ranks, and 46 uses of views of 13 types | [Two ways past a refusal, and three wrong conversions](#saves-and-the-bindings-a-sixth-time) | **Yes: a good checkpoint replaced after a `TaskError`,** and a remote flag taken for a position |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
+| Moves, afresh | `core/view`, moves and gossip, `lane/holding`, primary and mirror, sealed gets during a move, and three changes to tests. 12,000 random stories aimed at moves | [A sealed get of a write that then vanished, a needless wait, and a missing back-off](#moves-afresh) | **Yes: one wrong answer,** after two failures during a move. No fenced data lost |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 | Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
 
@@ -647,7 +648,7 @@ cut or crashed a shard's holders as it moved, or took the store from them. None 
 The scenario of a refused allocation only ever refused a reserve, so nothing had tested the dropping of a segment. It no longer
 demands that the copy which had room records the refusal.
 
-These stay, all found by reading.
+These stayed, all found by reading. [The next review](#moves-afresh) took them up.
 
 - **The remaining wait** is unavoidable while nobody has the store. If others have it, and it records the failure of the third copy's node
   before the move, then the move is void for good. The primary could go on, but agents pass on no news beyond the last move.
@@ -656,6 +657,35 @@ These stay, all found by reading.
 - If the primary or the mirror is drained, and the one that is not shares a machine with the home, a failed copy to the home is followed
   by a swap back. The next invitation is in a new epoch, and so has no back-off.
 - If a rank dies before it drops a segment that one of three copies refused, the others keep it until its slot is used again.
+
+### Moves, afresh
+
+This read the handover again, with the last review's fixes. It found one wrong answer.
+
+**A sealed segment changed.** A node failed, and its last write had reached the mirror but not the third copy. The primary then told the
+mirror that this node's writes had ended, so the mirror answered sealed gets and showed that write. The move landed, the primary crashed,
+and the third copy served without it. The write was not fenced, but one rank had read it and the next did not. Confirmations and the primary's
+own gets all waited for the third copy. Only this mark did not, and now it does. The scenario failed under all six seeds, and the model has the rule too.
+
+What the last review had left:
+
+| Case | Outcome |
+|---|---|
+| A primary without the store waits for a third copy whose node is known to have failed | Fixed. Agents also pass on the end of an invitation. |
+| No back-off on a way home that takes a swap and a swap back | Fixed. There were 67 to 74 tries in 16 leases, and the test now allows 6. |
+| A hanging proposal lands on a node that has crashed | It stays. [Why](handover.md#what-remains-and-why). |
+| Writes that waited for a repair, served after the log's end | The fix now has a test. Without it, 16 writes were applied during the handover. |
+| Copies that differ by a refused segment, after its rank has died | Harmless in a new scenario of swaps, takeovers and merges, and by reading in rejoins. No rank has that segment, so nothing is written to it. Nobody defines a segment for a dead rank, so its slot is not used again. The room is lost, as it is whenever a rank dies in a failed allocation. |
+
+**Tests.** The audit's check of machines only adds a demand. The fuzzer's victim drops a rumour with an event in its own name, which is the
+rule that the log's events always had. So it never tries such a rumour, even a true one, and only the simulator does.
+`AnAllocationThatOneOfThreeCopiesRefuses...` rightly no longer asks all three copies for the refusal. But it never checked that the allocation fails, and now does.
+
+Nothing else was found by reading, in repeated and late events, skipped views, or the positions of rumours when the log changes its store.
+After the fixes, a throwaway test drained nodes and sealed the segment, while it paused, cut or crashed the holders or took the store from
+them. None of its 12,000 stories failed, nor did 40,000 simulator seeds.
+One cost stays, found by reading. A get on a rank's own connection that still waits in
+the primary at a handover may get no answer, and goes to the agent after 100 ms.
 
 ### Pools
 

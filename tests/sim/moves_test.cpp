@@ -294,8 +294,8 @@ TEST_P(Moves, AWayHomeThatKeepsFailingIsTriedEverMoreRarely) {
     const Placement shard = placement(r0);
     if (shard.invited != n0 || shard.primary == n1 || !tries.insert(shard.transfer()).second) return;
     job->store.cut_off(n0, kLease / 8);
-    job->agent(shard.primary).conductor.propose(
-        {.kind = EventKind::decline, .rank = r0, .epoch = shard.transfer(), .status = kOutOfTouch});
+    job->agent(shard.primary)
+        .conductor.propose({.kind = EventKind::decline, .rank = r0, .epoch = shard.transfer(), .status = kOutOfTouch});
   };
   job->drain(n0, false);
   pass(16 * kLease);
