@@ -41,7 +41,10 @@ Only pieces for the same shard count among the three, so a stopped target slows 
 A lone sender never waits. Nor does a write that leaves the machine, since no processor reads its buffer, and a link needs a deep
 queue. So **this helps only where nodes share a machine.** At 1 MiB it also gained 25% at 4×4 and 48% at 4×2. Mirrored puts gained
 9%, 14% and 16% at 4×8, 4×4 and 4×2. The price is overlap: a rank that puts megabytes and then computes starts later.
-The final rule gained -12 to 18% at 4×4 on 16 cores. At 4×8, when other work had the same weight and had halved all rates, it changed rates by −8 to 6%.
+
+With the final code switched on and off on 16 cores, the rule gained 7 to 15% at 4×4 and 28 to 48% at 2×8. Another series at 4×4, against
+an older commit, gave −12 to 18%. **It gains nothing on a machine that others crowd,** and may lose there. At 4×8 without the higher weight, two
+series in which other work halved all rates gave −8 to 6%, and −21 to 1%.
 
 **What is left.** MPI-PR with *four* progress ranks a node is the best peer here, and is now among the row's rivals. In two series at
 equal weight, ferry had 0.78 to 0.96 of its rate, and 0.91 to 1.26. At 4×4 on 16 cores, against two progress ranks, it had 0.63 to 0.84.
