@@ -37,7 +37,7 @@ class Verdict:
 
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
     """Some faults need a special kind of job. A script gets the kind that it needs, and otherwise the seed says."""
-    needs_tight = {"crash_after_tight_pause", "crash_in_still_pause", "warn_without_room"}
+    needs_tight = {"crash_after_tight_pause", "crash_in_still_pause", "crash_with_copies_in_doubt", "warn_without_room"}
     tight = bool(needs_tight & set(script)) or (not script and seed % 6 == 5)
     bulky = any(faults.BY_NAME[name] in faults.WITH_BULK for name in script) or (not script and seed % 3 == 1)
     wrapped = "kill_process_group" in script or (not script and seed % 4 == 3)

@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, mixed, takeover, waiting
+from . import accesses, mixed, outages, takeover, waiting
 from .history import History, Violation
 
 RULES = (
@@ -40,6 +40,7 @@ RULES = (
     moves.check_shedding,
     waiting.check_deadlines,
     waiting.check_locks,
+    outages.check,
     takeover.check,
     takeover.check_expulsions,
     waiting.check_progress,

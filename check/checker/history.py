@@ -211,9 +211,9 @@ class History:
         """Whether the machine was so busy, then or a lease before, that an agent may really have been silent."""
         return any(start - self.settings.lease < stall["t"] and stall["from"] < end for stall in self.notes["stall"])
 
-    def alone(self, fault: Fault) -> bool:
+    def alone(self, fault: Fault, but: str = "kill_ranks") -> bool:
         """Whether no other fault overlaps it. Those that hold up nothing do not count."""
-        others = (f for f in self.faults if f is not fault and f.effect not in HARMLESS | {"kill_ranks"})
+        others = (f for f in self.faults if f is not fault and f.effect not in HARMLESS | {"kill_ranks", but})
         return not any(f.start < fault.healed and fault.start < f.healed for f in others)
 
     def doomed(self, rank: int, by: float) -> bool:

@@ -12,7 +12,8 @@ def check_drains(history: History):
         if note["roles"]:
             yield Violation("drain", "the command returned while the node still held memory", (note,))
     for fault in history.faults:
-        if fault.effect == "drain" and history.alone(fault) and not history.stalled(fault.start, fault.healed):
+        calm = fault.effect == "drain" and history.alone(fault, but="store")
+        if calm and not history.stalled(fault.start, fault.healed):
             during = (n for n in history.notes["at_risk"] if fault.start < n["from"] and n["t"] < fault.healed)
             if note := next(during, None):
                 yield Violation("drain", "some shard did not have two whole copies throughout", (fault, note))

@@ -70,12 +70,15 @@ void Saves::save() {
   }
   ++version_;
   for (int index = 0; index < count; ++index) put_next_version(index);
+  refuses_ = refuses_ || mix(version_) % (8 * ferry_size()) == static_cast<std::uint64_t>(ferry_rank());
+  if (refuses_) recorded("refuse_save", {{"save", version_}}, ferry_refuse_next_save);
   const ferry_status status = collective_("save", [&](Json& results) {
     results["save"] = version_;
     if (count == 1) return ferry_save(segments_[0], folder_.c_str());
     return ferry_save_all(segments_.data(), count, &version_, sizeof version_, folder_.c_str());
   });
   saved_ = saved_ || done(status);
+  refuses_ = refuses_ && status == FERRY_ERR_LOST;  // A loss is reported first.
   for (int index = 0; index < count; ++index) look_at(segments_[index], index, "saved_part");
   if (Word word; open_ != nullptr && done(status) && bytes_of(segments_[0], ferry_rank()) > 0)
     recorded("read_replaced", {{"expect", "DISK"}},

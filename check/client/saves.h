@@ -26,7 +26,7 @@ class Saves {
   std::vector<ferry_segment> segments_;
   const ferry_saved* open_ = nullptr;  // It is kept until the next save has replaced it.
   Version version_ = 0;
-  bool saved_ = false;
+  bool saved_ = false, refuses_ = false;
 };
 
 }  // namespace check

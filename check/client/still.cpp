@@ -32,7 +32,8 @@ void keep_still(const std::filesystem::path& request, const std::filesystem::pat
   while (writers > 0) wait_a_little();
   insist("fence", Json::object(), ferry_fence);
   std::ofstream{answer}.close();
-  while (exists(request)) wait_a_little();
+  for (const auto permit = std::filesystem::path(answer).replace_extension("writes"); exists(request); wait_a_little())
+    still = !exists(permit);
   still = false;
 }
 

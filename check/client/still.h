@@ -15,6 +15,7 @@ class LeaveToWrite {
 
 bool is_still();
 // Waits for this rank's writers, and fences. It then makes the file `answer`, and returns once `request` is gone.
+// Meanwhile the rank writes only while there is a file like `answer`, with the extension "writes".
 void keep_still(const std::filesystem::path& request, const std::filesystem::path& answer);
 
 }  // namespace check

@@ -49,6 +49,18 @@ class Saves(Story):
         self.save(2, "NOT_SAVED")
         self.breaks("failed-set")
 
+    def test_unless_a_rank_has_asked_for_that(self):
+        self.call(2, "refuse_save", 3.5, 3.6, save=2)
+        self.save(2, "NOT_SAVED")
+        self.breaks()
+        self.save(3, "NOT_SAVED")
+        self.breaks("failed-set")
+
+    def test_and_then_it_must_be(self):
+        self.call(2, "refuse_save", 3.5, 3.6, save=2)
+        self.save(2)
+        self.breaks("save")
+
     def test_but_the_two_are_never_mixed(self):
         self.save(2, "LOST")
         self.look("restored_part", 9, 2, 1, 2)

@@ -2,7 +2,7 @@
 
 from ..cluster import Shape
 from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
-from . import tight
+from . import outages, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -24,6 +24,7 @@ ANYWHERE = {
     overlapping.pause_during_resets: 1.5,
     aimed.kill_in_phase: 4,
     aimed.pause_in_phase: 3,
+    aimed.stop_rank_at_phase_start: 2,
     aimed.trouble_at_unseal: 3,
     partial.reset_one_of_two: 5,
     aimed.kill_two_in_phase: 0.7,
@@ -66,6 +67,8 @@ ON_MACHINES = {
     half.expel_by_cutting_off_store: 0.3,
     half.lose_large_packets: 2.5,
     half.expel_by_losing_large_packets: 0.7,
+    outages.lose_store_in_drain: 8,
+    outages.lose_store_in_return: 4,
     leaving.leave: 4,
     leaving.trouble_in_leaving: 6,
 }
@@ -88,7 +91,9 @@ WITH_LITTLE_MEMORY = {
     passing.pause_agent: 3,
     passing.reset_connections: 1,
     aimed.pause_in_phase: 2,
+    aimed.pause_in_pool: 2,
     tight.crash_in_still_pause: 5,
+    tight.crash_with_copies_in_doubt: 6,
     tight.crash_after_tight_pause: 2,
     leaving.warn_without_room: 1,
 }

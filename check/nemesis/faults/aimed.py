@@ -69,6 +69,27 @@ def pause_in_phase(n: Nemesis):
         time.sleep(any_length(n))
 
 
+def stop_rank_at_phase_start(n: Nemesis):
+    """Its neighbours may be waiting for a hot block's slot that it is taking. Half of the time it never wakes."""
+    rank = n.random.choice(n.survivors)
+    _await_all_in(n, "accumulate_begin")
+    _await_accumulate(n, rank, "phase_add")
+    with paused(n, "stop_at_phase_start", "stop_ranks", [n.cluster.ranks[rank]], ranks=[rank]):
+        time.sleep(any_length(n))
+        if n.random.random() < 0.5:
+            kill_rank(n, rank)
+
+
+def pause_in_pool(n: Nemesis):
+    """With little memory, the new mirrors then need room for the pool's tallies too."""
+    nodes = [any_node(n)]
+    processes = n.cluster.processes_on(nodes)
+    _await_all_in(n, "tasks_begin")
+    time.sleep(n.random.uniform(0, n.random.choice([0.002, 0.05])))
+    with paused(n, "pause_in_pool", "silence", processes, nodes=nodes):
+        time.sleep(any_length(n))
+
+
 def _trouble_in(n: Nemesis, kind: str, name: str, spread: float, crashes: int = 1) -> None:
     """Strikes soon after all have entered that collective. Further deaths strike while the first is made up for."""
     second, how = SecondFault(n), n.random.choice(["crash", "crash", "kill_rank", "pause"])
@@ -118,12 +139,12 @@ def moves_under_task(n: Nemesis):
     second.await_end()
 
 
-def _await_accumulate(n: Nemesis, rank: int) -> None:
+def _await_accumulate(n: Nemesis, rank: int, op: str = "task_add") -> None:
     with following(n, [rank]) as news:
         left, deadline = n.random.randint(2, 5), time.monotonic() + 0.3
         while left > 0 and time.monotonic() < deadline:
             time.sleep(0.0002)
-            left -= sum(b'"op":"task_add"' in line for _, line in news())
+            left -= sum(f'"op":"{op}"'.encode() in line for _, line in news())
 
 
 def kill_in_access(n: Nemesis):

@@ -20,7 +20,7 @@ def _order(n: Nemesis, node: int, *options: str) -> bool:
 
 
 @contextmanager
-def _drained(n: Nemesis, node: int, wait: bool):
+def drained(n: Nemesis, node: int, wait: bool):
     """Yields whether the job took the order, and undoes it in the end if the node is still there."""
     with n.fault("drain", "drain", nodes=[node]) as struck:
         struck()
@@ -38,7 +38,7 @@ def _drained(n: Nemesis, node: int, wait: bool):
 
 def drain_and_undo(n: Nemesis):
     node = any_node(n)
-    with _drained(n, node, wait=True) as taken:
+    with drained(n, node, wait=True) as taken:
         time.sleep(n.random.choice([0, 1.2 * SLACK / SECOND]))
     if taken and not n.shape.long_accesses and not n.shape.fullness:
         n.await_homecoming(node)
@@ -48,7 +48,7 @@ def trouble_in_drain(n: Nemesis):
     """While memory leaves the node, or comes back."""
     node, second, on_the_way_back = any_node(n), SecondFault(n), n.random.random() < 0.4
     victims, delay = [node, any_node(n), any_node(n)], n.random.uniform(0, 0.5)
-    with _drained(n, node, wait=on_the_way_back):
+    with drained(n, node, wait=on_the_way_back):
         if not on_the_way_back:
             time.sleep(delay)
             second.any("in_drain", victims)
@@ -63,7 +63,7 @@ def crash_drained_and_another(n: Nemesis):
     """The first of them holds nothing, so for mirrored memory this is a single crash."""
     node, other = n.random.sample(n.nodes_up, 2)
     second = SecondFault(n)
-    with _drained(n, node, wait=True) as taken:
+    with drained(n, node, wait=True) as taken:
         if taken:
             second.crash("crash_drained", node)
             second.crash("crash_after_drained", other)

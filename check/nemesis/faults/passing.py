@@ -170,9 +170,9 @@ def split_in_halves(n: Nemesis):
 
 
 @contextmanager
-def store_down(n: Nemesis, kind: str, members):
+def store_down(n: Nemesis, kind: str, members, **facts):
     etcd, kill = n.cluster.etcd, n.random.random() < 0.5
-    with n.fault(kind, "store", members=list(members), killed=kill) as struck:
+    with n.fault(kind, "store", members=list(members), killed=kill, **facts) as struck:
         for i in members:
             etcd.members[i].send_signal(SIGKILL if kill else SIGSTOP)
         struck()

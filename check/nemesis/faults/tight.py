@@ -6,8 +6,9 @@ from contextlib import ExitStack, contextmanager
 from ...checker.history import SECOND
 from ..nemesis import Nemesis
 from ..processes import wait_until
-from .deaths import await_end_of, crash
+from .deaths import await_end_of, crash, kill_rank
 from .passing import any_node, paused
+from .repairing import SecondFault
 
 
 def _protected(n: Nemesis) -> bool:
@@ -74,6 +75,38 @@ def crash_in_still_pause(n: Nemesis):
         crash(n, "crash_in_still_pause", [victim], old)
         time.sleep(n.random.uniform(0, 1.2) * lease)
     await_end_of(n, [victim], old, restarted=True)
+
+
+def crash_with_copies_in_doubt(n: Nemesis):
+    """The same, but a rank dies, or the paused node's own ranks write up to the pause, or both.
+
+    The two copies may then differ. Gets must wait rather than give one up, and nobody sends those writes again.
+    """
+    if not n.shape.restart_agents:
+        return
+    node, lease = any_node(n), n.shape.lease
+    writes, dies = n.random.choice([(True, None), (True, "during"), (False, "before"), (False, "during")])
+    permits = [n.cluster.directory / f"rank-{rank}.writes" for rank in n.cluster.ranks_on([node]) if writes]
+    rank, second = n.random.choice(n.survivors), SecondFault(n)
+    with _still(n):
+        for permit in permits:
+            permit.touch()
+        time.sleep(n.random.uniform(0.05, 0.3))
+        if dies == "before":
+            kill_rank(n, rank)
+        with paused(n, "pause_in_doubt", "hamper", second.old[node], nodes=[node]):
+            time.sleep(n.random.uniform(0, 1.5) * lease)
+            if dies == "during":
+                kill_rank(n, rank)
+            time.sleep(n.random.uniform(0.8, 1.5) * lease)
+            others = [other for other in n.nodes_up if other != node]
+            serving = [shard["primary"] for shard in n.note_shards() or () if shard["state"] != "moved"]
+            if n.random.random() < 0.6:
+                second.crash("crash_in_doubt", n.random.choice([x for x in serving if x in others] or others))
+                time.sleep(n.random.uniform(0, 1) * lease)
+        for permit in permits:
+            permit.unlink()
+    second.await_end()
 
 
 def end_without_room(n: Nemesis):
