@@ -13,6 +13,7 @@ def check(history: History):
         if history.stalled(fault.start, fault.healed):
             continue  # So does a failover from an agent that the machine's load has silenced.
         calls = (c for c in history.of("read", "flush") if fault.struck < c.start < fault.healed and c.end < NEVER)
+        calls = (call for call in calls if call.segment != "sealed")  # Those may be collected a round later.
         for attempts in group(calls, lambda call: (call.rank, call.op, call.target)).values():
             if held_up := _held_up(attempts, fault.healed):
                 yield Violation("outage", "healthy memory waited for the view store", (fault, *held_up))
