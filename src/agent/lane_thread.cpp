@@ -1,3 +1,4 @@
+#include "base/t.h"
 #include "agent/lane_thread.h"
 
 #include <fmt/format.h>
@@ -70,6 +71,7 @@ void LaneThread::run() {
     const Instant now = count_busy_time();
     bool again = lane_.poll(now);
     again |= transport_->flush();
+    if (Clock::now() - now > 100ms) T("T %u %.3f", raw(name_.node), (Clock::now() - now) / 1.0s);
     if (again) {
       look();
       continue;
