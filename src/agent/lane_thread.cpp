@@ -1,4 +1,3 @@
-#include "base/t.h"
 #include "agent/lane_thread.h"
 
 #include <fmt/format.h>
@@ -71,7 +70,6 @@ void LaneThread::run() {
     const Instant now = count_busy_time();
     bool again = lane_.poll(now);
     again |= transport_->flush();
-    if (Clock::now() - now > 100ms) T("T %u %.3f", raw(name_.node), (Clock::now() - now) / 1.0s);
     if (again) {
       look();
       continue;

@@ -1,4 +1,3 @@
-#include "base/t.h"
 #include "net/flow_control.h"
 
 #include <cmath>
@@ -165,7 +164,7 @@ void FlowControl::review(Instant now) {
   most_replies_to_one_ = replies_.largest_share();
   const bool was_late = under_way() < before / 2;
   review_gap_ = std::clamp(was_late ? review_gap_ / 2 : review_gap_ * 2, kLeastReviewGap, kMostReviewGap);
-  const double fading = std::exp(-1.0 * (now - reviewed_at_) / (1ms * KNOB("XLATELY", 80)));
+  const double fading = std::exp(-1.0 * (now - reviewed_at_) / kLately);
   lately_sent_ = lately_sent_ * fading + (before - under_way());
   reviewed_at_ = now;
 }

@@ -1,4 +1,3 @@
-#include "base/t.h"
 #include "net/links.h"
 
 #include <netinet/in.h>
@@ -104,7 +103,7 @@ void Links::on_view(const View& view) {
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
       if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
   // Now the links are idle. Once they are full, a handshake takes many long round trips, or a second for a lost packet.
-  for (std::uint32_t node = 0; KNOB("XDIAL", 1) && !had_started && has_started_ && node < view.layout().nodes(); ++node)
+  for (std::uint32_t node = 0; !had_started && has_started_ && node < view.layout().nodes(); ++node)
     if (is_controlled(NodeId{node}) && view.is_live(NodeId{node}) && !peers_[NodeId{node}].dialled) dial(NodeId{node});
 }
 

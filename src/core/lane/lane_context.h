@@ -1,7 +1,6 @@
 // What the streams, primaries and mirrors of one lane share.
 #pragma once
 
-#include "base/t.h"
 #include <deque>
 #include <memory>
 #include <optional>
@@ -16,8 +15,8 @@ namespace ferry {
 // Small limits let the simulator reach every full queue.
 struct LaneLimits {
   std::size_t stream_window = 4 * MiB;    // Unconfirmed writes from this node to one shard. The rest wait, and merge.
-  std::size_t shard_quota = KNOB("XQUOTA", 32) * MiB;     // What a primary holds for one shard. Beyond it, origins are told to retry.
-  std::size_t repair_window = KNOB("XWINDOW", 4) * MiB;    // Unacknowledged bytes of one repair. A write waits behind no more than that.
+  std::size_t shard_quota = 32 * MiB;     // What a primary holds for one shard. Beyond it, origins are told to retry.
+  std::size_t repair_window = 4 * MiB;    // Unacknowledged bytes of one repair. A write waits behind no more than that.
   std::size_t image_bytes = kMaxPayload;  // The most in one chunk of a repair.
   std::size_t third_copy_backlog = 64 * MiB;  // A move is given up if its new copy falls further behind.
   bool keeps_leftovers = true;                // Of a copy that may come back, so that only what differs is fetched.

@@ -1,4 +1,3 @@
-#include "base/t.h"
 #include "core/lane/stream.h"
 
 #include <utility>
@@ -151,7 +150,6 @@ Message Stream::message_for(const Request& request) const {
 void Stream::transmit_fresh(Request& write) {
   FERRY_CHECK(write.sequence == numbered_ && can_send());
   write.round = context_.round;
-  write.sent = wall();
   Message message = message_for(write);
   message.payload_checksum = write.work.checksum;
   if (placement_.primary != context_.self)
@@ -183,7 +181,6 @@ void Stream::give_up() {
 
 void Stream::suspend() {
   if (!can_send() || (writes_.empty() && gets_.empty())) return;
-  T("S %u to %u", raw(context_.self), raw(placement_.primary));
   ++attempt_;
   resume_at_ = context_.set_alarm(backoff_.after(context_.outbox.now()));
 }
@@ -292,8 +289,6 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
 }
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
-  if (const double t = wall(); t - request->born > .5)
-    T("W %u %.3f %.3f to %u mirror %u shard %u seg %u off %lu verb %d bytes %zu", raw(context_.self), t - request->born, request->sent ? t - request->sent : -1, raw(placement_.primary), raw(placement_.mirror), raw(shard_), unsigned(raw(request->work.action.segment)), request->work.action.offset, int(request->work.action.verb), request->work.payload.size());
   if (request->was_blocked) blocked_backoff_.reset();
   puts_finished_ += request->work.action.verb == Verb::put;
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.

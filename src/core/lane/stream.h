@@ -9,7 +9,6 @@
 // is set aside with all later ones of its rank, to be numbered anew. So other ranks of this node pass it.
 #pragma once
 
-#include "base/t.h"
 #include <list>
 #include <map>
 #include <vector>
@@ -72,7 +71,6 @@ class Stream {
     Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
     ferry_status warning = FERRY_OK;
     Loan loan;
-    double born = wall(), sent = 0;
 
     bool carries(std::uint32_t local_rank) const;
   };

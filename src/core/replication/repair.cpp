@@ -1,4 +1,3 @@
-#include "base/t.h"
 #include "core/replication/repair.h"
 
 #include "base/debug/check.h"
@@ -33,7 +32,6 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
   if (to == To::dormant_copy) return;
   const std::vector<wire::TableRow> table = replica.table();
   unsent_ = BlockSet(table, limits_.block_bytes());
-  T("B %u shard %u", raw(context_.self), raw(shard_));
   progress_.total_kib = unsent_.bytes() / KiB;
   if (to != To::partial_copy) {
     send(wire::LogBegin{.copy_bytes = replica.bytes()}, Payload(std::as_bytes(std::span(table))));
@@ -97,7 +95,6 @@ void Repair::sweep() {
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
   if (!unsent_.empty()) return;
-  T("E %u shard %u", raw(context_.self), raw(shard_));
   send(end_);
   stage_ = Stage::sent;
 }

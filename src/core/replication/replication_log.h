@@ -2,7 +2,6 @@
 // is called the mirror here, has applied them.
 #pragma once
 
-#include "base/t.h"
 #include <deque>
 #include <set>
 #include <utility>
@@ -21,7 +20,6 @@ class ReplicationLog {
     StripeSet stripes = 0;
     std::uint64_t round = 0;  // LaneContext::round when it was appended.
     Loan loan;                // After the payload, so that it ends first.
-    double born = wall();
   };
 
   ReplicationLog(LaneContext& context, ShardId shard, std::uint32_t epoch, NodeId mirror)
@@ -58,7 +56,6 @@ class ReplicationLog {
     heard_ = true;
     for (; durable_ < index && !entries_.empty(); ++durable_, entries_.pop_front()) {
       weight_ -= weight_of(entries_.front().payload.bytes().size());
-      if (const double t = wall() - entries_.front().born; t > .4) T("L %u %.3f to %u shard %u weight %zu", raw(context_.self), t, raw(mirror_), raw(shard_), weight_);
       lag_.on_durable(durable_ + 1, entries_.front().payload.bytes().size());
       entries_.front().loan.repay();
       settle(entries_.front(), listed.contains(durable_ + 1));

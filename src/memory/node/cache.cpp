@@ -1,4 +1,3 @@
-#include "base/t.h"
 #include "memory/node/cache.h"
 
 #include <algorithm>
@@ -29,7 +28,7 @@ Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
 
 void Cache::grow() {
   constexpr std::size_t kSetBytes = kWays * kLineBytes, kStep = kHugePageBytes / kSetBytes;
-  const std::uint64_t wanted = std::min(most_sets_, header_.exposed / KNOB("XCACHE", 8) / kSetBytes);
+  const std::uint64_t wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
   std::uint64_t sets = header_.cache_sets;
   if (sets >= wanted || spare_memory() < 2 * (wanted - sets) * kSetBytes) return;
   // Blocks move to other sets as their number changes. Those left behind are merely not found.
