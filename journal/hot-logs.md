@@ -7,8 +7,8 @@ being dialled at once. A remedy for the first had not helped.
 ## How we found it
 
 We stopped guessing from Halcyon's figures, and had the lanes note every write, log entry, grant and handshake that took over a few tenths
-of a second, with both ends. Those traces and the switches below are in the commit "Trace slow writes, logs and handshakes, with
-switches for measuring" (`TRACEHASH`), and the next one removes them.
+of a second, with both ends. Those traces, and some of the switches, are in the commit "Trace slow writes, logs and handshakes, with
+switches for measuring", and the next one removes them.
 
 One run was enough. Of 2,741 slow writes, 1,993 went to four nodes, the homes of four hot blocks. They had all arrived, and were waiting
 for their **mirror**. Each node sent two sums for a hot block home before it took a slot, which makes 14 MB through one log. That log was
