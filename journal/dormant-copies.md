@@ -41,8 +41,26 @@ confirmed write in both, and kept it with what was there already:
   as after a death in an access. That holds the shard up for one round trip for each 256 KiB. Sending blocks ahead of the rejoin
   would be quicker, but is one more way to copy, for a case that takes two pauses on full nodes.
 
-**What remains.** If each copy is ahead of the other, they may have applied two writes in different orders, and one is given up, with
-`FERRY_ERR_UNPROTECTED`. That takes two pauses with a broken-off repair, and at each a write that nobody sends again, or an open access.
+[A second review](reviews.md#dormant-copies-afresh) found two more:
+
+- **A tail does not show that a copy is ahead.** Its acknowledgement may only have been lost, which is usual at a pause under load. So the
+  primary first sends its filter as it was before its own tail, and the other strikes what that covers. Allocations stay, since the lost
+  answer may have been a refusal. So does a write that is in both tails, since the two may have it in different places.
+  Our first version awaited the filter's acknowledgement. A scenario with a one-way cut objected, so a rejoin without a tail still needs no answer.
+- **The node that wakes writes at once,** and that was quicker than its answer to a ping. Its write now waits up to a lease for the rejoin.
+  Without a limit, a node whose writes come through while it passes for silent would wait until it is expelled.
+
+## What remains
+
+If each copy is ahead of the other, one is given up, with `FERRY_ERR_UNPROTECTED`. That takes two pauses with a broken-off repair, and at each
+a write that nobody sends again, or an open access. Either copy could still serve by itself, so this does break the rule. But no way to keep it is small:
+
+| Option | Why not |
+|---|---|
+| Both stay on record as they are | Say that each has a different `compare_swap` on one word. Once one copy has answered for that word, the other could serve only by taking that answer back, or by showing a failed rank's write after its absence was seen. So it counts only while nothing is answered, and with both nodes up nothing would end that wait. Giving it up at the first get leaves the same time without a mirror, only later. |
+| Each applies the other's tail | That is two orders. The two `compare_swap`s would each win once, and sums of floats would round differently. One order needs an undo, and neither copy has the old bytes under a put. It would do for tails that touch different bytes, but adds a protocol and leaves the case. |
+| It stays on record while it is overwritten in place | Halfway it has a sum in some blocks and not in others, and no filter describes that. If it then served, the repeat of that sum would count twice or not at all, against promise 2. |
+| It collects the differing blocks, the filter and the tallies, and takes them in one step | This would hold. But a fill or an access can make all blocks differ, and the case arises only where there is no room for a second copy. With room, a new copy is made beside the old one already. Not built. |
 
 ## Unequal parts
 
@@ -59,5 +77,6 @@ without a mirror in 1,000 stories:
 | **While such a shard would fit on the node that is invited** | 5 | 9 | 1,278 | 657 |
 
 We expected that the rule could simply go, and no test objected. But a drain then takes room that would have protected a shard. So the event
-by which a primary goes on alone now carries the size of its copy. Of the stories that the second row leaves, we read three. In each, displaced copies held each other's
+by which a primary goes on alone now carries the size of its copy. A shard that then grows asks by that old size, and the refusal puts the new one
+on record. An event for each allocation would do too, but would begin an epoch each time, also in a job with no other node. Of the stories that the second row leaves, we read three. In each, displaced copies held each other's
 places, with no room to pass. Undoing that would mean giving up a whole mirror for a while, and we do not.

@@ -479,6 +479,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a sixth time | `ferry_refuse_next_save` with groups, deaths and threads, every call of both bindings that can hide failed ranks, and 46 uses of views of 13 types | [Two ways past a refusal, and three wrong conversions](#saves-and-the-bindings-a-sixth-time) | **Yes: a good checkpoint replaced after a `TaskError`,** and a remote flag taken for a position |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | Moves, afresh | `core/view`, moves and gossip, `lane/holding`, primary and mirror, sealed gets during a move, and three changes to tests. 12,000 random stories aimed at moves | [A sealed get of a write that then vanished, a needless wait, and a missing back-off](#moves-afresh) | **Yes: one wrong answer,** after two failures during a move. No fenced data lost |
+| Dormant copies, afresh | The last review's fixes, what it left, and its changes to tests. 12,000 random stories with merges | [Two more ways to give up a whole copy, and moves held up for good](#dormant-copies-afresh) | No wrong answer. One more crash could have lost data |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 | Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
 
@@ -615,12 +616,39 @@ It had no pools, so tallies were only read. The last of two nodes answers a wait
 objects to any rejoin that gives up a copy with no merge between the two. `has_room` is sound. But its caller still excused every move
 while any shard had no mirror, and that excuse has gone.
 
-These stay, all found by reading.
+These were left to the next reviews, all found by reading.
 
 - `lacks_room` is the size at which a shard went on alone. If it grows later, it can hold up moves to a node that it no longer fits.
 - A node that wakes may send its own unconfirmed write again before it is heard to be back. That gives up its copy a moment before it would rejoin.
 - An allocation that a third copy refuses in the last step of a move is undone by an entry that is in no tail. If a holder is paused just then,
   on full nodes, the two may rejoin with that segment in only one of them. The next review removed that entry.
+
+### Dormant copies, afresh
+
+This began with what the last review had left. It found no wrong answer, and no write that appeared after its rank was reported.
+Each finding has a scenario in `tests/sim/holders_test.cpp`, and all are [fixed](dormant-copies.md).
+
+| Finding | Seeds of 20 that failed |
+|---|--:|
+| The first write of a node that woke, new or repeated, gave up that node's own copy just before it would have rejoined. | 18 |
+| After a merge, a lost acknowledgement made a copy pass for ahead. One was given up, though the other had all its writes. | 20 |
+| A shard that had grown without a mirror kept moves from a node that it no longer fitted, for good. | 20 |
+
+The entry that was in no tail had gone with the review of moves. By reading, an allocation can now be confirmed only if both holders have it.
+One case of [two copies that are each ahead](dormant-copies.md#what-remains) still gives one up.
+
+A throwaway test broke off repairs with atomics, puts and open accesses of paused or dead ranks. It then paused, cut and crashed the holders
+as they turned, rejoined or took stores back. Its 12,000 stories passed. Without `doubt_merged_stores`, 28 of 600 failed. It had no pools and no
+allocations, and no shard of more than one piece to take back. `model/dormant.pml` has one write and no merge, so it covers none of these fixes.
+
+**Tests.** `AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual` fails on all seeds if the merged copy does not lead, and if it does not doubt its bytes.
+But it polled for a state that can last only 2 ms, and missed it on one seed once the timing changed. It now looks at the event itself.
+The audit had excused any copy that a rejoin gave up after a merge, and now excuses only a second turn. Its other changes are as strict as before.
+`CopiesThatEachHaveAWriteOfTheirOwnAreNotRejoined` was wrong on 4 seeds: its cut ended too soon, so the put arrived after all, and it demanded the second
+defect above. The cut now outlasts the pause. It fails on all seeds if a rejoiner strikes its whole tail.
+
+This stays, found by reading. A merged copy that doubts its bytes goes on doubting them if the other node crashes and a new mirror is found at once.
+It then serves nothing until that mirror is whole and has sent all those bytes back.
 
 ### Moves that never stop for the store
 

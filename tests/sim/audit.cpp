@@ -41,9 +41,10 @@ void Cluster::on_view_change(const Event& event, const View& before) {
       world.require(view().are_apart(placement.primary, placement.mirror) || !view().are_apart(was.primary, was.mirror),
                     "a move put both copies of s{} on one machine", rank);
     const bool is_given_up = placement.previous == kNoNode && placement.mirror == kNoNode;
-    world.require(!was.rejoining || was.apart || !is_given_up || !view().is_live(was.primary) ||
+    const bool is_each_ahead = was.apart && !was.dormant && event.kind == EventKind::turn;
+    world.require(!was.rejoining || is_each_ahead || !is_given_up || !view().is_live(was.primary) ||
                       !view().is_live(was.mirror) || event.kind == EventKind::join,
-                  "a rejoin gave up a copy of s{}, though no merge had come between the two", rank);
+                  "a rejoin gave up a copy of s{}, though no merge had put each ahead of the other", rank);
     if ((was.dormant || was.rejoining) && placement.led_by(placement.primary) && placement.previous == kNoNode)
       holders_[rank] = {{{placement.primary, view().node(placement.primary).incarnation}}};  // Only that is left.
     check_holders(Rank{rank}, placement, event.kind == EventKind::merged);

@@ -143,6 +143,51 @@ TEST_P(Holders, ARepeatOfAWriteThatBothCopiesHaveCostsNoCopy) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+// The others wait for that node, and its rank writes as soon as it wakes. The put was under way, or it is new.
+TEST_P(Holders, AWriteOfTheNodeThatReturnsDoesNotCostItsCopy) {
+  start_full();
+  if (seed() % 2 == 0) {
+    job->cut(n0, n1, kLease / 2);
+    issue(r0, put);
+    pass(kLease / 16);
+  }
+  job->pause(n0, 5 * kLease + job->world.random.up_to(kLease));
+  await([&] { return placement(r0).dormant; });
+  issue(r0, put);
+  expect_both_copies_to_stay(n0, n1);
+}
+
+// Its writes come through, but it answers no ping.
+TEST_P(Holders, AWriteWaitsForOnlyALeaseIfItsNodeDoesNotRejoin) {
+  start_full();
+  job->pause(n1, kLong);
+  await([&] { return placement(r0).dormant; });
+  for (const Time end = job->world.now() + 3 * kLease / 2; job->world.now() < end && placement(r0).dormant;)
+    write_once(n1, {.segment = SegmentId{1}, .verb = Verb::drop});
+  EXPECT_FALSE(placement(r0).dormant);
+}
+
+// n1 has once declined a copy, and so says how much room it has. That would have held the shard of r0 before it grew.
+TEST_P(Holders, AShardThatHasGrownWithoutAMirrorHoldsUpNoMove) {
+  start({.node_of = {0, 1, 2, 3},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+         .memory = {8 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
+  auto& allowance = job->agent(n0).memory.header().allowance;
+  const std::uint64_t room = allowance.get();
+  allowance.set(0);
+  job->pause(NodeId{3}, 5 * kLease);
+  pass(8 * kLease);
+  allowance.set(room);
+  job->pause(n1, 8 * kLease);
+  await([&] { return placement(r0).dormant && placement(r1).mirror == n0; });
+  const Action growth{.segment = SegmentId{kSegmentSlots + 2}, .offset = 3 * kPageBytes, .verb = Verb::define};
+  write_once(n2, growth);
+  await([&] { return !placement(r0).dormant; });
+  write_once(n2, growth);
+  ASSERT_LT(placement(r0).lacks_room, job->agent(n0).lanes[0].lane->copy_of(shard_of(r0, false))->bytes());
+  EXPECT_TRUE(job->run_until([&] { return placement(r1).primary == n1; }));
+}
+
 TEST_P(Holders, APausedNodesCopyNeverServesAgainOnceAWriteWasConfirmedWithoutIt) {
   start_full();
   const NodeId alone = pause_a_holder(5 * kLease);
@@ -272,6 +317,20 @@ TEST_P(Holders, AWriteThatAMergeBroughtCostsNoCopy) {
   expect_both_copies_to_stay(n1, n2);
 }
 
+// As above, and n2 has a later put whose acknowledgement n1 has missed. So each has a tail, but only n2 is ahead.
+TEST_P(Holders, ALostAcknowledgementBesideAMergeCostsNoCopy) {
+  segment.start = 8;
+  begin_slow_repair(4 * kLease, [&] {
+    job->cut(n0, n1, 2 * kLease);
+    put_once();
+  });
+  pass(kLease / 8);
+  job->cut(n2, n1, 3 * kLease);
+  put_once(n2);
+  seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
+  expect_both_copies_to_stay(n1, n2);
+}
+
 // Both at once, to the same word. Neither tail can bring the two copies level.
 TEST_P(Holders, CopiesThatEachHaveAWriteOfTheirOwnAreNotRejoined) {
   segment.start = 8;
@@ -279,13 +338,27 @@ TEST_P(Holders, CopiesThatEachHaveAWriteOfTheirOwnAreNotRejoined) {
     job->cut(n0, n1, 2 * kLease);
     put_once();
   });
-  job->cut(n1, n2, kLease);
+  job->cut(n1, n2, 8 * kLease);  // Or n2 would get the put when it wakes.
   put_once(n2);
   let_n1_serve_alone();
   when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
        [] { ADD_FAILURE() << "unequal copies were rejoined"; });
   EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
   EXPECT_EQ(placement(r0).primary, n1);
+}
+
+TEST_P(Holders, CopiesThatHaveTheSameWritesInDifferentOrdersAreNotRejoined) {
+  segment.start = 8;
+  begin_slow_repair(4 * kLease, [&] {
+    job->cut(n0, n1, 2 * kLease);
+    for (const NodeId origin : {NodeId{4}, n2}) put_once(origin);
+  });
+  job->cut(n1, n2, 8 * kLease);
+  for (const NodeId origin : {n2, NodeId{4}}) put_once(origin);
+  let_n1_serve_alone();
+  when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
+       [] { ADD_FAILURE() << "unequal copies were rejoined"; });
+  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
 }
 
 TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
@@ -351,9 +424,10 @@ TEST_P(Holders, AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual) {
   job->pause(n2, 7 * kLease);
   pause_n0_after_the_merge();
   await([&] { return placement(r0).dormant; });
-  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == n2; }));
-  ASSERT_NE(note_on(n2), note_on(n1));
+  bool differed = false;
+  when([&](const Event&) { return placement(r0).previous == n2; }, [&] { differed = note_on(n2) != note_on(n1); });
   expect_both_copies_to_stay(n1, n2);
+  EXPECT_TRUE(differed);
   complete(r3, get);
   EXPECT_EQ(note_on(n2), note_on(n1));
   allowance.set(allowance.get() + room);

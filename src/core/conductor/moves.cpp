@@ -35,8 +35,12 @@ void Moves::review(Rank rank, const Placement& shard, Instant now) {
   outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.transfer(), .status = kOutOfTouch});
 }
 
+// A shard that has grown alone still asks the nodes whose room is kept for it. Their refusal puts its size on record.
 bool Moves::can_take(NodeId node, Rank rank, Instant now) const {
-  return !liveness_.is_silent(node, now) && memory_.entry(rank).copy_bytes < view_.node(node).too_large;
+  const Placement shard = view_.placement(shard_of(rank, false));
+  std::uint64_t bytes = memory_.entry(rank).copy_bytes;
+  if (shard.serves() && shard.mirror == kNoNode) bytes = std::min(bytes, shard.lacks_room);
+  return !liveness_.is_silent(node, now) && bytes < view_.node(node).too_large;
 }
 
 bool Moves::may_go_home(Rank rank, Instant now) const {

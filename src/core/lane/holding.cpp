@@ -104,7 +104,7 @@ void Holding::begin_transfer(const std::function<Stream&()>& own) {
   if (placement_.partial == kNoNode || placement_.previous != context_.self) return;
   merge_ = std::make_unique<Transfer>(context_, shard_, name, placement_.partial, *replica_, Repair::To::partial_copy,
                                       tail_);
-  if (has_stores()) merge_->repair.note_stores();
+  if (replica_->has_stores()) merge_->repair.note_stores();
   own_ = &own();
 }
 
@@ -149,11 +149,6 @@ Mirror* Holding::follower_of(NodeId from, std::uint32_t epoch) const {
 bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) {
   if (const auto* last = std::get_if<wire::LogHandOver>(&entry)) return on_hand_over(from, *last);
   const std::uint32_t epoch = position_of(entry).epoch;
-  if (placement_.rejoining && is_from_primary(from, epoch) && may_be_ahead()) {
-    // The entry shows that the primary has stopped serving, so the two can change places without a wait.
-    propose(EventKind::turn, epoch);
-    return true;
-  }
   Mirror* follower = follower_of(from, epoch);
   const auto* begin = std::get_if<wire::LogBegin>(&entry);
   if (follower) on_step(follower->on_entry(entry, payload), epoch, begin ? begin->copy_bytes : 0);
@@ -169,7 +164,10 @@ bool Holding::on_invalid_entry(NodeId from, const wire::LogPosition& at) {
 void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes) {
   const bool as_mirror = epoch == placement_.epoch;
   if (as_mirror && placement_.rejoining) {
-    if (step != Mirror::Step::none)
+    // Any entry shows that the primary has stopped serving, so the two can change places without a wait.
+    if (step == Mirror::Step::ahead)
+      propose(EventKind::turn, epoch);
+    else if (step != Mirror::Step::none)
       propose(step == Mirror::Step::joined ? EventKind::rejoin : EventKind::forget, epoch);
   } else if (step == Mirror::Step::failed) {
     fresh_.reset();
@@ -199,13 +197,9 @@ void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (merge_ && merge_->log.listens_to(from, logged.epoch)) merge_->on_logged(logged, listed);
 }
 
-bool Holding::is_from_primary(NodeId from, std::uint32_t epoch) const {
-  return placement_.mirror == context_.self && from == placement_.primary && epoch == placement_.epoch;
-}
-
 bool Holding::answer_refetch(NodeId from, const wire::Get& get, Bytes runs) {
-  if (get.rank_connection != 0 || !is_from_primary(from, get.epoch)) return false;
-  if (!replica_ || !replica_->can_read(get.action, runs)) return false;
+  if (placement_.mirror != context_.self || from != placement_.primary || get.epoch != placement_.epoch) return false;
+  if (get.rank_connection != 0 || !replica_ || !replica_->can_read(get.action, runs)) return false;
   if (!context_.outbox.congested(from))
     context_.send(from, wire::Data{.shard = shard_, .epoch = get.epoch, .tag = get.tag},
                   replica_->read(get.action, runs));

@@ -47,12 +47,9 @@ class Holding {
   [[nodiscard]] bool on_hand_over(NodeId from, const wire::LogHandOver& last);
   void end_handover();
   void begin_transfer(const std::function<Stream&()>& own);
-  bool has_stores() const { return replica_->has_writer() || replica_->is_damaged(); }
-  bool may_be_ahead() const { return !tail_.empty() || replica_->has_merged_stores() || has_stores(); }
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   Replica& begin_fresh_copy();
   Mirror* follower_of(NodeId from, std::uint32_t epoch) const;
-  bool is_from_primary(NodeId from, std::uint32_t epoch) const;  // To this node as the mirror.
   void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes);
   void install_fresh_copy();
   void give_up(std::unique_ptr<Replica>& copy);

@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace ferry {
+namespace {
+
+bool is_allocation(const Action& action) { return action.verb == Verb::define || action.verb == Verb::reserve; }
+
+}  // namespace
 
 Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch,
                Role role, Replica& replica, Tail& tail)
@@ -21,6 +26,10 @@ Mirror::Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeI
 Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
   const wire::LogPosition at = position_of(entry);
   if (!admit(at)) return Step::none;
+  if (role_ == Role::rejoiner && !std::holds_alternative<wire::LogFilter>(entry) && may_be_ahead()) {
+    state_ = State::failed;
+    return Step::ahead;
+  }
   if (const auto* write = std::get_if<wire::LogWrite>(&entry))
     lender_.recall(write->action.segment);
   else if (!std::holds_alternative<wire::LogCutOff>(entry))
@@ -75,6 +84,14 @@ bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
   else if (touches_bytes(write.action.verb) && !is_refusal(write.result.status))
     replica_.partial().keep_for_a_merge(write, payload);
   return true;
+}
+
+// Some of the tail may lack only its acknowledgement. But that of an allocation may have been a refusal.
+bool Mirror::may_be_ahead() {
+  std::erase_if(tail_, [this](const TailWrite& write) {
+    return !is_allocation(write.entry.action) && write.entry.sequence <= sender_has_[write.entry.origin];
+  });
+  return !tail_.empty() || replica_.has_stores();
 }
 
 // This copy has a prefix of the log that the tail ends. But it may have refused an allocation that the primary made.
@@ -156,20 +173,19 @@ bool Mirror::apply(const wire::LogImage& image, Bytes payload) {
 
 bool Mirror::apply(const wire::LogFilter& filter, Bytes results) {
   if (!is_node(filter.origin)) return false;
-  if (role_ == Role::merger) {
+  if (role_ == Role::rejoiner)
+    sender_has_[filter.origin] = filter.applied;
+  else if (role_ == Role::merger)
     replica_.partial().on_previous_holders_filter(filter.origin, filter.applied);
-    return true;
-  }
-  Progress& progress = replica_.filter()[filter.origin];
-  progress.applied = filter.applied;
-  progress.results = load_all<SavedResult>(results);
+  else
+    replica_.filter()[filter.origin] = {.applied = filter.applied, .results = load_all<SavedResult>(results)};
   return true;
 }
 
 // An allocation that fits the primary and not this node must fail, or it would cost the whole shard its mirror. Nobody
 // has been told its result yet, so the primary can still make its own copy agree with this one.
 bool Mirror::refuse_allocation(const wire::LogWrite& write) {
-  if (write.action.verb != Verb::define && write.action.verb != Verb::reserve) return false;
+  if (!is_allocation(write.action)) return false;
   if (write.action.verb == Verb::define) replica_.clear_slot_of(write.action.segment);  // As the primary did.
   replica_.record(write.origin, write.sequence, write.acked, {0, FERRY_ERR_NO_MEMORY});
   refusals_.push_back({write.origin, write.sequence, write.at.index});

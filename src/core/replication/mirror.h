@@ -16,10 +16,11 @@ class Mirror {
     merger,      // The replica is partial, and the previous holder sends the rest.
     rejoiner,    // The replica was dormant, and may lack some of the tail.
   };
-  // What an entry has brought about. After `failed`, nothing is applied or acknowledged any more.
-  enum class Step { none, joined, whole, failed };
+  // What an entry has brought about. After `failed` or `ahead`, nothing is applied or acknowledged any more.
+  enum class Step { none, joined, whole, failed, ahead };
 
-  // `epoch` may name a transfer. A merger adds to `tail` the writes that only the previous holder had.
+  // `epoch` may name a transfer. A merger adds to `tail` the writes that only the previous holder had, and a
+  // rejoiner takes out those that the sender turns out to have.
   Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch, Role role,
          Replica& replica, Tail& tail);
 
@@ -56,6 +57,7 @@ class Mirror {
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
+  bool may_be_ahead();
   bool catch_up(const wire::LogTail& write, Bytes payload);
   bool apply(const wire::LogHandOver&, Bytes) { return false; }  // Its holding deals with that.
   void merge(const wire::LogTail& write, Bytes payload);
@@ -75,7 +77,8 @@ class Mirror {
   State state_;
   std::uint64_t applied_ = 0;
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.
-  std::vector<std::uint64_t> matches_;  // These are listed once. If that is lost, the bytes are sent after all.
+  std::vector<std::uint64_t> matches_;          // These are listed once. If that is lost, the bytes are sent after all.
+  std::map<NodeId, std::uint64_t> sender_has_;  // In a rejoin: its filter, as it was before its own tail.
   bool owes_ack_ = false;
 };
 

@@ -148,8 +148,11 @@ bool Primary::is_in_both_copies(NodeId origin, std::uint64_t sequence) const {
   return sequence <= replica_.filter()[origin].applied && std::ranges::none_of(tail_, is_its_own);
 }
 
-void Primary::forget_dormant_copy() {
-  if (!std::exchange(is_forgetting_, true)) propose(EventKind::forget, placement_.epoch);
+// A write from the node that has the copy shows that it is back. So it gets a lease to rejoin, while it tries again.
+void Primary::forget_dormant_copy(NodeId writer) {
+  const Instant now = context_.outbox.now();
+  forget_at_ = std::min(forget_at_, writer == placement_.previous ? now + context_.view->rules().lease : now);
+  if (now >= forget_at_ && !std::exchange(is_forgetting_, true)) propose(EventKind::forget, placement_.epoch);
 }
 
 // Requests are refused meanwhile, so the log drains. Without another copy the stores stand, as a put that was cut
@@ -279,7 +282,7 @@ bool Primary::admit(const Request& request) {
   const bool is_write = write != nullptr;
   if (is_write && placement_.dormant) {
     if (is_in_both_copies(request.from, write->sequence)) return true;
-    forget_dormant_copy();
+    forget_dormant_copy(request.from);
     return false;
   }
   if (must_withhold()) return false;

@@ -70,7 +70,7 @@ class Primary {
   bool may_be_ahead() const { return !tail_.empty() || replica_.has_merged_stores(); }  // Of the previous holder.
   bool must_withhold() const;
   bool is_in_both_copies(NodeId origin, std::uint64_t sequence) const;  // This and the dormant one.
-  void forget_dormant_copy();
+  void forget_dormant_copy(NodeId writer);
   void mend();
   void follow_invitation();
   void abandon_third_copy();
@@ -125,6 +125,7 @@ class Primary {
   std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
   WaitingStreams waiting_for_blocks_{context_.limits};
   Refetch refetch_{context_, shard_, placement_, replica_};
+  Instant forget_at_ = kNever;
   bool is_forgetting_ = false;
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;

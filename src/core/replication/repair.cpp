@@ -29,7 +29,14 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
       to_(to),
       progress_(context.memory.entry(owner_of(shard)).repair),
       tail_(to == To::new_copy ? nullptr : &tail) {
-  if (to == To::dormant_copy) return;
+  if (to == To::dormant_copy) {
+    // If a write is in both tails, the two copies may have it in different places.
+    std::map<NodeId, std::uint64_t> before_tail;
+    for (const TailWrite& write : tail) before_tail.try_emplace(write.entry.origin, write.entry.sequence - 1);
+    for (const auto& [origin, progress] : replica.filter()) before_tail.try_emplace(origin, progress.applied);
+    for (const auto& [origin, applied] : before_tail) send(wire::LogFilter{.origin = origin, .applied = applied});
+    return;
+  }
   const std::vector<wire::TableRow> table = replica.table();
   unsent_ = BlockSet(table, limits_.block_bytes());
   progress_.total_kib = unsent_.bytes() / KiB;
@@ -66,7 +73,7 @@ void Repair::send_tail() {
     send(entry, Payload(payload.bytes()));
   }
   // Only then are the allocations undone here that the receiver has refused.
-  if (to_ == To::dormant_copy && log_.durable() < log_.end()) return;
+  if (to_ == To::dormant_copy && tail_sent_ > 0 && log_.durable() < log_.end()) return;
   if (to_ != To::partial_copy) send(wire::LogJoin{});
   stage_ = to_ == To::dormant_copy ? Stage::sent : Stage::filling;
 }

@@ -31,7 +31,7 @@ class Repair {
     partner_of_previous,
     // From the previous holder to such a mirror: the filter, the tail and all blocks, of which it takes what it lacks.
     partial_copy,
-    dormant_copy,  // It lacks at most the tail, and gets nothing else.
+    dormant_copy,  // It gets the tail, after the filter as it was without that, and no blocks.
   };
   using Ranges = std::list<ByteRange>;
 

@@ -96,6 +96,7 @@ class Replica {
   bool is_occupied() const;
   // Through a pointer. No log describes its stores yet.
   bool has_writer() const { return !accessed_ranges(true).empty(); }
+  bool has_stores() const { return has_writer() || is_damaged() || has_merged_stores_; }  // That another copy may lack.
   // For a copy that has been given up: frees all memory that no local rank can still touch.
   void shrink();
   // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left

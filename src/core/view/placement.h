@@ -45,7 +45,7 @@ struct Placement {
   bool frozen = false;
   // The primary may be answering gets without a lease from any mirror, so `previous` must wait for it to fail.
   bool dormant = false;
-  // That copy is the new mirror. Nothing is served in such an epoch, and only the primary's tail is sent. It ends with
+  // That copy is the new mirror. Nothing is served in such an epoch, and no blocks are sent. It ends with
   // `rejoin`, or with `forget` if that does not make the two equal. Once they have changed places, neither is dormant.
   bool rejoining = false;
   bool was_alone = false;        // This repair began without a mirror, and the primary has not failed since.
