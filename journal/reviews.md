@@ -1130,7 +1130,7 @@ Arrays do, is taken for an overlapping one. Such gets do not block.
 
 **Found by reading, and not changed.** A group's collective waits only until its members' nodes have cut a failed rank off, but
 `ferry_rank_failed` then names failed ranks outside the group too. A late write of such a rank might still land on a third node. That was not
-reproduced, and a collective of the whole job closes the gap.
+reproduced, and [a later review](#the-librarys-data-path-a-second-time) found that no member can see it.
 
 **Nothing was found in these,** which were only read: the refusal that `Allocation::create` withdraws, libarmci's slabs, meetings and
 handles, what `apps/bench` checks and how it counts, and Halcyon's stop by the clock. Sizes above 2 GiB were run once, on unmirrored memory: a vector put
@@ -1279,3 +1279,36 @@ Nothing was found in these:
   store it.
 - **The pacing of large writes,** by reading. Its first form let writes to a stopped target slow those to others, and no longer does.
 - **The load that `Resets` and `Damage` now share** is the same line for line, with their 12 and 8 rounds.
+
+### The library's data path, a second time
+
+Both faults were reproduced first, and both are older than the changes under review.
+
+**A get could pass an atomic,** against the third promise. Two threads each swapped a word and got the other's, and both got the old
+value. It is the flush's fault again: on a shard without a log, an atomic is plain stores under a stripe's lock. Through the agent, or with a
+mirror, it is visible once it has given its old value, and `ARMCI_Rmw` is used without a fence. It now ends with a barrier, whose cost we
+did not measure. Without that, `AGetDoesNotPassAnAtomicThatHasGivenItsOldValue` failed only 3 runs of 6 on a crowded machine, with 1 to 3
+bad rounds in a million. Twice the watching threads made that 5 of 8, so we left them out.
+
+**An inexact sum could be forgotten.** The fence that `ferry_unlock` begins with took the warning, and a lost mutex then outranked it.
+Keeping it for the next fence was not enough: `WriteErrors` held only each shard's worst status, so the failed swap hid it again. That now
+holds each status that a shard has met.
+
+**A group's collective may name failed ranks outside the group.** By reading, that keeps the promise. Their late writes may indeed still
+land on a third node. But every request says how many failures its node has seen, and a lane that has seen fewer does not serve it
+([why](failover.md)). So a member's first look at that memory already follows the last such write. Taking over a mutex rests on the same
+rule. A rank that dies alone is reported only after its agent has delivered its writes. Ranks outside the group have not been told, and are
+promised nothing yet. `docs/model.md` now says what `ferry_rank_failed` gives.
+
+Nothing was found in these, which were only read:
+
+- **Other paths without a lock.** Fences, unlocks and libarmci's fences and barriers all pass through the flush's barrier, whatever its
+  flag of open requests says. Waits and the end of an access promise no visibility, and the cache holds only sealed bytes.
+- **Inexact sums on the short path,** and the pacing of large writes. No lane changes an action between counting it and finishing it.
+- **The limit on replies.** Several silent machines with equal shares can still stop all replies until their charges are written off, after a
+  quarter of a lease. That costs only time.
+- **A free that waits for gets,** also from Python; **a pool that stays open during its end;** refused rounds and their tables.
+- **Closed standard streams.** One that a program closes after `ferry_init` is not filled again.
+
+Not changed: if a rank's mirrored memory is lost while its node lives, `ferry_flush` of that rank gives `FERRY_ERR_LOST` in place of a
+warning about its unmirrored memory, and forgets the warning. That was not reproduced.

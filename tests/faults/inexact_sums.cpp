@@ -101,5 +101,33 @@ TEST_P(InexactSums, OfATaskThatAFailedRankLeftUnfinishedAreReported) {
   expect_both_reported();
 }
 
+// The loss is known before the unlock, or is found by it.
+TEST(AnInexactSum, IsLeftToALaterFenceByAnUnlockOfALostMutex) {
+  for (const bool is_known : {true, false}) {
+    Job job({.nodes = 3, .ranks_per_node = 1});
+    const ferry_address sum{job.allocate(8, kWholeNumbers), 0, 0}, mutex{job.allocate(8, {.unmirrored = true}), 2, 0};
+    job.on(0, [=] { EXPECT_OK(ferry_lock(mutex)); });
+    if (is_known) {
+      job.crash_node(2);
+      job.expect_failures_reported();
+    } else {
+      job.pause_node(2);
+    }
+    job.start(0, [=] {
+      add(sum, kTooLarge);
+      EXPECT_STATUS(patiently([=] { return ferry_unlock(mutex); }), FERRY_ERR_LOST);
+      ferry_status status = patiently(ferry_fence);
+      if (status == FERRY_ERR_LOST) status = patiently(ferry_fence);
+      EXPECT_STATUS(status, FERRY_ERR_INEXACT);
+    });
+    if (!is_known) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      job.crash_node(2);
+    }
+    job.finish(0);
+    if (!is_known) job.expect_failures_reported();
+  }
+}
+
 }  // namespace
 }  // namespace ferry::test

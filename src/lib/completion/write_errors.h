@@ -1,8 +1,8 @@
 // A write's call returns before the write is done. What it meets later waits here for the first flush that covers it.
 #pragma once
 
-#include <map>
 #include <optional>
+#include <set>
 
 #include "lib/node/attachment.h"
 
@@ -16,7 +16,7 @@ class WriteErrors {
     is_empty_ = false;
     if (status == FERRY_ERR_INEXACT) ++inexact_sums_;
     try {
-      worst_[shard] = std::max(worst_[shard], status);
+      met_.insert({shard, status});
     } catch (const std::bad_alloc&) {
       overflow_ = {std::min(overflow_.first, owner_of(shard)), std::max(overflow_.last, owner_of(shard)),
                    std::max(overflow_.worst, status)};
@@ -27,13 +27,13 @@ class WriteErrors {
   Status take(std::optional<Rank> target, const Attachment& attachment) {
     const auto is_covered = [target](ShardId shard) { return !target || owner_of(shard) == *target; };
     Status worst = take_overflow(target);
-    for (const auto& entry : worst_)
+    for (const auto& entry : met_)
       if (is_covered(entry.first) && entry.second > worst)
         worst = explain_if_possible(entry.second, [&] { return "a write to " + attachment.describe(entry.first); });
-    std::erase_if(worst_, [&](const auto& entry) {
+    std::erase_if(met_, [&](const auto& entry) {
       return is_covered(entry.first) && (entry.second != FERRY_ERR_INEXACT || worst == FERRY_ERR_INEXACT);
     });
-    is_empty_.store(worst_.empty() && overflow_.worst == FERRY_OK, std::memory_order_release);
+    is_empty_.store(met_.empty() && overflow_.worst == FERRY_OK, std::memory_order_release);
     return worst;
   }
 
@@ -55,7 +55,7 @@ class WriteErrors {
     return worst;
   }
 
-  std::map<ShardId, Status> worst_;
+  std::set<std::pair<ShardId, Status>> met_;
   Overflow overflow_;
   std::atomic<bool> is_empty_ = true;
   std::atomic<std::uint64_t> inexact_sums_ = 0;

@@ -51,8 +51,8 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
   if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) {
     const bool was_mine = mine.old == me();
     forget(key);
-    if (!is_done(status) || was_mine) return std::max(status, fenced);
-    status = explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
+    if (is_done(status) && was_mine) return std::max(status, fenced);
+    if (is_done(status)) status = explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
   }
   rma_.flusher.report_later(target.shard, fenced);
   return status;

@@ -71,6 +71,7 @@ std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, 
   else
     apply_atomic(nullptr);
   path.end_write();
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // As through the agent, no later get may pass it.
   if (old != nullptr) *old = result.value;
   return FERRY_OK;
 }
