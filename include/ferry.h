@@ -52,7 +52,7 @@ typedef enum ferry_status {
   /* Final, and only in a pool of tasks. */
   FERRY_ERR_TASK, /* some task could not be made to count exactly once; ferry_last_error says which, and why */
   /* Refused, by ferry_save and ferry_save_all only. */
-  FERRY_ERR_NOT_SAVED /* ranks have failed since the previous collective; finish their work, and save again */
+  FERRY_ERR_NOT_SAVED /* ranks have failed, and no status has said so; finish their work, and save again */
 } ferry_status;
 
 /* The enumerator's name, such as "FERRY_ERR_BOUNDS". */
@@ -315,7 +315,9 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
  * accumulate-only phase, and while a FERRY_WRITE access to the segment is open.
  * Work that may be half done never replaces a save. If ranks have failed since the previous collective, every rank gets
  * FERRY_ERR_NOT_SAVED in place of FERRY_ERR_RANKS_FAILED, or FERRY_ERR_LOST if the opening fence finds a loss. Either
- * is reported once, so the next call saves. FERRY_ERR_RANKS_FAILED means that ranks failed later, and it is saved. */
+ * is reported once, so the next call saves. FERRY_ERR_RANKS_FAILED means that ranks failed later, and it is saved.
+ * It is also refused once if another call has found failed ranks, and no collective has given FERRY_ERR_RANKS_FAILED
+ * since; for instance because FERRY_ERR_LOST or FERRY_ERR_TASK outranked it. */
 ferry_status ferry_save(ferry_segment segment, const char* path);
 /* The same for `count` segments of one group and some of the program's own state, such as the number of the iteration,
  * as one save: a crash leaves all of the old or all of the new. Either may be empty. The state must be the same on

@@ -477,6 +477,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a fourth time | What the third left, saves of groups, Halcyon's checkpoint, the Python package, and a warned keeper of the log | [Half-done work replaced a save in Python, masks were ignored, Halcyon could not resume, and two faults of the launcher](#saves-and-the-bindings-a-fourth-time) | **Yes: a good checkpoint replaced by a half-done one,** another that Halcyon refused, and hidden elements in a sum |
 | Saves and the bindings, a fifth time | The fourth's fixes, the Python package with 19 kinds of operand, Fortran's pools, Halcyon's resume, and the examples of saves | [Half-done work replaced a save in Fortran, two faults of Python's refusal, and a wrong product](#saves-and-the-bindings-a-fifth-time) | **Yes: a good checkpoint replaced by a half-done one,** a remote view times a matrix, and a stale read after a refused save |
 | Saves and the bindings, a sixth time | `ferry_refuse_next_save` with groups, deaths and threads, every call of both bindings that can hide failed ranks, and 46 uses of views of 13 types | [Two ways past a refusal, and three wrong conversions](#saves-and-the-bindings-a-sixth-time) | **Yes: a good checkpoint replaced after a `TaskError`,** and a remote flag taken for a position |
+| Saves and the bindings, a seventh time | Every path that takes the news of failed ranks, the sixth's fixes, and 62 uses of views of 16 types | [Three more ways to hide a failure, one rule for them all, and four wrong values](#saves-and-the-bindings-a-seventh-time) | **Yes: a good checkpoint replaced, in any language,** a rounded integer, and hidden elements in a sum |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | Moves, afresh | `core/view`, moves and gossip, `lane/holding`, primary and mirror, sealed gets during a move, and three changes to tests. 12,000 random stories aimed at moves | [A sealed get of a write that then vanished, a needless wait, and a missing back-off](#moves-afresh) | **Yes: one wrong answer,** after two failures during a move. No fenced data lost |
 | Dormant copies, afresh | The last review's fixes, what it left, and its changes to tests. 12,000 random stories with merges | [Two more ways to give up a whole copy, and moves held up for good](#dormant-copies-afresh) | No wrong answer. One more crash could have lost data |
@@ -1190,6 +1191,42 @@ Nothing was found in these:
 These stay. `bytearray(view)` has a byte for each integer, as for a list, since Python 3.11 gives a class no way to be a buffer.
 A remote `int64` that is stored in a local long double is probably rounded by `float()` too, but we did not run that.
 A list of masked arrays and `sparse == a` are as the fifth review left them.
+
+### Saves and the bindings, a seventh time
+
+Four reviews had each found one more call that took the news of failed ranks, so that the next save replaced a good one. The cause was
+that a save asked only whether its own round had brought the news. **Now it asks whether the program has been told.** A rank remembers
+the count of failures at the last collective that gave `FERRY_ERR_RANKS_FAILED` or `FERRY_ERR_NOT_SAVED`. A save is refused if any member
+has failed since then. So it no longer matters which call took the news, and a new call cannot forget to pass it on.
+
+| What takes the news | Before | Now |
+|---|---|---|
+| A collective that gives `FERRY_ERR_LOST` | **The next save went ahead** | Refused: `AreNotReplacedAfterALossHasHiddenFailedRanksInAnotherCall` |
+| The end of a pool that gives `FERRY_ERR_TASK` | **It went ahead,** but for Python | Refused: `AreNotReplacedAfterAPoolHasHiddenFailedRanks` |
+| The loop of a pool, with a save before the pool's end | **It went ahead** | Refused: the same test |
+| The end with which Python's `tasks()` cleans up, if it gives either error | It went ahead, by reading | Refused by the same rule. Not run |
+| A collective that runs out of memory between rounds | It went ahead, by reading | The same. Not run |
+| A refused collective, or an inexact sum at the end of a pool | Kept for the next collective | As before |
+| A group's collective | Each team hears for itself | As before |
+| Python's `survival.collective` and pools, and Fortran's pools without `stat` | `ferry_refuse_next_save` | As before: the library has told the binding |
+| A save whose opening fence finds a loss | `FERRY_ERR_LOST` stands for the refusal | As before, since `ferry.h` promises that the next call saves |
+| A mutex that is taken over | It takes nothing from collectives | As before |
+
+We did not build a flag that `Rounds::conclude` sets. The root of a round merges the news into the highest warning, so behind a loss no rank
+sees it, and the loop of a pool never concludes. Python's special case for `TaskError` has gone, and with it the needless refusal
+after ranks that had failed before the pool. The history check now allows the new refusal, once. It does not demand it, since a group's call
+may have told every rank.
+
+Each of these was reproduced, and now raises:
+
+| Finding | Outcome |
+|---|---|
+| `x[0] = element` rounded a remote `int64` on its way into a long double | NumPy calls `float()`, which cannot know the target. So that refuses any integer that it would round. `test_a_large_integer_is_not_rounded_on_the_way` |
+| `bytearray(view)` gave one byte for each integer | It tries `__index__` first, and goes on only after a `TypeError`. A row of wide integers raises `ValueError` there. `test_integers_are_not_taken_for_bytes` |
+| A list of masked arrays lost its masks in a sum | Sequences are searched at any depth. By reading a `scale` lost its mask too, and is refused. `test_masked_elements_go_into_no_sum` |
+
+Nothing was found in the sixth review's conversions. Views of 16 types went through four ways to store an element into 14 types, and six
+other uses. Wherever both they and NumPy gave an answer, it was the same. `sparse == a` stays, since SciPy never asks the other operand.
 
 ### Saves, short writes, allocation and the bindings
 

@@ -19,7 +19,7 @@ def first_reports(history: History) -> dict[int, Call]:
 def check(history: History):
     by_index = group(history.of("collective"), lambda call: call.index)
     last = {call.rank: call.index for call in history.of("collective") if carried_out(call)}
-    failed_before, refusals = {}, {call.save: call for call in history.of("refuse_save")}
+    failed_before, told, refusals = {}, {}, {call.save: call for call in history.of("refuse_save")}
     for index, attempts in sorted(by_index.items()):
         entered = {call.rank: call for call in attempts}  # Earlier attempts timed out before they entered.
         done = [call for call in entered.values() if carried_out(call) or call.status == "ARGUMENT"]
@@ -37,11 +37,14 @@ def check(history: History):
             # A refused call announces no failures, and nothing can be asked after finalizing.
             if call.failed is not None and carried_out(call):
                 refusal = refusals.get(call.save) if call.name == "save" else None
-                yield from _check_failed_set(call, failed_before.get(call.rank, set()), refusal)
+                known = told.get(call.rank, set())
+                yield from _check_failed_set(call, failed_before.get(call.rank, set()), known, refusal)
                 yield from _check_participants(history, call, entered)
                 yield from _check_results(history, call, entered, failed_before.get(call.rank, set()))
                 yield from _check_half_done(history, call, entered, failed_before.get(call.rank, set()))
                 failed_before[call.rank] = set(call.failed)
+                if call.status in ("RANKS_FAILED", "NOT_SAVED"):
+                    told[call.rank] = set(call.failed)
 
     ids = group((call for call in history.of("collective") if call.id), lambda call: call.id)
     for calls in ids.values():
@@ -61,13 +64,15 @@ def _outcome(call: Call):
     return call.name, call.status, call.failed, call.values, call.id, call.sizes
 
 
-def _check_failed_set(call, before, refusal):
+def _check_failed_set(call, before, told, refusal):
     failed = set(call.failed)
     if not before <= failed or call.rank in failed:
         yield Violation("failed-set", f"the failed ranks were {sorted(before)} before", (call,))
     elif refusal:
         if call.status in DONE:
             yield Violation("save", "it went ahead, though a rank had refused it", (refusal, call))
+    elif call.status == "NOT_SAVED" and failed != told:
+        pass  # They have just failed, or another status has hidden them.
     elif call.status in DONE | {"NOT_SAVED"} and (call.status in ("RANKS_FAILED", "NOT_SAVED")) != (failed != before):
         yield Violation("failed-set", f"the status does not fit: the failed ranks were {sorted(before)}", (call,))
 

@@ -61,6 +61,16 @@ class Saves(Story):
         self.save(2)
         self.breaks("save")
 
+    def test_but_for_one_after_a_loss_has_hidden_failed_ranks(self):
+        self.faults = []
+        self.crash(0, 3.5)
+        self.faults = None  # So the loss needs no reason.
+        self.collective(4, index=2, failed=[0], status="LOST")
+        self.collective(6, index=3, failed=[0], name="save", save=2, status="NOT_SAVED")
+        self.breaks()
+        self.collective(8, index=4, failed=[0], name="save", save=3, status="NOT_SAVED")
+        self.breaks("failed-set")
+
     def test_but_the_two_are_never_mixed(self):
         self.save(2, "LOST")
         self.look("restored_part", 9, 2, 1, 2)

@@ -59,6 +59,22 @@ class Values(unittest.TestCase):
                     local[0] = element
                     self.assertEqual(local[0], third)
 
+    def test_a_large_integer_is_not_rounded_on_the_way(self):
+        with ferry.alloc((), np.int64) as segment:
+            element = segment[ferry.rank()]
+            element.put(2**62 + 1)
+            for local in np.zeros(1, np.longdouble), np.zeros(1, np.clongdouble):
+                with contextlib.suppress(TypeError, ValueError):
+                    local[0] = element
+                    self.assertEqual(int(local[0].real), 2**62 + 1)
+            element.put(2**62)
+            self.assertEqual(float(element), 2**62)
+
+    def test_integers_are_not_taken_for_bytes(self):
+        self.assertRaises(ValueError, bytearray, self.remote[1])
+        for function in np.arange(9).__getitem__, np.zeros, lambda x: np.repeat([1, 2, 3], x):
+            assert_array_equal(function(self.remote[1]), function(self.model[1]))
+
     def test_sequences_agree_with_numpy(self):
         for function in (len, sum, np.sum, np.array, np.any, lambda x: 4 in x, lambda x: 9 in x, lambda x: max(x[1]),
                          lambda x: any(x[0, :1]), lambda x: list(reversed(x[1])), lambda x: x @ np.ones(3),
@@ -90,6 +106,11 @@ class Values(unittest.TestCase):
             for add in (ferry.allreduce, self.remote[0].accumulate, lambda x: a.accumulate(..., x),
                         lambda x: self.remote[0].accumulate_at([0, 1, 2], x)):
                 self.assertRaises(TypeError, add, masked)
+                self.assertRaises(TypeError, add, [5, np.ma.array(6, mask=False), 7])
+        for add in ferry.allreduce, self.remote.accumulate:
+            self.assertRaises(TypeError, add, [masked, masked])
+        self.assertRaises(TypeError, ferry.allreduce, [(masked,)])
+        self.assertRaises(TypeError, self.remote.accumulate, 1, scale=np.ma.array(2, mask=True))
 
     def test_no_store_goes_astray(self):
         remote, row = self.remote, self.remote[0]

@@ -272,6 +272,47 @@ TEST_F(Saves, AreNotReplacedWhenALossOutranksTheFailedRanks) {
   EXPECT_EQ(save(job, segment), FERRY_OK);
 }
 
+TEST_F(Saves, AreNotReplacedAfterALossHasHiddenFailedRanksInAnotherCall) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job), scratch = allocate(job, {.unmirrored = 1});
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.pause_agent(2);
+  job.on(0, [=] { EXPECT_OK(ferry_put({scratch, 2, 0}, "lost", 4, nullptr)); });
+  job.crash_node(2);
+  job.on_all([] {
+    EXPECT_STATUS(ferry_barrier(), FERRY_ERR_LOST);
+    EXPECT_OK(ferry_barrier());
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  EXPECT_THAT(names_in(""), testing::ElementsAre("save-1"));
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+}
+
+TEST_F(Saves, AreNotReplacedAfterAPoolHasHiddenFailedRanks) {
+  Job job({.nodes = 1, .ranks_per_node = 4});
+  const ferry_segment segment = allocate(job);
+  static ferry_tasks pool;  // Each rank has its own.
+  const auto begin_and_crash = [&](int rank) {
+    job.on_all([] { EXPECT_OK(ferry_tasks_begin(10, nullptr, 0, &pool)); });
+    job.crash_rank(rank);
+  };
+  const auto leave_early = [] { EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_TASK); };
+  begin_and_crash(3);
+  job.on_all(leave_early);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+
+  begin_and_crash(2);  // The loop takes the news, and keeps it for the end of the pool.
+  job.on_all([] {
+    for (int64_t task = 0; task >= 0;) EXPECT_OK(ferry_tasks_next(pool, &task));
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  job.on_all([] { EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_RANKS_FAILED); });
+
+  job.on_all([] { EXPECT_OK(ferry_tasks_begin(10, nullptr, 0, &pool)); });
+  job.on_all(leave_early);  // This hides nothing.
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+}
+
 TEST_F(Saves, SyncTheFoldersThatTheUserHasMadeForThem) {
   Job job({.nodes = 1, .ranks_per_node = 1});
   fs::create_directories(file("new/newer"));

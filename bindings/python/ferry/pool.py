@@ -119,8 +119,6 @@ class Pool:
             survival.pass_over()
         except Exception as failure:
             self._failure = failure
-            if isinstance(failure, TaskError) and job.failed_ranks():  # It outranks that news, and does not imply it.
-                survival.pass_over()
             raise
         finally:
             bar, self._bar = self._bar, None

@@ -211,7 +211,7 @@ class RemoteArray(RemoteValues):
         return np.ascontiguousarray(np.broadcast_to(converted(values, self.dtype), shape))
 
     def _scale(self, scale):
-        return None if scale is None else self._operand(scale, ()).ctypes
+        return None if scale is None else self._operand(unmasked(scale), ()).ctypes
 
     def _offsets(self, indices):
         indices = tuple(map(np.asarray, indices if isinstance(indices, tuple) else (indices,)))

@@ -4,6 +4,7 @@ Python's defaults would give neither. By them any object is true, differs from e
 """
 
 import operator
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -41,6 +42,9 @@ class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
         return complex(_at_most_double(self.get()))
 
     def __index__(self):
+        if len(self.shape) == 1 and self.dtype.kind in "iu" and self.dtype.itemsize > 1:
+            # After a TypeError, bytearray() would go on to make one byte of each element.
+            raise ValueError("a remote array is neither an integer nor a buffer: use get()")
         return operator.index(np.asarray(self.get()))  # That refuses a bool, which NumPy then takes for a mask.
 
     def __bytes__(self):
@@ -91,6 +95,10 @@ def unmasked(values):
     """For the terms of a sum, to which np.asarray would add the elements that a mask hides."""
     if isinstance(values, np.ma.MaskedArray):
         raise TypeError("a mask would be ignored: pass x.filled(0), or np.asarray(x) for all elements")
+    if isinstance(values, Sequence) and not isinstance(values, (str, memoryview)):
+        if not all(issubclass(kind, (int, float, complex, np.generic)) for kind in set(map(type, values))):
+            for item in values:
+                unmasked(item)
     return values
 
 
@@ -98,6 +106,8 @@ def _at_most_double(values):
     """NumPy stores a remote element in an array by way of float() or complex(), even in one of long doubles."""
     if values.dtype.char in "gG":
         raise TypeError("a long double would be rounded: use get()")
+    if values.dtype.kind in "iu" and float(values) != int(values):
+        raise TypeError("so large an integer would be rounded: use get()")
     return values
 
 

@@ -19,7 +19,10 @@ template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;
-  return rounds.conclude(body(rounds));
+  const Status status = rounds.conclude(body(rounds));
+  if (status == FERRY_ERR_RANKS_FAILED || status == FERRY_ERR_NOT_SAVED)
+    client.history.failures_told = client.history.failures;
+  return status;
 }
 
 }  // namespace ferry

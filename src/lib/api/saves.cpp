@@ -40,6 +40,16 @@ Status check_savable(Client& client, ferry_segment handle, const Team& team, Seg
   return require(segment->team.id == team.id, "the segments belong to different groups");
 }
 
+// Whether an earlier round has found a member failed, and no status has said so since. It does not matter what hid it.
+bool has_untold_failure(const Client& client, const Team& team) {
+  for (const RankRun& run : team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      if (client.attachment.has_failed(Rank{rank}, client.history.failures) &&
+          !client.attachment.has_failed(Rank{rank}, client.history.failures_told))
+        return true;
+  return false;
+}
+
 Status save(Client& client, const char* path, const ferry_segment* handles, int count, const void* state,
             std::size_t state_bytes) {
   const bool is_sound = count >= 0 && (handles || count == 0) && (state || state_bytes == 0);
@@ -59,10 +69,13 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       if (segment) refuse_while_writing(client, rounds, *segment);
       segments.push_back(segment);
     }
-    rounds.flags = client.history.refuses_next_save;
+    rounds.flags = client.history.refuses_next_save || has_untold_failure(client, team);
     if (const Status status = rounds.run()) return status;
     // Work may be half done, and the program has not been told yet. A loss is reported as the call's warning.
-    if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
+    if (rounds.warning() == FERRY_ERR_LOST) {
+      client.history.failures_told = client.history.failures;  // It stands in for the refusal.
+      return FERRY_OK;
+    }
     if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
       return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
     client.history.refuses_next_save = false;  // Only a refusal clears it: another thread may have set it meanwhile.
