@@ -41,7 +41,8 @@ Four things followed, each with a scenario that fails without it:
 ## The result
 
 No rank waits for a lease in any of the 540 stories. An accumulate, a fence and a get by every rank, begun as the store is cut, take
-0.03 leases in the median story, 0.16 at the 90th percentile and 0.45 at worst. A node that is no holder asks for news only with its pings.
+0.03 leases in the median story, 0.16 at the 90th percentile and 0.45 at worst. Those jobs have six nodes. In a large one the news
+[took eight leases](reviews.md#moves-a-third-time) to go round with the pings, so a node that has no store now passes it on at once.
 The change adds more lines than it removes. We had hoped for the opposite.
 
 ## What remains, and why

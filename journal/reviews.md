@@ -716,6 +716,39 @@ them. None of its 12,000 stories failed, nor did 40,000 simulator seeds.
 One cost stays, found by reading. A get on a rank's own connection that still waits in
 the primary at a handover may get no answer, and goes to the agent after 100 ms.
 
+### Moves, a third time
+
+This read what a holder shows or confirms on its own while a third copy may replace the mirror, and the last review's fixes.
+It found no wrong answer, and one way in which a move cost service.
+
+**In a large job, the news of a move took many leases.** Beyond the two holders it went one hop with each ping, and until a node had it,
+its ranks could not reach the shard. All stories so far had at most eight nodes, where nobody is more than two hops away. Now a node that
+has caught up by a rumour tells all its partners at once, if its store has confirmed nothing for half a lease.
+
+The store tells one node of a swap, and stops. These are the leases until every node knows, in the simulator, with idle ranks:
+
+| Nodes × ranks | Stories | With pings | Now |
+|---|--:|--:|--:|
+| 63 × 1 | 6 | 1.6 to 2.2 | 0.4 to 0.5 |
+| 256 × 1 | 6 | 7.7 to 8.4 | 0.8 to 0.9 |
+| 256 × 4 | 6 | 3.1 to 4.2 | 0.5 |
+| 256 × 16 | 4 | 0.5 to 0.8 | 0.3 to 0.5 |
+
+More ranks give a node more partners, and so Halcyon's shape was the least affected. The first row is now a test. The others need larger
+tables in the simulator. Passing news on whatever the store does would be simpler, and was not built: rumours would then race a healthy
+store through every large drain. As it is, no message is added while the store answers in time. None of this was run on real machines.
+
+Nothing was found, by reading, in these:
+
+- **What the primary shows.** Its gets, tallies and confirmations all go by how far its log is durable, and that waits for the third copy.
+  Its gate is closed, so its ranks read nothing by themselves.
+- **What the other holders show.** They answer only sealed gets, from afar or through the gate, and both go by the same mark. A mark that was
+  sent before the primary began to wait for the third copy is safe too, since that copy catches up before the move is proposed.
+- **The mark that now waits.** No report of a failure waits for a mark, but only for the lanes to have the view. Without the mark, a sealed
+  get goes to the primary, and there it waits for a dead or slow third copy as every other get does. A mirror that takes over meanwhile
+  holds its requests back until its repair ends, as it would after any lost mark.
+- **A node without the store.** Rumours renew no membership of the job. A later sight of a failure only makes it wait longer.
+
 ### Pools
 
 - **Threads hung when the counter was lost.** One got `FERRY_ERR_LOST` from `ferry_tasks_next` and left its loop, and another of its

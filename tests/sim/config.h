@@ -8,7 +8,7 @@
 
 namespace ferry::sim {
 
-inline constexpr std::uint32_t kMostNodes = 12, kMostRanks = 12;
+inline constexpr std::uint32_t kMostNodes = 63, kMostRanks = 12;  // With more ranks than that, all must stay idle.
 inline constexpr Duration kLease = 40ms;
 
 struct Config {

@@ -1,4 +1,6 @@
 // A move that nothing forces, while any set of nodes loses the view store at any of its steps.
+#include <numeric>
+
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -342,6 +344,25 @@ TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeoverOrMerge) {
     job->crash(placement(r0).mirror, true);  // The audit demands equal copies.
   }
   EXPECT_GT(merges, 0);
+}
+
+// The store tells one node of a swap, and stops. Until a node hears of it, its ranks cannot reach that shard.
+TEST(MovesInALargeJob, EveryNodeHearsOfOneWithinALease) {
+  Config config{.node_of = std::vector<std::uint32_t>(kMostNodes)};
+  std::iota(config.node_of.begin(), config.node_of.end(), 0);
+  for (const NodeId told : {n0, NodeId{kMostNodes / 2}}) {
+    Cluster job(config, 1, getenv("SIM_TRACE"));
+    job.world.run_for(4 * kLease);
+    const auto has_swapped = [&] { return job.view().placement(shard_of(r0, false)).primary != n0; };
+    job.store.on_change = [&](const Event&, const View&) {
+      for (const std::uint32_t node : config.node_of)
+        if (has_swapped() && NodeId{node} != told) job.store.cut_off(NodeId{node}, kLong);
+    };
+    job.drain(n0, true);
+    ASSERT_TRUE(job.run_until(has_swapped, kLong));
+    const auto has_heard = [&](std::uint32_t node) { return job.agent(NodeId{node}).memory.entry(r0).primary != n0; };
+    EXPECT_TRUE(job.run_until([&] { return std::ranges::all_of(config.node_of, has_heard); }, kLease));
+  }
 }
 
 }  // namespace

@@ -69,7 +69,11 @@ void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
   const std::span news = gossip_.news_in(events, rumour.first);
   apply(news);
   // Of several helpers, only the quickest is asked for more.
-  if (gossip_.known() < rumour.last_move && (events.empty() || !news.empty())) gossip_.announce(from);
+  const bool is_behind = gossip_.known() < rumour.last_move;
+  if (is_behind && (events.empty() || !news.empty())) gossip_.announce(from);
+  // If the store is overdue, the partners may lack it too. At one hop for each ping, a large job takes many leases.
+  if (!is_behind && !news.empty() && outbox_.now() - confirmed_at_ > view_.rules().lease / 2)
+    for (NodeId partner : liveness_.partners()) gossip_.announce(partner);
 }
 
 void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {

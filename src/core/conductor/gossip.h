@@ -3,7 +3,8 @@
 // since a primary that has proposed one waits for the invited node until it hears of either.
 //
 // Every agent has a prefix of the same log, so it does not matter who delivers an event first. Each ping says how long
-// its sender's prefix is. The two holders of a shard do not wait for a ping, but tell each other at once.
+// its sender's prefix is. The two holders of a shard do not wait for a ping, but tell each other at once. Nor
+// does a node that has news and no store: it tells all its partners.
 #pragma once
 
 #include <span>
