@@ -71,6 +71,12 @@ class Saves(Story):
         self.collective(8, index=4, failed=[0], name="save", save=3, status="NOT_SAVED")
         self.breaks("failed-set")
 
+    def test_and_that_one_must_be(self):
+        self.dead.add(0)
+        self.collective(4, index=2, failed=[0], status="LOST")
+        self.collective(6, index=3, failed=[0], name="save", save=2)
+        self.breaks("save")
+
     def test_but_the_two_are_never_mixed(self):
         self.save(2, "LOST")
         self.look("restored_part", 9, 2, 1, 2)
