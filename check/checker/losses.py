@@ -4,7 +4,7 @@ from itertools import combinations
 
 from .cells import accepted, flushes
 from .collectives import carried_out
-from .history import DONE, NEVER, Call, Fault, History, Violation, group
+from .history import DONE, NEVER, UNHEARD, Call, Fault, History, Violation, group
 from .repairs import maybe_unrepaired, repair_due
 
 COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read", "phase_probe"}
@@ -44,7 +44,20 @@ def _held_nothing(history, crash: Fault) -> bool:
 
 
 def _first_crash(history, crashes, rank) -> float:
-    return min((f.start for f in crashes if history.node_of[rank] in _crashed(history, f)), default=NEVER)
+    node = history.node_of[rank]
+    return min((_gone_from(history, f, node) for f in crashes if node in _crashed(history, f)), default=NEVER)
+
+
+def _gone_from(history, crash: Fault, node: int) -> float:
+    """A node that is silent for a lease between its warning and its leaving counts as taken away."""
+    earlier = [fault for fault in history.faults if fault.start < crash.start]
+    if crash.emptied and len(earlier) >= 2:
+        warning, silence = earlier[-2:]
+        due = silence.start + 0.8 * history.settings.lease
+        warned = warning.effect == "kill_ranks" and node in history.nodes_of(warning)
+        if warned and silence.effect in UNHEARD and node in silence.nodes and due < silence.healed:
+            return due
+    return crash.start
 
 
 def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:

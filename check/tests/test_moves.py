@@ -102,3 +102,29 @@ class SlowNodes(Story):
         self.breaks()
         self.note("departed", 2, machine=2, code=0)
         self.breaks("exit-code")
+
+
+class SilenceInLeaving(Story):
+    def leave(self, pause_ends, lost_at):
+        self.fault("kill_ranks", 1, 1, ranks=[3])
+        self.fault("hamper", 2, pause_ends, nodes=[3])
+        self.fault("destroy", 6, 6, nodes=[3], emptied=True)
+        self.dead.add(3)
+        self.read(1, lost_at, 0, segment="unmirrored", status="LOST")
+
+    def test_after_a_lease_the_machine_counts_as_taken_away(self):
+        self.leave(pause_ends=5, lost_at=4)
+        self.breaks()
+
+    def test_no_sooner(self):
+        self.leave(pause_ends=5, lost_at=3)
+        self.breaks("needless-loss")
+
+    def test_nor_after_a_shorter_pause(self):
+        self.leave(pause_ends=3, lost_at=4)
+        self.breaks("needless-loss")
+
+    def test_and_never_with_mirrored_memory(self):
+        self.leave(pause_ends=5, lost_at=4)
+        self.read(1, 4, 0, status="LOST")
+        self.breaks("needless-loss")
