@@ -56,8 +56,8 @@ target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp h
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp placements_test.cpp)
-# In four processes, like the seeds.
-set(scenarios sh -c "seq 0 3 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=4 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
+# In eight processes, since TSan makes them twenty times as slow.
+set(scenarios sh -c "seq 0 7 | xargs -P 8 -I % env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
   $<TARGET_FILE:sim_scenarios>)
 add_test(NAME sim.scenarios COMMAND ${scenarios})
 
