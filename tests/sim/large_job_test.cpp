@@ -1,9 +1,11 @@
 // What shows only in a job with more nodes than the simulator runs.
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "core/liveness/liveness.h"
+#include "sim/cluster.h"
 
 namespace ferry {
 namespace {
@@ -64,6 +66,17 @@ TEST(LargeJob, MirrorsSpreadEvenlyOverMachinesHoweverManyNodesShareOne) {
     EXPECT_GE(machines_of_first_node.size(), std::min(kLocalRanks, kNodes / packing - 2));
     EXPECT_EQ(std::ranges::count(mirrors, kLocalRanks), kNodes);
   }
+}
+
+TEST(LargeJob, NoShardFailsOverTwiceWhenAMachineOfManyNodesFallsSilent) {
+  constexpr std::uint32_t kPerMachine = 8;
+  sim::Config config{.node_of = std::vector<std::uint32_t>(6 * kPerMachine), .nodes_per_machine = kPerMachine};
+  std::iota(config.node_of.begin(), config.node_of.end(), 0);
+  sim::Cluster job(config, 1, getenv("SIM_TRACE"));
+  job.world.run_for(4 * sim::kLease);
+  for (std::uint32_t node = 0; node < kPerMachine; ++node) job.pause(NodeId{node}, 20 * sim::kLease);
+  job.world.run_for(10 * sim::kLease);
+  EXPECT_EQ(job.view().failovers(), 2 * kPerMachine);
 }
 
 // Nothing that is sent arrives.

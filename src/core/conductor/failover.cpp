@@ -219,8 +219,14 @@ NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   if (old != kNoNode && !shard.apart) return old;
   // A merge frees the room for one new copy. A copy made beside it would take the room that another merge has freed.
   if (is_back && shard.partial != kNoNode && !liveness_.is_silent(shard.partial, now)) return kNoNode;
-  const NodeId any =
-      view_.choose_mirror(rank, self_, [&](NodeId node) { return node != old && moves_.can_take(node, rank, now); });
+  const auto is_usable = [&](NodeId node) { return node != old && moves_.can_take(node, rank, now); };
+  // A machine's nodes fall silent together, and we watch only some. Choosing another of them would cost a second lease.
+  std::set<std::uint64_t> suspects;
+  for (const NodeId node : liveness_.watched())
+    if (liveness_.is_silent(node, now)) suspects.insert(view_.node(node).machine);
+  NodeId any = view_.choose_mirror(
+      rank, self_, [&](NodeId node) { return is_usable(node) && !suspects.contains(view_.node(node).machine); });
+  if (any == kNoNode || !view_.are_apart(any, self_)) any = view_.choose_mirror(rank, self_, is_usable);
   if (any == kNoNode) return old;
   if (!view_.is_vacating(any)) return any;
   const NodeId instead = moves_.choose_replacement(rank, any, now);
