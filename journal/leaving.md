@@ -92,3 +92,6 @@ writes waited behind chunks. [Traces](hot-logs.md#how-we-found-it) showed two ot
 
 In the last run 122 of 128 copies were made within 11 s, and six took until 16. We do not know why; they went between the same two machines.
 The stalls that remain are writes that share a connection with several copies, each of which may have 4 MiB under way.
+
+**The goal is met** in the run that had it all: the four had left after 14 s and were destroyed after 30, while the job went on. It verified, with no failover,
+and the longest stall was 1.14 s.
