@@ -481,6 +481,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | Moves, afresh | `core/view`, moves and gossip, `lane/holding`, primary and mirror, sealed gets during a move, and three changes to tests. 12,000 random stories aimed at moves | [A sealed get of a write that then vanished, a needless wait, and a missing back-off](#moves-afresh) | **Yes: one wrong answer,** after two failures during a move. No fenced data lost |
 | Dormant copies, afresh | The last review's fixes, what it left, and its changes to tests. 12,000 random stories with merges | [Two more ways to give up a whole copy, and moves held up for good](#dormant-copies-afresh) | No wrong answer. One more crash could have lost data |
+| The last changes to rejoins, gossip and mirrors | Striking from a tail, the wait of a waking node, news without the store, the choice of a mirror, and five changes to tests. 20,000 runs of random stories, and 6,000 seeds with pools | [Nothing that needed a fix](#the-last-changes-to-rejoins-gossip-and-mirrors) | No |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 | Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
 
@@ -650,6 +651,35 @@ defect above. The cut now outlasts the pause. It fails on all seeds if a rejoine
 
 This stays, found by reading. A merged copy that doubts its bytes goes on doubting them if the other node crashes and a new mirror is found at once.
 It then serves nothing until that mirror is whole and has sent all those bytes back.
+
+### The last changes to rejoins, gossip and mirrors
+
+This found no wrong answer, no loss and no hang, and changed no code.
+
+A throwaway test paused a holder on full nodes with writes under way, in half of its stories after a broken-off repair. It then paused or cut
+either holder within 3 ms of the start of a rejoin or of a turn. Its 1,000 stories passed on 20 seeds each. They aimed 3,717 such faults,
+89 of them at a turn, and struck 1,340 writes from tails. They had no pools. So 6,000 new seeds ran with pools, and passed too.
+Those struck only 94 writes, 79 of them with a receipt, and were not aimed at rejoins.
+
+Gossip without the store, and the choice of a mirror beside a silent node, were only read. A node announces only when it has learnt something, so
+that ends. The new choice falls back on the old one, so it never leaves a shard with less protection.
+
+These stay, all found by reading.
+
+- A waking node gets its lease to rejoin once in an epoch. If it writes, is paused again and writes a lease later, its copy goes at once, with the usual warning.
+  The node with the partial copy of a merge gets no such wait.
+- A node that has the news of a move before its store is overdue passes it on only with its pings.
+- If the new mirror that is chosen is vacating, its replacement may still be on a machine with a silent node. That costs a lease.
+
+**Tests.** All five changes are as strict as they should be.
+
+| Test | How we know |
+|---|---|
+| `CopiesThatEachHaveAWriteOfTheirOwnAreNotRejoined`, with its longer cut | It fails 20 seeds of 20 if a rejoiner strikes its whole tail. Its neighbour for different orders fails all 20 if the filter covers the sender's tail. |
+| `AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual` | It fails all 20 if the merged copy does not lead, and all 20 if it does not doubt its bytes. |
+| The audit's excuse for a second turn | By reading, it is narrower than before. It takes the turn as proof that a copy is ahead, which `ALostAcknowledgementBesideAMergeCostsNoCopy` checks instead. |
+| `_gone_from` in the history check | By reading, it excuses only the unmirrored memory of a warned node whose ranks were told to end, and that memory goes with the machine anyway. `docs/clusters.md` spoke only of a machine that is taken away with ranks running. It now names the pause too, as the code has it. |
+| The scenarios in eight processes | Together they run all 3,071 tests. The command fails if one of the eight exits with an error or aborts. |
 
 ### Moves that never stop for the store
 
