@@ -478,6 +478,7 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | Saves and the bindings, a fifth time | The fourth's fixes, the Python package with 19 kinds of operand, Fortran's pools, Halcyon's resume, and the examples of saves | [Half-done work replaced a save in Fortran, two faults of Python's refusal, and a wrong product](#saves-and-the-bindings-a-fifth-time) | **Yes: a good checkpoint replaced by a half-done one,** a remote view times a matrix, and a stale read after a refused save |
 | Saves and the bindings, a sixth time | `ferry_refuse_next_save` with groups, deaths and threads, every call of both bindings that can hide failed ranks, and 46 uses of views of 13 types | [Two ways past a refusal, and three wrong conversions](#saves-and-the-bindings-a-sixth-time) | **Yes: a good checkpoint replaced after a `TaskError`,** and a remote flag taken for a position |
 | Saves and the bindings, a seventh time | Every path that takes the news of failed ranks, the sixth's fixes, and 62 uses of views of 16 types | [Three more ways to hide a failure, one rule for them all, and four wrong values](#saves-and-the-bindings-a-seventh-time) | **Yes: a good checkpoint replaced, in any language,** a rounded integer, and hidden elements in a sum |
+| Saves and the bindings, an eighth time | The seventh's rule, with groups and both bindings; the barrier after an atomic; warnings that a loss outranks | [A group's save stood for the job's refusal, and two more ways to forget an inexact sum](#saves-and-the-bindings-an-eighth-time) | **Yes: a save that should have been refused,** and an inexact sum without a warning. Each needs a loss as well |
 | Dormant copies and rejoining | `core/view`, failover, `lane/holding`, primary, mirror, repair, and five changes to tests. 15,998 random stories aimed at rejoins | [Whole copies given up, and two nodes that both went on alone](#dormant-copies-and-rejoining) | No wrong answer. One more crash could have lost data |
 | Moves, afresh | `core/view`, moves and gossip, `lane/holding`, primary and mirror, sealed gets during a move, and three changes to tests. 12,000 random stories aimed at moves | [A sealed get of a write that then vanished, a needless wait, and a missing back-off](#moves-afresh) | **Yes: one wrong answer,** after two failures during a move. No fenced data lost |
 | Dormant copies, afresh | The last review's fixes, what it left, and its changes to tests. 12,000 random stories with merges | [Two more ways to give up a whole copy, and moves held up for good](#dormant-copies-afresh) | No wrong answer. One more crash could have lost data |
@@ -1291,6 +1292,29 @@ Each of these was reproduced, and now raises:
 Nothing was found in the sixth review's conversions. Views of 16 types went through four ways to store an element into 14 types, and six
 other uses. Wherever both they and NumPy gave an answer, it was the same. `sparse == a` stays, since SciPy never asks the other operand.
 
+### Saves and the bindings, an eighth time
+
+Each of these was reproduced first, and contradicts `ferry.h`. Each needs memory that is lost.
+
+| Finding | Outcome |
+|---|---|
+| A group's save that found a loss counted as telling of every failure, though none of its members had failed. If `FERRY_ERR_TASK` then hid a failure from the whole job, the job's save went ahead | The loss stands for a refusal only if one was due. `OfAGroupThatFindALossDoNotStandForTheRefusalOfOthers` |
+| `ferry_flush` of a lost rank took an inexact sum and forgot it. That needs no unmirrored memory: the unlock of a lost mutex leaves the warning with that rank, wherever the sum is | It is kept for the next fence. `IsLeftToALaterFenceByAFlushOfALostRank` |
+| If Python's `tasks()` raised `Lost`, the end with which it cleans up swallowed the inexact sum that the loss had outranked | It begins with a barrier, as `load()` does, so that earlier writes are reported before a pool exists. We did not measure that round. `LossBeforeAPool` |
+
+By reading, ranks cannot disagree about a refusal: each one's doubt is or-ed in the opening round, and all decide by its outcome.
+Nor can a program be refused for ever, since every refusal brings each member's count up to date. Nothing was found in the barrier after
+an atomic, or in the places where the bindings swallow failed ranks.
+
+These stay:
+
+- A save's own `FERRY_ERR_LOST` stands for its refusal, as `ferry.h` says. The guide seemed to promise a refusal after it, and now warns.
+- A group's `FERRY_ERR_RANKS_FAILED`, or its refusal, tells its members of every failure, since `ferry_rank_failed` then names them all.
+- After a save that gave `FERRY_ERR_LOST`, a pending `ferry_refuse_next_save` still refuses the next. That errs on the safe side.
+- If another thread's writes meet both a loss and an inexact sum while `tasks()` begins, the warning can still be swallowed. Not run.
+- `float()` refuses a large remote integer even where rounding would do no harm, and `np.moveaxis` refuses a remote row of axes. Both raise.
+  Of 22 uses of a remote row of integers, mostly as a shape, an index or axes, none gave a wrong value.
+
 ### Saves, short writes, allocation and the bindings
 
 Both losses need two first ranks that are expelled in turn during one save and wake later, and a third attempt that does not finish.
@@ -1410,5 +1434,5 @@ Nothing was found in these, which were only read:
 - **A free that waits for gets,** also from Python; **a pool that stays open during its end;** refused rounds and their tables.
 - **Closed standard streams.** One that a program closes after `ferry_init` is not filled again.
 
-Not changed: if a rank's mirrored memory is lost while its node lives, `ferry_flush` of that rank gives `FERRY_ERR_LOST` in place of a
-warning about its unmirrored memory, and forgets the warning. That was not reproduced.
+Not changed then: if a rank's mirrored memory is lost while its node lives, `ferry_flush` of that rank gives `FERRY_ERR_LOST` in place of a
+warning about its unmirrored memory, and forgets the warning. [A later review](#saves-and-the-bindings-an-eighth-time) fixed that.

@@ -154,16 +154,22 @@ class Survival(unittest.TestCase):
             assert_array_equal(segment[1], [2, 2, 2])
 
 
+def stop_node_of_rank_1():
+    """Gives the id of its agent, which leads the node's process group."""
+    agent = ferry.allreduce(os.getpgrp() * (ferry.rank() == 1))
+    if ferry.rank() == 1:
+        os.killpg(0, signal.SIGSTOP)
+    for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
+        while (thread / "stat").read_text().split()[2] != "T":
+            pass
+    return agent
+
+
 class Loss(unittest.TestCase):
     def test_what_was_lost_is_never_returned_and_what_was_done_is(self):
         with ferry.session():
             segment = ferry.alloc(3, mirrored=False)
-            agent = ferry.allreduce(os.getpgrp() * (ferry.rank() == 1))  # It leads its node's process group.
-            if ferry.rank() == 1:
-                os.killpg(0, signal.SIGSTOP)
-            for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
-                while (thread / "stat").read_text().split()[2] != "T":
-                    pass
+            agent = stop_node_of_rank_1()
             request = segment[1].get(wait=False)
             segment[1].put(1)
             os.killpg(agent, signal.SIGKILL)
@@ -174,6 +180,18 @@ class Loss(unittest.TestCase):
             with self.assertRaises(ferry.Lost) as caught:
                 ferry.allreduce(7)
             self.assertEqual(caught.exception.result, 7)
+
+
+class LossBeforeAPool(unittest.TestCase):
+    def test_hides_no_inexact_sum(self):
+        with ferry.session():
+            segment = ferry.alloc(1, mirrored=False, sums="exact", quantum=1)
+            agent = stop_node_of_rank_1()
+            segment[0].accumulate(2.0**60)
+            segment[1].put(1)
+            os.killpg(agent, signal.SIGKILL)
+            self.assertRaises(ferry.Lost, ferry.tasks, 3)
+            self.assertRaises(ferry.Inexact, ferry.fence)
 
 
 class Communicator(unittest.TestCase):

@@ -129,5 +129,23 @@ TEST(AnInexactSum, IsLeftToALaterFenceByAnUnlockOfALostMutex) {
   }
 }
 
+// The unlock leaves the warning with the mutex's rank.
+TEST(AnInexactSum, IsLeftToALaterFenceByAFlushOfALostRank) {
+  Job job({.nodes = 4, .ranks_per_node = 1});
+  const ferry_address sum{job.allocate(8, kWholeNumbers), 0, 0}, mutex{job.allocate(8), 1, 0};
+  job.on(0, [=] { EXPECT_OK(ferry_lock(mutex)); });
+  for (const int node : {1, 2}) job.pause_node(node);
+  for (const int node : {1, 2}) job.crash_node(node);
+  job.expect_failures_reported();
+  job.await_mirrors();
+  job.on(0, [=] {
+    add(sum, kTooLarge);
+    EXPECT_STATUS(patiently([=] { return ferry_unlock(mutex); }), FERRY_ERR_LOST);
+    EXPECT_STATUS(ferry_flush(1), FERRY_ERR_LOST);
+    EXPECT_STATUS(patiently(ferry_fence), FERRY_ERR_INEXACT);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
 }  // namespace
 }  // namespace ferry::test

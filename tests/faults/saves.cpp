@@ -288,6 +288,29 @@ TEST_F(Saves, AreNotReplacedAfterALossHasHiddenFailedRanksInAnotherCall) {
   EXPECT_EQ(save(job, segment), FERRY_OK);
 }
 
+TEST_F(Saves, OfAGroupThatFindALossDoNotStandForTheRefusalOfOthers) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job), scratch = allocate(job, {.unmirrored = 1});
+  static ferry_tasks pool;  // Each rank has its own.
+  static ferry_segment ours;
+  job.on_all([] {
+    const int members[] = {0, 1};
+    if (ferry_rank() < 2) {
+      EXPECT_OK(ferry_alloc_group(members, 2, 64, nullptr, &ours));
+    }
+    EXPECT_OK(ferry_tasks_begin(10, nullptr, 0, &pool));
+  });
+  job.pause_agent(2);
+  job.on(0, [=] { EXPECT_OK(ferry_put({scratch, 2, 0}, "lost", 4, nullptr)); });
+  job.crash_node(2);
+  job.on_all([path = path] {
+    EXPECT_STATUS(ferry_save(ours, path.text), FERRY_ERR_LOST);
+    EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_TASK);
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+}
+
 TEST_F(Saves, AreNotReplacedAfterAPoolHasHiddenFailedRanks) {
   Job job({.nodes = 1, .ranks_per_node = 4});
   const ferry_segment segment = allocate(job);

@@ -32,6 +32,7 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     handle = _c.Handle()
+    survival.collective(job.barrier)  # Or the end below would swallow an inexact sum that a loss has outranked.
     try:
         survival.collective(
             lambda: check(lib.ferry_tasks_begin(_c.integer(count, ctypes.c_int64), handles, len(handles), handle)))

@@ -73,7 +73,8 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
     if (const Status status = rounds.run()) return status;
     // Work may be half done, and the program has not been told yet. A loss is reported as the call's warning.
     if (rounds.warning() == FERRY_ERR_LOST) {
-      client.history.failures_told = client.history.failures;  // It stands in for the refusal.
+      // It stands in for the refusal, if one was due.
+      if (has_untold_failure(client, team)) client.history.failures_told = client.history.failures;
       return FERRY_OK;
     }
     if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)

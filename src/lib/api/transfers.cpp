@@ -296,7 +296,9 @@ ferry_status ferry_flush(int rank) {
     const Metered metered(CallKind::flush);
     const Status status = client.rma.flusher.flush_and_check_mirrors(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
-    return client.attachment.is_lost(shard) ? explain(FERRY_ERR_LOST, client.attachment.describe(shard)) : status;
+    if (!client.attachment.is_lost(shard)) return status;
+    if (status == FERRY_ERR_INEXACT) client.rma.flusher.report_later(shard, status);  // It may be of other memory.
+    return explain(FERRY_ERR_LOST, client.attachment.describe(shard));
   });
 }
 
