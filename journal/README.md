@@ -54,7 +54,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [lending-replies](lending-replies.md) | Lending sealed replies again, from the one copy that a single thread writes |
 | [small-and-large](small-and-large.md) | A short path for writes within a node, the slices of threads that poll, and why large puts keep their bounce copy |
 | [shapes-against-peers](shapes-against-peers.md) | Why large puts now wait, what small writes and gets still pay for, and how much any runtime could gain on NWChem |
-| [against-peers](against-peers.md) | Each goal for fewer copies, with its figure, and a regression that measuring them found |
+| [against-peers](against-peers.md) | Each goal for fewer copies, with its figure and its cause, and what has become slower |
 | [what-a-block-costs](what-a-block-costs.md) | Why lending did not show, what limits Halcyon and `libarmci`, and why a busy agent still polls |
 | [transfer-shapes](transfer-shapes.md) | Every size against the peers: an alignment that slows copies, and lent replies, which were withdrawn |
 | [packing](packing.md) | Sending exact sums at the width that they need, and fills |

@@ -1,6 +1,6 @@
 # What a block costs
 
-**Problem.** [The series against the peers](against-peers.md) missed its goals for Halcyon, `libarmci` and one busy agent. It also left
+**Problem.** [The series against the peers](against-peers.md) at `cd640f2` missed its goals for Halcyon, `libarmci` and one busy agent. It also left
 two riddles: lending's gain at 16×16 did not show, and `libarmci` and some large transfers seemed slower than at `d9f0e9b`.
 
 **How it was measured.** On a 32-core EPYC with Linux 7.3, beside other work. Whole runs there differ by more than any effect below.
