@@ -68,7 +68,7 @@ void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
   if (events.empty()) gossip_.help(from, rumour.first);
   const std::span news = gossip_.news_in(events, rumour.first);
   apply(news);
-  // Of several helpers, only the quickest is asked for more.
+  // Of several that answer, only the quickest is asked for more.
   const bool is_behind = gossip_.known() < rumour.last_move;
   if (is_behind && (events.empty() || !news.empty())) gossip_.announce(from);
   // If the store is overdue, the partners may lack it too. At one hop for each ping, a large job takes many leases.
