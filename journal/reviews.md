@@ -485,6 +485,13 @@ and letting the kernel copy would mend the first fault only, since a store throu
 | The last changes to rejoins, gossip and mirrors | Striking from a tail, the wait of a waking node, news without the store, the choice of a mirror, and five changes to tests. 20,000 runs of random stories, and 6,000 seeds with pools | [Nothing that needed a fix](#the-last-changes-to-rejoins-gossip-and-mirrors) | No |
 | libarmci, the C interface, collectives, starting, the apps | All of `armci`, `lib/api`, `lib/collectives`, `core/collectives` and `lib/startup`, Halcyon, half of the benchmarks, and Global Arrays' calls of ARMCI. 9,720 random transfers of odd shapes | [Sizes that were freed too early, a get in the wrong order, and a selection of a NaN](#libarmci-the-c-interface-and-collectives) | **Yes: three wrong answers,** each on unusual input. No loss |
 | Flow control and the start of a job | The two lines of the sender's budget, grants, dialling at the start, the third choice of mirror, the wait for a slot, pages taken ahead, and eight changes to tests | [One silent machine stopped all replies, and four tests had gaps](#flow-control-and-the-start-of-a-job) | No |
+| Flow control, afresh | Grants, budgets and the lender | [Four needless waits](#flow-control-and-lent-replies-afresh) | No |
+| The meeting, the log and leaving, afresh | `store`, `launcher`, and five changes to tests | [A warning that cost the job its log, and three lesser defects](#the-meeting-the-log-and-leaving-afresh) | No |
+| Moves | The handover and gossip | [Five defects](#moves-that-never-stop-for-the-store) | **Yes: a stale get** |
+| Moves, a third time | The last fixes, and all that an old holder shows by itself | [News that spread too slowly](#moves-a-third-time) | No |
+| The data path | `lib/rma`, `routes`, `completion`, and the new assertions | [A get that passed a flushed put](#the-librarys-data-path-afresh) | **Yes** |
+| The data path, a second time | The other paths that take no lock | [A get that passed an atomic, and a lost warning](#the-librarys-data-path-a-second-time) | **Yes** |
+| libarmci and collectives, again | The same, with sizes above 4 GiB | [A closed standard stream that overwrote memory, and four more](#libarmci-the-c-interface-and-collectives-again) | **Yes** |
 
 **A copy that is being made.** Each of the three has a test that failed before its fix.
 
