@@ -469,6 +469,81 @@ node's connections, since an inquiry needs the conductor's. Resetting only the l
 slower than the rest, and in none of 30 on equal links. A test now counts for nothing if the agent was ailing during it, and none of the 60 sheds.
 The seed itself was not run again: it does not fix the timing.
 
+## The fourth round
+
+A separate review, which had written none of ferry, read the documents again and extended the check. It read the implementation to
+diagnose violations, and to see whether a loss clears the refusal of a save.
+
+**New in the check.** The view store is lost, by all or by one or two machines, within half a second of a drain, its undoing or a
+return. The rule `outage` then demands that no rank's gets or flushes of any target stand still for 3 s; `carry-on` had asked only that
+somebody is served. In full jobs a rank dies around a pause, or the paused node's ranks write until they stop, and then the other holder
+crashes. Pauses are aimed at pools in full jobs, and a rank is stopped at a phase's start. One save in eight is refused by a rank, and a
+save must be refused after another status has hidden failed ranks.
+
+Nine to thirteen jobs ran at a time, at a load of 60 to 200. Each seed ran once, with about 20 faults, and no job was ended early. A restart,
+a drain and its undoing each count as a fault. All but 13 jobs ran on emulated machines. Before these, 14 trial jobs with 169 faults were clean.
+
+| Library | Seeds | Faults | Calls | Jobs with violations |
+|---|---|--:|--:|---|
+| c57a687 | 30001-30023 | 450 | 14.2 million | **4** of 23 |
+| aa56f5f | 30024-30088 | 1,417 | 31.0 million | **4** of 65 |
+| dfc8a21 | 30089-30120 | 688 | 16.9 million | **1** of 32 |
+| cc8a951, the final code | 30121-30168 | 1,037 | 25.3 million | **2** of 48 |
+
+No run showed wrong data or a loss of mirrored memory without a reason. Nothing in `src/` was changed for these violations, and one rule was.
+
+- **A new mirror without the store stops service** (`carry-on`, 30037 and 30070). This is a defect, and it is not fixed. Of the last two nodes one
+  came back from a pause, and lost the store at once. The other had been serving everything unprotected. It made that node its mirror, and
+  then served nothing for the 4.6 s of the outage, since a shard waits until its new mirror's `joined` is in the log. I first took it for news
+  that gossip fails to carry, but the mirror must write to the store, and not only read it. A primary could give up a mirror that does not
+  join; that would not help if the whole store fails then. The model now states the limit. The rule is unchanged.
+- **An emptied machine was expelled in a pause** (`needless-loss` of unmirrored memory, 30014). The rule was wrong. The machine had been
+  warned, held no mirrored memory, and was paused for 1.75 leases; `clusters.md` gives it one. The rule now counts that from 0.8 leases into such a
+  pause, for unmirrored memory only, and the same record passes. Whoever ran the check made that change, so it needs a review by somebody else.
+- **The machine was overloaded** (30001, 30004 and 30007: `needless-timeout`, and in the last two `lock-timeout` and `progress`). Thirteen jobs
+  started at once beside a sanitized test run, at a load of 200. These three, all with bulk data and one lane, had calls of several seconds before any
+  fault, and two did not finish their second round in 57 s. The `needless-failure` in 30007 came as the check ended the job. As a diagnosis, that shape was
+  started again without faults at a load near 100, and finished in 10 s. No later job did this. The cause is inferred, and not proved.
+- **A crash, and then a pause of the only copy** (`carry-on`, 30117 and 30139, 0.44 and 0.08 s apart). The model lets that memory wait, and the rule
+  means to. But it looks for the only copy in the `mirror` that `ferry status` gives for an orphaned shard, and that is always null. One more target
+  in 30139 was blamed though its gets succeeded: the two ranks left were stuck on the others, and issued none for 4 s. The rule is unchanged.
+- **A returning node fetched one whole part** (`return`, 30133, 67 MB). One of its ranks had a write access open in that part throughout,
+  which probably kept the old copy from being reused. The model had not named that exception, and now does. The rule is unchanged.
+- **`deadline` asks for more than the model** (30087), as in the third round. An atomic on unmirrored memory waited 4.2 s for a failover of that
+  target's mirrored memory, and then 6.1 s for its timeout of 6 s.
+- **A node on a link of 30 Mbit/s did not shed** within 28 s (`shed`, 30027). It had been restarted and had no ranks, but served three shards. The
+  record does not show whether its lanes were busy, or its lag too small, which `observing.md` would excuse. This is not explained.
+
+**The faults:** 495 restart, 447 pause_node, 184 reset_connections, 142 warn_machines, 135 drain, 127 kill_rank, 117 undo_drain, 103
+pause_agent, 101 leave, 83 leave_two_nodes, 74 kill_node, 70 pause_in_turn, 67 reset_one_of_two, 65 pause_in_phase, 62 still_pause, 57
+isolate_machine, 57 crash_other_holder, 56 pause_in_doubt, 52 pause_in_pool, 38 kill_in_phase, 38 crash_in_pool, 36
+crash_in_still_pause, 35 cut_one_way, 32 outage_in_return, 32 pause_under_open_access, 31 pause_in_repair, 31 pause_in_leaving, 31
+moves_under_task, 31 damage_bytes, 31 outage_in_drain, 29 cut_one_of_two, 28 stop_at_phase_start, 28 cut_from_peers, 28 take_away, 27
+crash_in_doubt, 27 wake_holder_late, 23 pause_rank, 23 crash_in_repair, 22 outage_in_undo, 21 block_tcp, 20 split_in_halves, 19
+pause_ranks_across_failover, 18 crash_after_tight_pause, 18 pause_at_unseal, 18 kill_in_access, 17 crash_in_leaving, 16
+pause_only_copy, 15 hush_rank, 15 kill_process_group, 13 crash_last_but_one, 13 crash_after_warning, 13 lose_etcd, 13 cut_one_link, 13
+block_udp, 13 pause_in_drain, 12 lose_large_packets, 11 kill_agent, 11 crash_in_save, 11 crash_drained, 10 lose_etcd_member, 10
+exhaust_descriptors, 9 kill_during_pause, 9 stick_lane, 9 kill_machine, 9 crash_in_undo, 9 crash_after_drained, 8 never_wake_holder, 8
+pause_in_outage, 8 crash_once_safe, 8 pause_in_return, 8 cut_from_some, 8 kill_during_cut, 7 pause_in_undo, 7 kill_without_etcd, 7
+pause_in_save, 6 crash_in_outage, 6 fill_link, 6 crash_in_return, 6 pause_machine, 6 expel_last_but_one, 5 crash_in_drain, 4
+crash_after_access, 4 expel_by_blocking_tcp, 4 hush_ranks, 3 expel_by_pause, 3 expel_by_exhausting_descriptors, 3 pause_after_access, 2
+part_last_two, 2 crash_around_holder, 2 expel_by_losing_large_packets, 1 expel_in_save.
+
+**Planted bugs,** all 22, at a73c336. They were built into one library and chosen by an environment variable, in a copy of the tree. Each had one job
+of 12 aimed or drawn faults, and some that were missed then had more.
+
+| Bug | Caught by |
+|---|---|
+| `no_duplicate_filter`, `flush_without_mirror`, `repair_without_filter`, `join_without_tail`, `merge_overwrites_newer_bytes`, `stale_bytes_kept`, `move_without_draining` | `exactly-once`, and others |
+| `no_direct_lease_check`, `takeover_without_merge`, `write_before_copy` | `flushed`, and others |
+| `repair_without_receipts`, `merge_without_receipts` | `task-once` |
+| `merge_without_tail` | `mixed`, once, in one job of four |
+| `window_without_fence`, `claim_without_mirror`, `write_into_lent_page`, `reuse_lent_buffer`, `serve_past_a_failure`, `alone_without_lease` | **not caught** in two jobs each |
+| `sealed_get_from_old_view`, `sealed_get_before_cut_off`, `sealed_get_without_membership` | **not caught** in one job each |
+
+So wrong data showed 13 of the 22, and 12 of the 15 that were tried last time; `move_without_draining` had then shown only as a hang. The job with
+`sealed_get_before_cut_off` broke `sealed-prompt` once, by a get of 1.1 s as the overload began, which I do not count as a catch.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
