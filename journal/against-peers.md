@@ -18,7 +18,7 @@ Ratios are of medians of three, against the best peer. In brackets is our worst 
 | Puts from 256 KiB | 0.58 to 0.66 | 1 | 0.75 to 0.86 (0.67) | The target copies twice, and both ends sum the bytes | Senders wait behind three pieces, which is kept. It gained more than removing the bounce copy could |
 | Puts of 1; 4 KiB within a node | 0.29; 0.62 | 0.7; 1 | 0.63 (0.59); 0.93 (0.93) | A lock and two barriers, against a bare copy | The short path, shortened twice |
 | One agent, 64 KiB, paced: served; cores; p99 | 118,000; 8.4; 87 ms | All; 6.5; 20 ms | 114,400 (113,300); 8.2 (8.3); 195 ms (203) | Every lane polls. Each sender has one request open, and falls behind when answers take over 1.07 ms | Less polling saved a tenth of the cores, but cost puts up to a third. Sparing copies gained nothing |
-| Building NWChem, with ferry and MPI-PR | | 5 minutes | **137 s,** in one cold build, after 21 s for Debian's packages | Its folders were compiled one after another | All at once |
+| Building NWChem, with ferry and MPI-PR | | 5 minutes | **137 s and 178 s** in two cold builds, once Debian's packages were installed | Its folders were compiled one after another | All at once |
 
 The best peer for large puts is now MPI-PR with four progress ranks, which earlier series left out. That is why `d9f0e9b` is below the 0.7 that it had then.
 
@@ -37,11 +37,28 @@ The best peer for large puts is now MPI-PR with four progress ranks, which earli
 | Its p99, ms | 87, 116, 79 | 195, 203, 136 |
 | The p99 with 4 KiB, ms | 0.99, 1.26, 0.97 | 1.29, 1.36, 1.06 |
 
-Halcyon at 16×16 gained 11%. **The paced agent is worse** by more than the old code's range, and we have not found why.
+Halcyon at 16×16 gained 11%. The paced agent is worse by more than the old code's range, though not in the series below.
 The other medians differ by less than that range.
 
 Of 192 transfer shapes, 88 rose by more than the old range, and **11 fell,** by 2 to 16%. In four of those, every new run was below every old one:
 gets of 16 KiB between nodes with eight in flight (0.88), and three strided gets within a node (0.94 to 0.98).
+
+## Again, on a third machine
+
+Its host was busier, above all in the old code's first and third rounds, so those say little about NWChem.
+
+| | `d9f0e9b` | `b5ede4d` | The best peer |
+|---|---|---|---|
+| CCSD, s | 25.5, 20.4, 48.1 | 19.5, 19.9, 18.6 | 23.2, 25.5, 23.1 |
+| SCF, DFT and MP2, s | 17.7, 16.9, 17.6 | 18.1, 17.5, 16.7 | 21.7, 22.8, 22.2 |
+| The paced agent, thousands/s | 102, 107, 117 | 113, 109, 117 | |
+| Its p99, ms | 365, 258, 131 | 212, 245, 125 | |
+| 8-byte operations, thousands/s | 3,840, 3,857, 3,706 | 3,852, 3,131, 3,360 | 676, 523, 638 |
+
+NWChem's ratios are 1.19 and 1.27, and it is no slower than at `d9f0e9b`. The agent's loss did not repeat, but neither commit keeps up.
+**Operations of 8 bytes fell by 12%,** which is more than the old range. They were also lower at `cd640f2`, and we have not looked for the cause.
+
+We also tried MPI-PR with four progress ranks on blocks at 4×8. It had 190, 176 and 214, against MPICH's 205, 197 and 207, so MPICH is still the best peer there.
 
 ## Earlier series, and a regression that they found
 
