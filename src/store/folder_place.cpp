@@ -12,6 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kMostTries = 100;
+
 class FolderPlace final : public MeetingPlace {
  public:
   FolderPlace(const std::string& parent, const std::string& job)
@@ -65,11 +67,12 @@ class FolderPlace final : public MeetingPlace {
     unlink((folder_of(run) / ticket).c_str());
   }
 
-  // The call goes first, since an answer that arrives meanwhile may keep the folder there.
+  // A try fails if an answer comes or goes meanwhile. The call goes first, so that only those under way can.
   void remove_run(const std::string& run) override {
-    std::error_code ignored;
-    fs::remove(folder_of(run) / ".call", ignored);
-    fs::remove_all(folder_of(run), ignored);
+    std::error_code error;
+    fs::remove(folder_of(run) / ".call", error);
+    for (int tries = 0; tries < kMostTries; ++tries)
+      if (fs::remove_all(folder_of(run), error); !error) return;
   }
 
   std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
