@@ -126,7 +126,8 @@ int ferry_node_of(int rank); /* where the rank was started, counted from 0; -1 i
 
 /* ---- Segments ---- */
 
-/* How floating-point accumulates are summed. Integer sums wrap round, are exact in any order, and always merge. */
+/* How floating-point accumulates are summed. Integer sums wrap round, are exact in any order, and always merge.
+ * A sum that is no number is always the same quiet NaN, whatever sign or payload its terms had. */
 typedef enum ferry_sums {
   FERRY_SUMS_SERIAL, /* one at a time: the bits of some serial order, on either path */
   /* Both terms of every sum are rounded to a multiple of quantum: they merge, and the bits never vary. Sums must stay

@@ -39,6 +39,40 @@ TEST_P(OnEveryPath, AnExactSumOutOfRangeWarnsOnce) {
   overflow(FERRY_FLOAT, -0x1.2p23f);
 }
 
+// No order of these terms leaves the range, though the last two would if they were added to each other first.
+TEST_P(OnEveryPath, TermsThatWouldLeaveTheRangeAreNotMerged) {
+  expose(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const float start = -12'000'000, terms[] = {0, 11'000'001, 11'000'002};
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_OK(ferry_put(at(0), &start, sizeof start, nullptr));
+    EXPECT_OK(ferry_flush(target));
+    for (const float& term : terms) EXPECT_OK(ferry_accumulate(at(0), &term, 4, FERRY_FLOAT, nullptr, nullptr));
+    EXPECT_OK(ferry_flush(target));
+    EXPECT_EQ(get<float>(at(0)), 10'000'003);
+  }
+}
+
+// The lengths reach every loop of the arithmetic. Finite terms are packed in an exact segment, and others are not.
+TEST_P(OnEveryPath, EverySumThatIsNoNumberIsTheSameNaN) {
+  const auto try_type = [&]<class T>(ferry_type type, T nan, ferry_sums sums) {
+    const T infinity = INFINITY, scale[] = {2, 0};
+    expose(16 * KiB, {.sums = sums, .quantum = sums == FERRY_SUMS_EXACT ? 1.0 : 0});
+    for (const auto& [old, term] : {std::pair{nan, -nan}, {-nan, nan}, {-nan, T{1}}, {infinity, -infinity}})
+      for (const size_t count : {2, 70, 1100, 2048})
+        for (const T* factor : {scale, static_cast<const T*>(nullptr)}) {
+          const size_t bytes = count * sizeof(T);
+          EXPECT_OK(ferry_put(at(0), std::vector(count, old).data(), bytes, nullptr));
+          EXPECT_OK(ferry_accumulate(at(0), std::vector(count, term).data(), bytes, type, factor, nullptr));
+          EXPECT_STATUS(ferry_flush(target), sums == FERRY_SUMS_EXACT ? FERRY_ERR_INEXACT : FERRY_OK);
+          EXPECT_EQ(std::memcmp(get(at(0), bytes).data(), std::vector(count, nan).data(), bytes), 0);
+        }
+  };
+  for (const ferry_sums sums : {FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT}) {
+    for (const ferry_type type : {FERRY_FLOAT, FERRY_COMPLEX_FLOAT}) try_type(type, float{NAN}, sums);
+    for (const ferry_type type : {FERRY_DOUBLE, FERRY_COMPLEX_DOUBLE}) try_type(type, double{NAN}, sums);
+  }
+}
+
 // Every contribution is random, so a lost one and a doubled one cannot cancel.
 TEST_F(InJob, AHotBlockGetsEveryContributionOnce) {
   struct Case {

@@ -147,12 +147,12 @@ TEST(InexactPool, WarnsOfASumThatComesBackInAMerge) {
   expect_warning(job, to);
 }
 
-// The target is paused, so the last three terms are merged, and it gets only their 0.
-TEST(InexactPool, WarnsOfAMergedSum) {
+// The target is paused, so the terms wait together, and are merged as far as their range allows.
+TEST(InexactPool, WarnsOfASumWhoseTermsWaitToBeMerged) {
   Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_PHASE_NODES=100"}});
   const ferry_address to{begin(job), 3, 0};
   const auto run = [to] {
-    for (const double term : {0.0, 1.0, 0x1p54, -0x1p54})
+    for (const double term : {0.0, 1.0, 2.0, 0x1p54, 1.0, -0x1p54, 1.0, 2.0})
       EXPECT_OK(ferry_accumulate(to, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr));
   };
   job.pause_agent(3);

@@ -38,7 +38,7 @@ std::uint64_t Mixer::any_integer() {
   return random_.one_in(2) ? random_.next() : random_.one_of<std::int64_t>({0, 1, -1, -1, 0xffffffff});
 }
 
-// Eight bytes of them. No term is a NaN, since the sum of two is not defined to the bit.
+// Eight bytes of them. No term is a NaN, which would hide every other.
 std::uint64_t Mixer::any_terms(const Action& action) {
   if (action.type <= FERRY_INT64) return any_integer();
   if (action.has(Action::exact)) return random_.between(1, 1000);

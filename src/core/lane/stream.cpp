@@ -16,6 +16,16 @@ bool can_merge(const Action& action) {
 // A write has room for one receipt, so of tasks' writes only consecutive ones of the same task can be merged.
 bool can_join(const Action& sum, const Action& term) { return sum == term && sum.receipt.is_followed_by(term.receipt); }
 
+// Fails, and changes nothing, if an exact sum would leave its range. Added to their target in turn, the terms may not.
+bool add_within_range(MutableBytes sum, const Work& write, std::byte* scratch) {
+  Action term = write.action;
+  term.offset = 0;
+  if (term.has(Action::exact)) std::ranges::copy(sum, scratch);
+  if (apply(term, write.payload, sum.data()).status == FERRY_OK) return true;
+  std::copy_n(scratch, sum.size(), sum.begin());
+  return false;
+}
+
 template <class Requests>
 auto* find_recent(Requests& requests, const Action& action) {
   int budget = Stream::kLookBack;
@@ -67,16 +77,18 @@ bool Stream::share_fetch(const Work& get) {
 bool Stream::merge(const Work& write) {
   Request* sum = can_merge(write.action) ? find_recent(held_, write.action) : nullptr;
   if (sum == nullptr || !can_join(sum->work.action, write.action)) return false;
-  sum->wants_packing |= sum->work.action.packed_bytes != 0 || write.action.packed_bytes != 0;
+  sum->wants_packing |= sum->work.action.packed_bytes != 0;
   sum->work.unpack(context_.scratch.get());
   const bool can_be_put_off = is_unmirrored(shard_) || context_.view->layout().nodes() == 1;
   if (can_be_put_off && sum->merged.empty()) sum->unmerged = Payload(sum->work.payload).keep();
-  Action term = write.action;
-  term.offset = 0;
-  if (apply(term, write.payload, sum->work.payload.data()).status != FERRY_OK) sum->warning = FERRY_ERR_INEXACT;
-  sum->work.action.receipt.inexact = !term.receipt.is_empty() && sum->warning != FERRY_OK;
+  if (!add_within_range(sum->work.payload, write, context_.scratch.get())) {
+    // It gathers no more, since the write that could not join it may be of one of its ranks.
+    ready_.splice(ready_.end(), held_, std::ranges::find(held_, sum, [](Request& held) { return &held; }));
+    return false;
+  }
+  sum->wants_packing |= write.action.packed_bytes != 0;
   sum->work.checksum = 0;
-  if (!planted(Bug::merge_without_receipts)) sum->work.action.receipt.extend(term.receipt);
+  if (!planted(Bug::merge_without_receipts)) sum->work.action.receipt.extend(write.action.receipt);
   sum->merged.push_back(write);
   context_.inbox.merges += 1;
   return true;
@@ -247,8 +259,7 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
       if (saved.sequence > acked_) break;
       if (saved.sequence == acked_) result = saved.result;
     }
-    if (result.status == FERRY_OK)
-      result.status = std::max(writes_.front().warning, unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK);
+    if (result.status == FERRY_OK && unprotected) result.status = FERRY_ERR_UNPROTECTED;
     in_flight_ -= writes_.front().work.weight();
     writes_.front().loan.repay();
     if (is_put_off(result.status))

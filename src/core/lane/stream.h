@@ -69,7 +69,6 @@ class Stream {
     // A sum is plain while it gathers terms. If any was packed, so is the sum when it goes.
     bool wants_packing = false;
     Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
-    ferry_status warning = FERRY_OK;
     Loan loan;
 
     bool carries(std::uint32_t local_rank) const;

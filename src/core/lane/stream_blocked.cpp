@@ -47,7 +47,6 @@ bool Stream::unmerge(Requests& list, Requests::iterator sum) {
   sum->work.unpack(context_.scratch.get());
   std::ranges::copy(sum->unmerged.bytes(), sum->work.payload.begin());
   sum->unmerged = {};
-  sum->warning = FERRY_OK;
   const auto after = std::next(sum);
   for (const Work& joined : std::exchange(sum->merged, {})) list.insert(after, Request{joined});
   return true;

@@ -50,9 +50,17 @@ template <class T, class Step>
   for (std::size_t i = 0; i < (bytes - at) / sizeof(T); ++i) step(at + i * sizeof(T));
 }
 
+// Which NaN an addition gives depends on the processor and on the order of its operands, so none of them is kept.
+template <class T>
+[[gnu::always_inline]] inline T plus(T a, T b) {
+  const T sum = a + b;
+  if constexpr (std::is_floating_point_v<T>) return std::isnan(sum) ? std::numeric_limits<T>::quiet_NaN() : sum;
+  return sum;
+}
+
 template <class T>
 FERRY_VECTORISED void add(std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before = nullptr) {
-  sweep<T>(to, bytes, before, [=](std::size_t at) { store<T>(to + at, load<T>(to + at) + load<T>(from + at)); });
+  sweep<T>(to, bytes, before, [=](std::size_t at) { store<T>(to + at, plus(load<T>(to + at), load<T>(from + at))); });
 }
 
 // Adding and subtracting `coarse` rounds to the quantum. At `coarse` and above, every value is a multiple already.
@@ -65,7 +73,7 @@ FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::siz
   };
   std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t> beyond = 0;
   sweep<T>(to, bytes, before, [&](std::size_t at) {
-    const T sum = round(load<T>(to + at)) + round(load<T>(from + at));
+    const T sum = plus(round(load<T>(to + at)), round(load<T>(from + at)));
     beyond |= std::abs(sum) < 2 * coarse ? 0 : 1;
     store(to + at, sum);
   });

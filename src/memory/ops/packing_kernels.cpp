@@ -37,6 +37,7 @@ struct Codec {
 
   static constexpr unsigned kWordBits = 8 * sizeof(Word), kLength = kVectorBytes / sizeof(Word);
   static constexpr Word kMantissa = (Word{1} << kMantissaBits) - 1, kSign = Word{1} << (kWordBits - 1);
+  static constexpr Word kQuietNaN = ~kSign & ~(kMantissa >> 1);
 
   static Words repeat(Word word) { return Words{} + word; }
   static Numbers offset_for(Word coarse) { return Numbers(repeat(coarse | Word{1} << (kMantissaBits - 1))); }
@@ -146,7 +147,7 @@ struct Codec {
       const Numbers shift = Numbers(old & ~kSign) < limit ? Numbers((old & kSign) | coarse) : Numbers{};
       const Numbers sum = ((Numbers(old) + shift) - shift) + term;
       in_range = Numbers(Words(sum) & ~kSign) < limit + limit ? in_range : Words{};
-      store_part(sums, row, part, sum);
+      store_part(sums, row, part, sum == sum ? sum : Numbers(repeat(kQuietNaN)));
     });
     for (unsigned i = 0; i < kLength; ++i)
       if (in_range[i] == 0) return false;
