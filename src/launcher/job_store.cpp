@@ -105,14 +105,16 @@ JobStore::News JobStore::take_news() {
     roster_.on_announcement(event);
     respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
+  if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();
   return news;
 }
 
 void JobStore::announce(Intent intent) {
   intent_ = intent;
+  announced_moves_ = own_ ? own_->noted_moves() : 0;
   append({.kind = EventKind::launcher,
-          .epoch = moves(),
+          .epoch = announced_moves_,
           .status = raw(intent),
           .endpoint = respondent_->contact().endpoint,
           .machine = plan_.machine});
@@ -135,7 +137,6 @@ void JobStore::follow(const Event& move) {
     return connect_to_log(move.endpoint, Secret(secret_, plan_.job), listener, taken_);
   });
   own_->on_move(move);
-  announce(intent_);
 }
 
 bool JobStore::let_go(const View& view, bool may_retire) {

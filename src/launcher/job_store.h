@@ -64,6 +64,7 @@ class JobStore {
   std::optional<inspect::Respondent> respondent_;
   Roster roster_{plan_.nodes};
   Intent intent_ = Intent::stays;
+  std::uint32_t announced_moves_ = 0;
   Event offer_{};            // The last move of the log that this launcher has proposed.
   std::uint64_t taken_ = 0;  // Events.
   std::deque<Event> unlanded_;

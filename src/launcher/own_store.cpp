@@ -152,11 +152,18 @@ void OwnStore::on_move(const Event& move) {
   is_keeper_ = move.machine == plan_.machine;
   if (!is_keeper_) return;
   spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
-  try {
-    meeting_.revise({{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}});
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("no machine can rejoin this job: {}", error.what());
-  }
+  const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}};
+  note_ = std::async(std::launch::async, [this, decision] {
+    try {
+      meeting_.revise(decision);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("no machine can rejoin this job: {}", error.what());
+    }
+  });
+}
+
+std::uint32_t OwnStore::noted_moves() const {
+  return moves_ - (note_.valid() && note_.wait_for(0s) != std::future_status::ready);
 }
 
 // The view is not enough: it has a crashed machine until that is expelled, and knows nothing of a member's own death.
@@ -186,6 +193,7 @@ bool OwnStore::is_needed_by_others(const View& view) {
 void OwnStore::close(const View& view, bool has_job_ended) {
   meeting_.leave();
   if (!is_keeper_ || !has_job_ended) return;
+  if (note_.valid()) note_.wait();
   meeting_.see_off([&](std::uint32_t machine) {
     for (std::uint32_t i = 0; i < plan_.nodes; ++i)
       if (view.node(NodeId{machine * plan_.nodes + i}).state != NodeState::failed) return true;

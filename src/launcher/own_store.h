@@ -3,6 +3,8 @@
 // of them leave, the log moves to the embedded store of a machine that stays.
 #pragma once
 
+#include <future>
+
 #include "base/job/endpoint.h"
 #include "base/sys/fd.h"
 #include "core/view/view.h"
@@ -24,6 +26,7 @@ class OwnStore {
   const std::optional<EtcdAccess>& etcd() const { return etcd_; }
   Endpoint embedded() const;  // Where the keeper serves the log, if there is no etcd.
   std::uint32_t moves() const { return moves_; }
+  std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
   bool is_kept_here() const { return is_keeper_; }
 
   // After this much silence from the keepers, the job cannot go on, for this reason.
@@ -59,6 +62,7 @@ class OwnStore {
   std::uint32_t moves_ = 0;
   std::uint32_t roll_calls_missed_ = 0;  // How often some of the members that stay have answered, but too few.
   Instant roll_call_at_;
+  std::future<void> note_;  // From a thread, because a shared folder may hang.
 
   std::vector<Fd> calls_;  // To the other machines' agents.
   Instant called_at_;

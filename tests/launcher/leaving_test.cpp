@@ -191,23 +191,18 @@ TEST_F(Leaving, AKeeperThatComesBackEmptyDoesNotStartASecondLog) {
   again.expect_end(1, "this machine kept the job's log");
 }
 
-// Machine 1 is warned between its offer and the move. A pipe in place of its draft holds its note up.
+// A pipe in place of its draft holds machine 1's note up, as a shared folder that hangs would. It is warned meanwhile.
 TEST_F(Leaving, AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors) {
   start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
   const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   const auto in_run = [&](const std::string& line) { return shell(fmt::format("cd {} && {}", run.string(), line)); };
   in_run("mkfifo .pipe && ln .pipe ..call && cp .call .stale");
-  for (int machine : {1, 2, 3}) machines[machine].signal(SIGSTOP);
+  for (int machine : {2, 3}) machines[machine].signal(SIGSTOP);
   machines[0].signal(SIGTERM);
-  await_leaving(0);
-  machines[0].signal(SIGSTOP);
-  machines[1].signal(SIGCONT);
-  std::this_thread::sleep_for(200ms);  // Nothing shows that it has made its offer.
+  machines[1].await_output("taken over its log");
   machines[1].signal(SIGTERM);
   machines[1].await_output("passing SIGTERM on");
-  machines[0].signal(SIGCONT);
-  machines[1].await_output("taken over its log");
-  std::this_thread::sleep_for(200ms);  // Nor that it waits for the pipe.
+  std::this_thread::sleep_for(200ms);  // Nothing shows that it waits for the pipe.
   in_run("rm ..call");
   for (int machine : {2, 3}) machines[machine].signal(SIGCONT);
   std::this_thread::sleep_for(1s);  // Time for a successor that comes too early.

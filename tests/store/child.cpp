@@ -60,8 +60,11 @@ Child::~Child() {
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) std::cerr << "$ " << command_ << '\n' << output();
 }
 
+// A process stops only once one of its threads has run, and until then the others go on.
 void Child::signal(int number) const {
-  if (!status_) kill(pid_, number);
+  if (status_) return;
+  kill(pid_, number);
+  if (siginfo_t info; number == SIGSTOP) waitid(P_PID, pid_, &info, WSTOPPED | WEXITED | WNOWAIT);
 }
 
 bool Child::is_running() {

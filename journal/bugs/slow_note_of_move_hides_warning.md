@@ -1,0 +1,16 @@
+# A launcher that was noting a move of the log missed its warning
+
+**How it showed.** `launcher.Leaving.AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors` failed now and then on a loaded
+machine. Machine 1 had taken over the log, and never passed its SIGTERM on.
+
+**Cause.** There were two. A launcher that takes over the log notes that in the shared folder, and did so in its only loop. While
+the folder hung, it passed no signal on and reported no death. The test makes the folder hang, and meant to warn the machine before
+that, by stopping the old keeper. But `kill` returns before a process has stopped, so under load the move could come first.
+
+**Fix.** The note is written from a thread. The launcher still announces the move only once the note is there, so a successor's
+note comes later. In the tests, `Child::signal` waits until a SIGSTOP has taken effect.
+
+**Test.** The same test now always warns the machine while its note hangs, and so failed every time before the fix. As before, the
+machine's leaving reaches the new log before the note is done, and the test demands the successor's note in the end.
+
+**Cost.** None.
