@@ -14,6 +14,8 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRetryDelay = 5s;  // After an agent could not be started again.
+constexpr Duration kLongestStep = 1s;    // A longer one means that this launcher was suspended.
+constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
 
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
@@ -73,7 +75,11 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
-    Node& node = start_agent(NodeId{raw(plan_.first_node()) + i});
+    const NodeId id{raw(plan_.first_node()) + i};
+    // If the node has never joined, the empty agent would pass for the one with the ranks. Otherwise this is void.
+    if (plan_.rejoin)
+      store_.append({.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = kNeverStarted});
+    Node& node = start_agent(id);
     for (std::uint32_t local_rank = 0; local_rank < plan_.ranks_per_node && !plan_.rejoin; ++local_rank) {
       const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
       const Fd input = rank == Rank{0} ? forward_standard_input() : Fd();
@@ -124,13 +130,18 @@ void Supervisor::check_arrivals() {
     return node.has_agent() && !node.lost_at && view_.node(node.id()).incarnation != node.incarnation();
   };
   if (pid_file_is_stale_ && (view_.started() || std::ranges::none_of(nodes_, is_joining))) write_pid_file();
-  if (view_.started() || Clock::now() - began_ < plan_.start_timeout) return;
+  const Instant now = Clock::now();
+  waited_ += std::min<Duration>(now - std::exchange(waited_until_, now), kLongestStep);
+  if (view_.started() || waited_ < plan_.start_timeout) return;
+  if (plan_.rejoin)
+    return end_here(1, fmt::format("this machine could not rejoin the job within {:g} s (--start-timeout)",
+                                   plan_.start_timeout / 1.0s));
   NodeId absent{0};
   while (view_.node(absent).state != NodeState::absent) absent = NodeId{raw(absent) + 1};
   abort_job(1,
             fmt::format("node {}, on machine {}, did not join within {:g} s (--start-timeout)", raw(absent),
                         raw(absent) / plan_.nodes, plan_.start_timeout / 1.0s),
-            {.subject = absent});
+            {.subject = absent, .epoch = kUnlessStarted});
 }
 
 void Supervisor::write_pid_file() {

@@ -113,7 +113,7 @@ void Supervisor::read_log() {
   for (const Event& event : news.events) {
     if (view_.apply(event)) on_event(event);
     if (view_.over() && !over_at_) over_at_ = Clock::now();
-    if (view_.over() || event.kind == EventKind::abort) store_.on_end();
+    if (view_.over()) store_.on_end();
   }
   if (news.removed && !is_finished()) {
     aborted_ = true;
@@ -144,6 +144,7 @@ void Supervisor::on_event(const Event& event) {
                                   : event.rank != kNoRank  ? " because of " + name_of(event.rank)
                                                            : "";
       aborted_ = true;
+      store_.on_end();
       end_here(event.status,
                fmt::format("machine {} has ended the job with status {}{}", event.machine, event.status, culprit));
       break;
@@ -219,10 +220,12 @@ void Supervisor::settle() {
   store_.close(view_, is_finished());
 }
 
+// A machine that rejoins has no ranks. The job has done without it, and can do so again.
 void Supervisor::abort_job(int status, const std::string& cause, Event event, Duration grace) {
   if (ending_) return;
+  if (plan_.rejoin) return end_here(status, cause + "; the job goes on without this machine");
   end_here(status, cause + "; ending the job", grace);
-  aborted_ = true;
+  aborted_ |= event.epoch != kUnlessStarted;
   event.kind = EventKind::abort;
   event.status = status;
   event.machine = plan_.machine;

@@ -78,7 +78,8 @@ class Supervisor {
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
 
-  const Instant began_ = Clock::now();
+  Duration waited_{};  // For the job to start.
+  Instant waited_until_ = Clock::now();
   std::optional<Instant> over_at_;
   bool aborted_ = false;  // The log holds an abort, or will.
   // Ranks that left without ferry_finalize. That is no error of ours if they exit with 0, but it may explain one.

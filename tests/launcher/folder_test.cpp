@@ -122,6 +122,33 @@ TEST_F(Folder, JobOutlivesAMachineWhichThenRejoins) {
   expect_success_on({0, 1, 3});
 }
 
+TEST_F(Folder, AMachineThatFailsToRejoinEndsOnlyItself) {
+  start_all("--survive", "FERRY_LEASE=3s");
+  machines[2].signal_node(0, SIGKILL);
+  machines[2].wait();
+  machines[0].signal(SIGSTOP);
+  Launcher& too_late = start(2, "--survive --rejoin --start-timeout 300ms");
+  too_late.await_output("(--start-timeout)");
+  machines[0].signal(SIGCONT);
+  too_late.expect_end(1, "could not rejoin");
+
+  Launcher& interrupted = start(2, "--survive --rejoin");
+  interrupted.node(0);
+  interrupted.signal(SIGINT);
+  interrupted.expect_end(130, "the job goes on");
+  expect_success_on({0, 1});
+}
+
+TEST_F(Folder, AMachineThatCrashedBeforeTheStartRejoinsWithoutItsRanks) {
+  start(0);
+  start(1);
+  await("two answers", [&] { return shell(fmt::format("find {} -name '[01]-*' | wc -l", shared.path())) == "2\n"; });
+  machines[1].signal(SIGKILL);
+  start(2).node(0);
+  start(1, "--survive --rejoin").node(0);
+  expect_success_on({0, 2, 3});
+}
+
 TEST_F(Folder, KeeperStaysAfterItsNodesHaveDied) {
   start_all("--survive", kQuick);
   machines[0].signal_node(0, SIGKILL);

@@ -66,6 +66,8 @@ struct JobRules {
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
 // decline for that reason.
 inline constexpr std::int32_t kOutOfTouch = 1;
+// As its epoch, marks an abort that is void if the job has started by then.
+inline constexpr std::uint32_t kUnlessStarted = 1;
 // Marks an expel that is void if its subject holds the only copy of a shard by then.
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 

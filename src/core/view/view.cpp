@@ -69,7 +69,7 @@ bool View::apply(const Event& event) {
       effective = authorised && set_vacancy(event);
       break;
     case EventKind::abort:
-      return true;
+      return event.epoch != kUnlessStarted || !started();
     case EventKind::launcher:
     case EventKind::log_moves:
       return false;
