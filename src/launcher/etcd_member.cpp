@@ -44,6 +44,13 @@ std::vector<std::string> settings_of(const Keeper& self, const std::vector<Keepe
 
 }  // namespace
 
+// A job's PATH is often cut down to what its program needs, which is no reason to refuse the job.
+std::string find_etcd() {
+  for (const char* name : {"etcd", "/usr/local/bin/etcd", "/usr/bin/etcd"})
+    if (const std::string path = find_program(name); !path.empty()) return path;
+  return "";
+}
+
 std::string etcd_url(const Keeper& member, std::uint32_t port) {
   return fmt::format("https://{}:{}", member.address, port);
 }
@@ -54,7 +61,7 @@ EtcdMember::EtcdMember(const Keeper& self, const std::vector<Keeper>& members, c
     : log_path_(folder + "/etcd.log"), access_(access) {
   access_.urls = {etcd_url(self, self.port)};
   const Fd log(or_throw(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "cannot write " + log_path_));
-  pid_ = spawn({.path = find_program("etcd"),
+  pid_ = spawn({.path = find_etcd(),
                 .arguments = {"etcd"},
                 .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
                 .environment = settings_of(self, members, access, folder),

@@ -14,6 +14,7 @@
 
 namespace ferry {
 
+std::string find_etcd();  // The program. Empty if there is none.
 std::string etcd_url(const Keeper& member, std::uint32_t port);
 
 class EtcdMember {

@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <fstream>
 
-#include "base/sys/programs.h"
 #include "net/secret.h"
 #include "net/socket.h"
 #include "store/certificate.h"
@@ -24,8 +23,7 @@ constexpr Duration kCallEvery = 1s;
 
 // A member reserves 125 MB for its logs as it starts, and dies without them.
 bool can_run_member(const std::filesystem::path& scratch) {
-  return can_use_etcd() && !find_program("etcd").empty() &&
-         std::filesystem::space(scratch.parent_path()).available >= 192 * MiB;
+  return can_use_etcd() && !find_etcd().empty() && std::filesystem::space(scratch.parent_path()).available >= 192 * MiB;
 }
 
 std::string names_of(const std::vector<Keeper>& keepers) {
@@ -45,17 +43,24 @@ std::vector<Keeper> choose_members(const std::vector<Json>& offers) {
   return members;
 }
 
-// A job that ends at the first death has no use for etcd.
+// A job that ends at the first death has no use for etcd. Nor has one on two machines: neither could tell the other's
+// crash from a cut between them, so only one of them may ever go on alone.
 Json decide(const Plan& plan, const std::vector<Json>& offers) {
-  const std::vector<Keeper> members = plan.survive ? choose_members(offers) : std::vector<Keeper>();
+  const bool needs_etcd = plan.survive && plan.machines >= 3 && plan.settings.keepers == "etcd";
+  const std::vector<Keeper> members = needs_etcd ? choose_members(offers) : std::vector<Keeper>();
   Json decision = {{"secret", Secret::random_text()}};
   if (members.empty()) {
+    const std::string first = names_of({offers.front().get<Keeper>()});
+    if (needs_etcd)
+      throw Meeting::Refusal(fmt::format(
+          "with --survive this job needs etcd, or it would not outlive {}; {}. To run it all the same, set "
+          "FERRY_KEEPERS=one",
+          first,
+          can_use_etcd() ? "install that on three of its machines that have 192 MiB free in /dev/shm, or use --etcd"
+                         : "but this ferry was built without libcurl or OpenSSL"));
     decision["keepers"] = Json::array({offers.front()});
     if (plan.survive)
-      spdlog::warn("this job cannot outlive {}, which keeps its log; {}", names_of({offers.front().get<Keeper>()}),
-                   can_use_etcd()
-                       ? "it could with etcd installed on three of its machines that have 192 MiB free in /dev/shm"
-                       : "this ferry was built without libcurl or OpenSSL, and so cannot use etcd");
+      spdlog::warn("this job cannot outlive {}, which keeps its log; it could with etcd on three machines", first);
     return decision;
   }
   std::vector<std::string> addresses;

@@ -40,7 +40,11 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide) try {
   place_.write_call(call);
 
   const std::vector<Json> offers = gather(call);
-  if (call.refusal.empty()) call.decision = decide(offers);
+  try {
+    if (call.refusal.empty()) call.decision = decide(offers);
+  } catch (const Refusal& refusal) {
+    call.refusal = refusal.what();
+  }
   place_.write_call(call);
   if (call.refusal.empty()) return call.decision;
   leave();

@@ -71,7 +71,10 @@ class Meeting {
   ~Meeting() { leave(); }
 
   // Every machine makes an offer. Machine 0 decides from all of them, in the order of the machines, and everyone gets
-  // what it decided.
+  // what it decided. If it throws a Refusal, everyone gets that.
+  struct Refusal : std::runtime_error {
+    using runtime_error::runtime_error;
+  };
   using Decide = std::function<Json(const std::vector<Json>& offers)>;
   Json meet(const Json& offer, const Decide& decide);
   Json rejoin();                            // What was decided for the job that is running.

@@ -55,7 +55,7 @@ mkdir bin
 export PATH=$PWD/bin:$PWD/build/bin:$PATH PYTHONPATH=$PWD/build/python
 
 # Without etcd.
-$(which srun) --nodes=3 env PATH="$PWD/build/bin" ferry run --survive -- halcyon --mib-per-rank 0.25 --tasks 256 &>plain.out
+$(which srun) --nodes=3 env FERRY_KEEPERS=one ferry run --survive -- halcyon --mib-per-rank 0.25 --tasks 256 &>plain.out
 grep 'cannot outlive machine 0 (n1)' plain.out
 grep verified=yes plain.out
 

@@ -66,7 +66,7 @@ TEST(Resets, FlowControlBetweenMachinesOutlastsThemAndAPauseAndACrash) {
   constexpr size_t kBytes = 512 * KiB;
   Shape shape = with_resets(kMachines, 1);
   shape.apart = true;
-  shape.settings.insert(shape.settings.end(), {"FERRY_LANES=16", "PATH=/nowhere"});  // Without etcd.
+  shape.settings.insert(shape.settings.end(), {"FERRY_LANES=16", "FERRY_KEEPERS=one"});
   Job job(shape);
   const ferry_segment segment = job.allocate(kBytes);
   const auto add_everywhere = [=] {

@@ -17,7 +17,7 @@ class Folder : public testing::Test {
   Launcher& start(int machine, const std::string& options = "--survive", const std::string& environment = "") {
     return machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines 3 --machine {} {}",
                                              shared.path(), machine, options),
-                                 program.command(), environment + (has_etcd ? "" : " PATH=/nowhere"));
+                                 program.command(), environment + (has_etcd ? "" : " FERRY_KEEPERS=one"));
   }
   void start_all(const std::string& options = "--survive", const std::string& environment = "") {
     const std::size_t first = machines.size();
@@ -194,18 +194,30 @@ TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
   expect_success_on({1, 2, 3});
 }
 
-TEST_F(FolderWithEtcd, DoesWithoutItWhereDevShmIsSmall) {
+TEST_F(FolderWithEtcd, FindsItOffThePath) {
+  if (!fs::exists("/usr/bin/etcd")) GTEST_SKIP() << "etcd is not installed in /usr/bin";
+  start_all("--survive", "PATH=/nowhere");
+  EXPECT_TRUE(decision().contains("certificate"));
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(FolderWithEtcd, DoesWithoutItWhereDevShmIsSmallOnlyIfAsked) {
   if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
   program.finish();
-  std::deque<Child> small;
-  for (int machine = 0; machine < 3; ++machine)
-    small.emplace_back(
-        fmt::format("exec unshare -rm sh -c 'mount -t tmpfs -o size=64m none /dev/shm && exec " FERRY_PROGRAM
-                    " run --meet-in {} --interface lo --job job --machines 3 --machine {} --survive "
-                    "--start-timeout 20s -- {}'",
-                    shared.path(), machine, program.command()));
-  for (Child& machine : small) EXPECT_EQ(machine.wait(), 0) << machine.output();
-  EXPECT_THAT(small[0].output(), HasSubstr("192 MiB free in /dev/shm"));
+  for (const bool is_asked : {false, true}) {
+    std::deque<Child> small;
+    for (int machine = 0; machine < 3; ++machine)
+      small.emplace_back(
+          fmt::format("{} exec unshare -rm sh -c 'mount -t tmpfs -o size=64m none /dev/shm && exec " FERRY_PROGRAM
+                      " run --meet-in {} --interface lo --job job --machines 3 --machine {} --survive "
+                      "--start-timeout 20s -- {}'",
+                      is_asked ? "FERRY_KEEPERS=one" : "", shared.path(), machine, program.command()));
+    for (Child& machine : small) {
+      EXPECT_EQ(machine.wait(), is_asked ? 0 : 1) << machine.output();
+      EXPECT_THAT(machine.output(), HasSubstr(is_asked ? "is done" : "192 MiB free in /dev/shm"));
+    }
+    EXPECT_TRUE(fs::is_empty(private_folder));
+  }
 }
 
 TEST(PidFile, IsRemovedOnlyIfThisJobWroteIt) {

@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-const std::string kWithoutEtcd = "PATH=/nowhere";
+const std::string kWithoutEtcd = "FERRY_KEEPERS=one";
 
 std::string deaf(const std::string& program) { return "/bin/sh -c 'trap \"\" TERM; exec " + program + "'"; }
 

@@ -24,7 +24,7 @@ struct Settings {
   bool merge;
   Switch pack;
   bool separate_jobs;
-  std::string sums, repair, interface, agent, log, connect;
+  std::string sums, repair, keepers, interface, agent, log, connect;
 
   // Both throw std::invalid_argument with a message for the user. A FERRY_* name that is not in the table is an error.
   static Settings from_environment();
