@@ -7,6 +7,7 @@
 
 #include "agent/notices.h"
 #include "memory/node/liveness_lock.h"
+#include "memory/pages/process_limits.h"
 #include "net/descriptor_refusals.h"
 #include "store/embedded.h"
 
@@ -42,6 +43,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
       secret_(secret),
       file_(file),
       lifeline_(lifeline),
+      slack_(working_memory() == kNoLimit ? 0 : working_memory() / 4, file.memory().header().short_of_memory),
       acceptor_(poller_, secret, config.listen, std::bind_front(&Agent::on_connection, this)),
       log_(connect_to_log(config.store, secret,
                           {[this](std::span<const Event> events) {
@@ -82,6 +84,7 @@ int Agent::run() {
   for (;;) {
     const Instant now = Clock::now();
     file_.memory().header().agent.heartbeat.store(now, std::memory_order_relaxed);
+    slack_.refill();
     if (take_descriptor_refusal()) conductor_.on_descriptor_refused();
     if (conductor_.is_in_job() && shown_version_ != conductor_.view().version()) show_view();  // Another agent's news.
     conductor_.poll(now);

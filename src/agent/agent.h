@@ -6,6 +6,7 @@
 #include "agent/lifeline.h"
 #include "agent/orphan_detector.h"
 #include "agent/rank_listener.h"
+#include "agent/slack.h"
 #include "core/conductor/conductor.h"
 #include "memory/node/node_file.h"
 #include "net/acceptor.h"
@@ -45,6 +46,7 @@ class Agent final : public Worker {
   const Secret& secret_;
   NodeFile& file_;
   Lifeline& lifeline_;
+  Slack slack_;
   Poller::Handler on_lifeline_ = [this](std::uint32_t) { read_lifeline(); };
   Acceptor acceptor_;
   Dialler dialler_{poller_, secret_};

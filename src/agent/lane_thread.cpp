@@ -6,6 +6,7 @@
 
 #include "base/sys/time_slice.h"
 #include "base/time/spinner.h"
+#include "memory/pages/process_limits.h"
 
 namespace ferry {
 
@@ -15,7 +16,8 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       log_(log),
       spin_(spin),
       round_trip_(file.memory().header().round_trip),
-      lane_(file.memory(), file.heap(), *this, name.channel) {
+      lane_(file.memory(), file.heap(), *this, name.channel,
+            LaneLimits::within(working_memory(), file.memory().shape().local_ranks)) {
   transport_->on_view(*view);
   lane_.on_view(std::move(view));
   std::promise<void> end;

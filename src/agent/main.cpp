@@ -1,30 +1,42 @@
 // ferry-agent: one process for each node. config.h says how it is started.
+#include <alloca.h>
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <csignal>
-#include <cstdio>
 #include <new>
 
 #include "agent/agent.h"
+#include "agent/slack.h"
+#include "base/sys/thread_stacks.h"
 #include "base/sys/time_slice.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {
 
-// The agent cannot go on without memory. It allocates nothing to say so, and leaves no core file as an exception would.
-void leave_for_want_of_memory() {
-  const bool limited = limit_on(kAddressSpace) != kNoLimit;
-  std::fputs(limited ? "ferry-agent: out of memory; raise ulimit -v\n" : "ferry-agent: out of memory\n", stderr);
-  std::_Exit(1);
+// An agent ends with its job. A batch system's warning, a closed terminal, or a limit on time or on the size of a log
+// file is for the ranks to act on, and they may need their memory to do so.
+void ignore_warnings() {
+  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGPWR, SIGXCPU, SIGXFSZ, SIGPIPE})
+    std::signal(number, SIG_IGN);
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) std::signal(number, SIG_IGN);
+}
+
+// The first thread's stack takes its addresses as it grows, and if there are none by then, the process dies.
+[[gnu::noinline]] void grow_stack() {
+  rlimit stack{};
+  getrlimit(RLIMIT_STACK, &stack);
+  const std::size_t bytes = std::min<rlim_t>(512 * KiB, stack.rlim_cur / 2);
+  *static_cast<volatile char*>(alloca(bytes)) = 0;
 }
 
 void prepare_process() {
-  std::set_new_handler(leave_for_want_of_memory);
-  std::signal(SIGPIPE, SIG_IGN);
+  std::set_new_handler(Slack::on_failed_allocation);
+  fix_size_of_thread_stacks();
+  if (limit_on(kAddressSpace) != kNoLimit) grow_stack();
   ask_for_short_slices();
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
@@ -34,8 +46,8 @@ void prepare_process() {
   mallopt(M_MMAP_THRESHOLD, 4 * MiB);
   mallopt(M_TRIM_THRESHOLD, 64 * MiB);
   mallopt(M_TOP_PAD, 1 * MiB);
-  // Each thread's own arena would take 64 MiB of address space, used or not.
-  if (limit_on(kAddressSpace) != kNoLimit) mallopt(M_ARENA_MAX, 1);
+  // Each thread's own arena would take 64 MiB of address space, used or not, and keep what other threads need.
+  if (working_memory() != kNoLimit) mallopt(M_ARENA_MAX, 1);
 }
 
 int run() {
@@ -55,6 +67,7 @@ int run() {
 }  // namespace ferry
 
 int main() try {
+  ferry::ignore_warnings();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("agent"));
   spdlog::set_pattern("ferry-agent: %v");
   return ferry::run();

@@ -5,6 +5,7 @@
 
 #include "base/config/settings.h"
 #include "base/sys/standard_streams.h"
+#include "base/sys/thread_stacks.h"
 #include "cli/commands.h"
 
 namespace {
@@ -30,6 +31,7 @@ const struct {
 
 int main(int argc, char** argv) {
   ferry::fill_closed_standard_streams();
+  ferry::fix_size_of_thread_stacks();
   spdlog::set_default_logger(spdlog::stderr_color_mt("ferry"));
   spdlog::set_pattern("%^ferry:%$ %v");
 

@@ -8,6 +8,7 @@
 
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
+#include "memory/pages/process_limits.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
@@ -98,6 +99,7 @@ Links::~Links() = default;
 void Links::on_view(const View& view) {
   const bool had_started = std::exchange(has_started_, view.started());
   view_ = &view;
+  most_backlog_ = std::min<std::uint64_t>(kTotalBacklog, working_memory() / 8 / std::max(view.rules().lanes, 1u));
   flow_control_.set_limits(FlowLimits::of(view, self_.node));
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
@@ -214,7 +216,8 @@ PacketCounts Links::packets(NodeId node) {
 }
 
 bool Links::congested(NodeId node) {
-  if (backlog_ + flow_control_.held_bytes() < kTotalBacklog) return false;
+  const bool is_short = file_.memory().header().short_of_memory.load(std::memory_order_relaxed);
+  if (!is_short && backlog_ + flow_control_.held_bytes() < most_backlog_) return false;
   const auto& accepted = peers_[node].accepted;
   return accepted && accepted->queue.size() + accepted->held_bytes() >= kPeerBacklog;
 }

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <functional>
+#include <map>
 
 #include "base/sys/fd.h"
 #include "base/sys/newer_linux.h"
@@ -10,14 +11,16 @@
 
 namespace ferry {
 
-// One thread's set of descriptors. Level-triggered.
+// One thread's set of descriptors. Level-triggered. One that the kernel has no room to watch, by
+// fs.epoll.max_user_watches or for want of memory, is offered again until it has, and is silent meanwhile.
 class Poller {
  public:
   using Handler = std::function<void(std::uint32_t events)>;
 
   Poller() : epoll_(or_throw(epoll_create1(EPOLL_CLOEXEC), "epoll_create")) {}
 
-  // The handler must outlive the call of `wait` during which its descriptor is closed or removed.
+  // The handler must outlive the call of `wait` during which its descriptor is closed or removed, which only `close`
+  // and `remove` may do.
   void add(int fd, Handler& handler, std::uint32_t events = EPOLLIN) { control(EPOLL_CTL_ADD, fd, &handler, events); }
   void change(int fd, Handler& handler, std::uint32_t events) { control(EPOLL_CTL_MOD, fd, &handler, events); }
   void remove(int fd) { control(EPOLL_CTL_DEL, fd, nullptr, 0); }
@@ -30,6 +33,10 @@ class Poller {
   // Runs the handlers of what is ready, and returns whether anything was. `awake` is called before them.
   template <class Awake>
   bool wait(Duration limit, Awake awake) {
+    if (!unwatched_.empty()) {
+      std::erase_if(unwatched_, [this](auto& one) { return try_control(EPOLL_CTL_ADD, one.first, one.second); });
+      limit = std::min<Duration>(limit, 10ms);
+    }
     epoll_event ready[64];
     const int count = collect(ready, std::size(ready), std::max(limit, Duration{}));
     awake();
@@ -39,8 +46,18 @@ class Poller {
 
  private:
   void control(int operation, int fd, Handler* handler, std::uint32_t events) {
-    epoll_event event{events, {.ptr = handler}};
-    or_throw(epoll_ctl(epoll_.get(), operation, fd, &event), "epoll_ctl");
+    const epoll_event event{events, {.ptr = handler}};
+    if (unwatched_.erase(fd) > 0) {
+      if (operation == EPOLL_CTL_DEL) return;
+      operation = EPOLL_CTL_ADD;
+    }
+    if (!try_control(operation, fd, event)) unwatched_[fd] = event;
+  }
+  bool try_control(int operation, int fd, epoll_event event) {
+    const int result = epoll_ctl(epoll_.get(), operation, fd, &event);
+    if (result < 0 && operation == EPOLL_CTL_ADD && (errno == ENOSPC || errno == ENOMEM)) return false;
+    or_throw(result, "epoll_ctl");
+    return true;
   }
   int collect(epoll_event* ready, int room, Duration limit) {
     if (limit > Duration{} && precise_) {
@@ -54,6 +71,7 @@ class Poller {
   }
 
   Fd epoll_;
+  std::map<int, epoll_event> unwatched_;
   bool precise_ = true;
 };
 

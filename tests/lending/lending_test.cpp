@@ -173,7 +173,7 @@ class LendingReplies : public Lending, Outbox {
   }
 
   LaneContext context{file.memory(), file.heap(), *this, 0, {}};
-  Replica copy{file.memory(), file.heap(), ShardId{}};
+  Replica copy{file.memory(), file.heap(), *file.heap().allocate_gate(), ShardId{}};
   std::optional<Lender> lender{std::in_place, context, copy};
   std::byte* base;
   std::vector<LateReader> readers;

@@ -98,6 +98,15 @@ TEST_F(Unlaunched, AgentsWithoutRanksStayForAPausedNode) {
   end_job();
 }
 
+TEST_F(Unlaunched, AgentsOutliveWarnings) {
+  start(2);
+  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGXFSZ, SIGRTMIN})
+    for (int rank : {0, 1}) signal_agent(rank, number);
+  tell(0, "read");
+  EXPECT_EQ(ranks[0].wait(), 0);
+  end_job();
+}
+
 TEST_F(Unlaunched, AnAgentKilledBeforeItJoinsFailsEveryRank) {
   // While the store is stopped, the second agent has its memory and its port, but cannot join.
   const std::string held = write_script(

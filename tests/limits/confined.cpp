@@ -29,9 +29,9 @@ int me, ranks;
   std::exit(1);
 }
 
-std::size_t address_space() {
+std::size_t address_space(const std::string& process = "self") {
   std::size_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages;
+  std::ifstream("/proc/" + process + "/statm") >> pages;
   return pages * getpagesize();
 }
 
@@ -182,6 +182,74 @@ void outlive_a_node() {
   }
 }
 
+// Takes segments for as long as they are granted. The first has a fenced mark.
+std::vector<ferry_segment> fill_up(std::size_t bytes) {
+  std::vector<ferry_segment> segments;
+  ferry_segment segment;
+  ferry_status status;
+  while ((status = ferry_alloc(bytes, nullptr, &segment)) == FERRY_OK) segments.push_back(segment);
+  REQUIRE(status == FERRY_ERR_NO_MEMORY && segments.size() > 1);
+  OK(ferry_put({segments[0], me, 0}, &me, sizeof me, nullptr));
+  OK(ferry_barrier());
+  return segments;
+}
+
+void check_marks(ferry_segment segment) {
+  OK(ferry_barrier());
+  for (int rank = 0, mark; rank < ranks; ++rank) {
+    OK(ferry_get(&mark, {segment, rank, 0}, sizeof mark, nullptr));
+    REQUIRE(mark == rank);
+  }
+}
+
+void fill_and_put() {
+  join();
+  const std::vector<char> data(3 * MiB, 1);
+  const auto segments = fill_up(data.size());
+  for (std::size_t i = 1; i < std::min<std::size_t>(segments.size(), 50); ++i)
+    OK(ferry_put({segments[i], int(me + i) % ranks, 0}, data.data(), data.size(), nullptr));
+  check_marks(segments[0]);
+}
+
+// Neighbours' parts differ, so every segment has a table of sizes on every node. On node 0 segments have taken all that
+// they may, and only the tables go on growing.
+void fill_with_tables() {
+  join();
+  std::vector<ferry_segment> segments;
+  ferry_segment segment;
+  ferry_status status;
+  for (std::size_t bytes = 64 * MiB; bytes >= 4096; bytes /= 2)
+    while (ferry_alloc(me == 0 ? bytes : 0, &kUnmirrored, &segment) == FERRY_OK) continue;
+  while ((status = ferry_alloc(me < 2 ? 0 : me % 2 * 8, &kUnmirrored, &segment)) == FERRY_OK)
+    segments.push_back(segment);
+  REQUIRE(status == FERRY_ERR_NO_MEMORY && !segments.empty());
+  OK(ferry_free(segments.back()));
+  OK(ferry_barrier());
+}
+
+// The others write to node 0 while node 1, which mirrors it, stands still. An agent leads its node's process group.
+void write_during_a_pause(bool takes_addresses) {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(MiB, nullptr, &segment));
+  OK(ferry_put({segment, me, 0}, &me, sizeof me, nullptr));
+  if (me == 0 && takes_addresses) {  // As if something that no quota counts had used up its agent's.
+    const rlim_t used = address_space(std::to_string(getpgrp()));
+    const rlimit no_more{used, used};
+    REQUIRE(prlimit(getpgrp(), RLIMIT_AS, &no_more, nullptr) == 0);
+  }
+  OK(ferry_barrier());
+  if (me == 4) {
+    kill(getpgrp(), SIGSTOP);
+    sleep(1);
+    kill(getpgrp(), SIGCONT);
+  }
+  const std::vector<char> data(15 << 10, 1);
+  for (std::size_t i = 0; me >= 8 && i < 600; ++i)
+    OK(ferry_put({segment, me % 4, (1 + i % 32) << 14}, data.data(), data.size(), nullptr));
+  check_marks(segment);
+}
+
 void look_from_outside() {
   join();
   if (me == 0) REQUIRE(std::system(("$STATUS local-" + std::to_string(getppid())).c_str()) == 0);
@@ -196,6 +264,10 @@ const std::map<std::string, void (*)()> kScenes{{"fit", fit},
                                                 {"give-back", give_addresses_back},
                                                 {"no-addresses", run_out_of_addresses},
                                                 {"outlive", outlive_a_node},
+                                                {"fill-and-put", fill_and_put},
+                                                {"tables", fill_with_tables},
+                                                {"pause", [] { write_during_a_pause(false); }},
+                                                {"pause-without-addresses", [] { write_during_a_pause(true); }},
                                                 {"status", look_from_outside}};
 
 }  // namespace

@@ -12,12 +12,12 @@ constexpr std::uint32_t kNodeOf[] = {0};
 
 class CrampedHeap : public testing::Test {
  protected:
-  void start(rlim_t file_bytes) {
+  void start(rlim_t file_bytes, std::uint64_t memory = 4 * GiB) {
     rlimit before;
     getrlimit(RLIMIT_FSIZE, &before);
     const rlimit less{file_bytes, before.rlim_max};
     setrlimit(RLIMIT_FSIZE, &less);
-    file.emplace(NodeId{0}, Layout(kNodeOf), Settings{.staging = Size{MiB}, .memory = Size{4 * GiB}});
+    file.emplace(NodeId{0}, Layout(kNodeOf), Settings{.staging = Size{MiB}, .memory = Size{memory}});
     setrlimit(RLIMIT_FSIZE, &before);
   }
   std::uint64_t allowance() { return file->memory().header().allowance.get(); }
@@ -51,7 +51,25 @@ TEST_F(CrampedHeap, ReceivingTakesNoRoomFromSegmentsOrTables) {
   while (pool.take(kMaxPayload)) ++buffers;
   EXPECT_GT(buffers, 0u);
   EXPECT_NE(allocate(allowance()), Place{});
-  file->heap().allocate_gate();
+  EXPECT_NE(file->heap().allocate_gate(), nullptr);
+}
+
+// Parts of 3 MiB begin at huge pages, and the gaps take the room that segments were to leave.
+TEST_F(CrampedHeap, ReceivingMakesDoWhenGapsHaveTakenItsRoom) {
+  start(2 * GiB);
+  while (allocate(3 * MiB) != Place{}) continue;
+  ReceivePool pool(file->memory(), file->heap());
+  while (pool.take(kMaxPayload)) continue;
+  EXPECT_NE(file->heap().allocate_gate(), nullptr);
+}
+
+// The limit has cut off only the room beside FERRY_MEMORY.
+TEST_F(CrampedHeap, ReceivingIsBoundedBesideSmallSegments) {
+  start(128 * MiB, 16 * MiB);
+  ReceivePool one(file->memory(), file->heap()), other(file->memory(), file->heap());
+  while (one.take(kMaxPayload) && other.take(kMaxPayload)) continue;
+  EXPECT_NE(allocate(allowance()), Place{});
+  EXPECT_NE(file->heap().allocate_gate(), nullptr);
 }
 
 }  // namespace

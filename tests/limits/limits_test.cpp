@@ -71,6 +71,24 @@ TEST(AddressSpace, ARankWithoutAnyGoesThroughItsAgent) {
       EXPECT_THAT(output, ContainsRegex(fmt::format("rank {}: {}[^\n]*ulimit -v", rank, call)));
 }
 
+TEST(AgentsOutlive, ALimitOnStacksAsLargeAsThatOnAddresses) {
+  run("env FERRY_LANES=4 prlimit --as=$((400 << 20)) --stack=$((400 << 20))", "fill-and-put");
+}
+
+TEST(AgentsOutlive, MoreTablesThanFit) {
+  run("env FERRY_LANES=1 prlimit --fsize=$((24 << 20))", "tables", "--nodes 18 --ranks-per-node 2");
+}
+
+constexpr char kPatiently[] = "env FERRY_LEASE=1min FERRY_TIMEOUT=1min FERRY_MIRROR_WIDTH=1 FERRY_LANES=2 ";
+
+TEST(AgentsOutlive, APausedMirrorUnderALimitOnData) {
+  run(std::string(kPatiently) + "prlimit --data=$((64 << 20))", "pause", "--nodes 8 --ranks-per-node 4");
+}
+
+TEST(AgentsOutlive, TheLastOfTheirAddresses) {
+  run(std::string(kPatiently) + "prlimit --as=$((2 << 30))", "pause-without-addresses", "--nodes 8 --ranks-per-node 4");
+}
+
 TEST(AddressSpace, StatusNeedsLittle) {
   EXPECT_THAT(run("env STATUS='prlimit --as=200000000 " FERRY_PROGRAM " status'", "status"), HasSubstr("2 up"));
 }

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/sys/fd.h"
 #include "base/sys/newer_linux.h"
@@ -53,6 +54,22 @@ TEST_F(SharedReservation, NeedsNoThreads) {
   const bool is_reserved = reserve_pages_in_parallel(start, kBytes);
   setrlimit(RLIMIT_AS, &before);
   EXPECT_TRUE(is_reserved && is_all_resident());
+}
+
+// Unlocking the middle of a mapping would make three of it.
+TEST_F(SharedReservation, CanBeDiscardedWhileLockedAndOutOfMappings) {
+  std::size_t most = 0;
+  std::ifstream("/proc/sys/vm/max_map_count") >> most;
+  const std::size_t page = getpagesize();
+  if (most > 2'000'000 || mlock(start, 3 * page) != 0) GTEST_SKIP() << "the limits do not allow it";
+  start[0] = start[page] = std::byte{7};
+  const std::size_t filler_bytes = 2 * most * page;
+  auto* filler = static_cast<std::byte*>(mmap(nullptr, filler_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  for (std::size_t at = page; at < filler_bytes && mprotect(filler + at, page, PROT_READ) == 0;) at += 2 * page;
+  discard_pages(start + page, page);
+  munmap(filler, filler_bytes);
+  EXPECT_EQ(start[0], std::byte{7});
+  EXPECT_EQ(start[page], std::byte{0});
 }
 
 }  // namespace

@@ -55,7 +55,9 @@ class Holder : public Outbox {
     context.view = std::make_shared<View>(job.view());
     begin_afresh();
   }
-  void begin_afresh() { copy = std::make_unique<Replica>(context.memory, context.heap, kShard); }
+  void begin_afresh() {
+    copy = std::make_unique<Replica>(context.memory, context.heap, *context.heap.allocate_gate(), kShard);
+  }
   void allocate() {
     EXPECT_EQ(copy->execute({.segment = kSegment, .offset = kBytes, .verb = Verb::define}, {}), Result{});
     EXPECT_EQ(copy->execute({.segment = kSegment, .bytes = kBytes, .verb = Verb::reserve}, {}), Result{});

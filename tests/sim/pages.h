@@ -29,6 +29,9 @@ namespace ferry::sim {
 // While this is set, reserve_pages fails. It is set for the length of a step on a machine that is full.
 inline bool memory_is_short = false;
 
+// What spare_memory says. The heap adds its shelf to this.
+inline std::uint64_t memory_to_spare = UINT64_MAX / 2;
+
 // What reserve_pages has been asked for, in all.
 inline thread_local std::uint64_t bytes_reserved = 0;
 

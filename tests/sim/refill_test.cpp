@@ -15,7 +15,7 @@ TEST_P(Refill, AClaimGivesItsCellTheTrueTaskWhileTheCounterIsStillAGap) {
   context.view = std::make_shared<View>(job->view());
   OldCopies old_copies(context);
   const ShardId shard = shard_of(r0, false);
-  Replica copy(agent.memory, agent.heap, shard);
+  Replica copy(agent.memory, agent.heap, *agent.heap.allocate_gate(), shard);
   Tail tail;
   Mirror mirror(context, old_copies, shard, n0, 1, Mirror::Role::third_copy, copy, tail);
   std::uint64_t index = 0;

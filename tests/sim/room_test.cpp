@@ -93,6 +93,32 @@ TEST_P(Room, ANodeThatIsGoingDeafDoesNotGoOnAlone) {
   EXPECT_FALSE(job->view().serves_alone(n1));
 }
 
+TEST_P(Room, ANodeWithoutRoomForAGateDeclinesACopy) {
+  start_with_pages({4, 4, 4});
+  Heap& heap = job->agent(n2).heap;
+  for (std::uint64_t bytes = 64 * MiB; bytes >= kPageBytes; bytes /= 2)
+    while (heap.allocate_metadata(bytes) != Place{}) continue;
+  job->pause(n0, 3 * kLease);
+  await([&] { return job->view().node(n2).too_large == 0; });
+  await_return();
+  await([&] { return all_are_mirrored(); });
+  EXPECT_EQ(job->view().failures(), 0);
+}
+
+// The machine has just enough for the copy, in steps of 4 MiB.
+TEST_P(Room, WhatIsEarmarkedCanBeTakenAndByNobodyElse) {
+  start_with_pages({16384, 4, 4});
+  Heap& heap = job->agent(n0).heap;
+  const std::uint64_t usually = std::exchange(memory_to_spare, 32 * MiB);
+  ferry::Room copy, none;
+  EXPECT_TRUE(heap.earmark(32 * MiB, copy));
+  const Place place = heap.allocate(32 * MiB, copy);
+  EXPECT_FALSE(heap.reserve(place, 16 * MiB, none));
+  for (; memory_to_spare > 0; memory_to_spare -= 4 * MiB) EXPECT_TRUE(heap.reserve(place, 4 * MiB, copy));
+  heap.release(place, 32 * MiB);
+  memory_to_spare = usually;
+}
+
 TEST_P(Room, APauseCostsNoRoomAfterwards) {
   start_with_pages({4, 4, 4});
   job->pause(n0, 3 * kLease);

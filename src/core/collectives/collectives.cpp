@@ -29,8 +29,23 @@ void Collectives::enter(Op& op) {
   Team& team = teams_[id];
   if (id.era == 0) whole_job_ = &team;
   if (team.members.empty()) team.members = std::move(members);
-  team.entered[memory_.local_rank_of(op)] = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
+  Entry& entry = team.entered[memory_.local_rank_of(op)];
+  entry = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
   open_.insert(id);
+  if (call.tally.combine == Combine::sizes && !set_rooms_aside())
+    entry.call.tally.refusal = std::max<std::uint32_t>(call.tally.refusal, FERRY_ERR_NO_MEMORY);
+}
+
+std::size_t Collectives::longest_table() const { return (view_.layout().ranks() + 1) * sizeof(SizeStep); }
+
+// Once a round has finished, the other nodes go ahead. So the room for its table is taken while it can be refused.
+bool Collectives::set_rooms_aside() {
+  while (longest_table() > kInlineSteps * sizeof(SizeStep) && rooms_.size() < open_.size()) {
+    const Place room = heap_.allocate_metadata(longest_table());
+    if (room == Place{}) return false;
+    rooms_.push_back(room);
+  }
+  return true;
 }
 
 // Every message tells how many rounds its sender has finished. Returns null if the era is not one to take part in.
@@ -264,6 +279,7 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
   const bool agreed = team.outcome.tally.signature == call.tally.signature;
   const bool goes_ahead = agreed && team.outcome.tally.refusal == FERRY_OK;  // Otherwise no table comes or goes.
   const bool is_table = goes_ahead && call.tally.combine == Combine::sizes;
+  call.tally = team.outcome.tally;
   if (is_table) call.steps = values.size() / sizeof(SizeStep);
   if (is_table && values.size() > entry.values.size())
     keep_table(call, values);
@@ -272,20 +288,28 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
   if (goes_ahead && !is_table)
     if (const auto table = tables_.extract(call.segment))
       heap_.release_metadata(table.mapped().place, table.mapped().bytes);
-  call.tally = team.outcome.tally;
   call.round = (id.era << 32) + team.finished;
   std::ranges::copy(bytes_of(call), entry.header.begin());
   if (entry.op->finish({})) outbox_.wake(*entry.op);
 }
 
 void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
+  // Only for a rank that has failed, and whose refusal therefore did not count, or for one that breaks the protocol.
+  if (!tables_.contains(call.segment) && (rooms_.empty() || steps.size() > longest_table())) {
+    call.tally.refusal = FERRY_ERR_NO_MEMORY;
+    call.steps = 0;
+    return;
+  }
   const auto [kept, is_new] = tables_.try_emplace(call.segment);
   Table& table = kept->second;
   if (is_new) {
     const std::vector<DenseSize> dense = densify(steps);
     const Bytes bytes = dense.empty() ? steps : std::as_bytes(std::span(dense));
-    table = {heap_.allocate_metadata(bytes.size()), bytes.size(), !dense.empty()};
+    table = {rooms_.back(), bytes.size(), !dense.empty()};
+    rooms_.pop_back();
     std::ranges::copy(bytes, memory_.at(table.place));
+    if (const std::size_t used = round_up(bytes.size(), kPageBytes); used < longest_table())
+      heap_.release_metadata(Place{raw(table.place) + used}, longest_table() - used);
   }
   call.table = table.place;
   call.dense = table.dense;

@@ -99,6 +99,8 @@ class Collectives : ConductorPart {
   void finish(Series id, Team& team, Contribution outcome, NodeId source);
   void release_all(Series id, Team& team);
   void release(Series id, const Entry& entry, const Team& team);
+  std::size_t longest_table() const;  // In bytes.
+  [[nodiscard]] bool set_rooms_aside();
   void keep_table(CollectiveCall& call, Bytes steps);
   template <class Body>
   void send(NodeId to, Series id, std::uint64_t round, Bytes payload = {});
@@ -111,6 +113,7 @@ class Collectives : ConductorPart {
   // By team, the survivors of groups that have reported a failure, so that no later era reports it again.
   std::map<std::uint64_t, std::uint32_t> survivors_;
   std::map<SegmentId, Table> tables_;
+  std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.
   std::map<NodeId, std::size_t> large_receivers_;
 };
 

@@ -1,5 +1,7 @@
 #include "core/lane/holding.h"
 
+#include <stdexcept>
+
 #include "base/debug/check.h"
 #include "base/debug/plant.h"
 #include "core/replication/sealed_copy.h"
@@ -54,6 +56,7 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
     // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
     FERRY_CHECK(first_view && context_.view->node(self).original);
     begin_fresh_copy();
+    if (!fresh_) throw std::runtime_error("no room for the copies that it begins with");  // It is still starting.
     install_fresh_copy();
   }
   if (new_epoch)
@@ -70,8 +73,9 @@ void Holding::begin_epoch(const std::function<Stream&()>& own) {
   if (placement_.mirror == context_.self && placement_.rejoining) {
     mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::rejoiner, *replica_);
   } else if (placement_.mirror == context_.self) {
-    Replica& copy = placement_.state == PlacementState::serving ? *replica_ : begin_fresh_copy();
-    mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, copy);
+    mirror_ = placement_.state == PlacementState::serving
+                  ? follow(placement_.primary, placement_.epoch, Mirror::Role::mirror, *replica_)
+                  : follow_afresh(placement_.epoch, Mirror::Role::mirror);
   }
 }
 
@@ -97,8 +101,7 @@ void Holding::end_handover() {
 
 void Holding::begin_transfer(const std::function<Stream&()>& own) {
   const std::uint32_t name = placement_.transfer();
-  if (placement_.invited == context_.self)
-    transferee_ = follow(placement_.primary, name, Mirror::Role::third_copy, begin_fresh_copy());
+  if (placement_.invited == context_.self) transferee_ = follow_afresh(name, Mirror::Role::third_copy);
   if (placement_.partial == context_.self)
     transferee_ = follow(placement_.previous, name, Mirror::Role::merger, *replica_);
   if (placement_.partial == kNoNode || placement_.previous != context_.self) return;
@@ -112,11 +115,19 @@ std::unique_ptr<Mirror> Holding::follow(NodeId sender, std::uint32_t epoch, Mirr
   return std::make_unique<Mirror>(context_, old_copies_, shard_, sender, epoch, role, replica, tail_);
 }
 
+// A node that has no room even for an empty copy declines, as it does one whose segments do not fit.
+std::unique_ptr<Mirror> Holding::follow_afresh(std::uint32_t epoch, Mirror::Role role) {
+  begin_fresh_copy();
+  if (fresh_) return follow(placement_.primary, epoch, role, *fresh_);
+  propose(EventKind::decline, epoch, 0);
+  return nullptr;
+}
+
 // ---- Copies ----
 
-Replica& Holding::begin_fresh_copy() {
-  fresh_ = std::make_unique<Replica>(context_.memory, context_.heap, shard_);
-  return *fresh_;
+void Holding::begin_fresh_copy() {
+  Gate* const gate = context_.heap.allocate_gate();
+  fresh_ = gate ? std::make_unique<Replica>(context_.memory, context_.heap, *gate, shard_) : nullptr;
 }
 
 // A rank that was paused may lock or hold a gate long after its copy has gone, and die there with no lane to evict it.

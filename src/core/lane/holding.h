@@ -48,7 +48,8 @@ class Holding {
   void end_handover();
   void begin_transfer(const std::function<Stream&()>& own);
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
-  Replica& begin_fresh_copy();
+  std::unique_ptr<Mirror> follow_afresh(std::uint32_t epoch, Mirror::Role role);  // Null if it has declined.
+  void begin_fresh_copy();  // Leaves `fresh_` null if there is no room.
   Mirror* follower_of(NodeId from, std::uint32_t epoch) const;
   void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes);
   void install_fresh_copy();

@@ -32,6 +32,17 @@ struct LaneLimits {
     std::size_t copies_per_recall = 256;  // So replacing pages never costs much beside copying every reply.
   } lending;
 
+  // For an agent that has only so much to work with. The logs get an eighth, since a connection and a tail may each
+  // copy them, and after a failover a node leads about twice as many shards as it has ranks.
+  static LaneLimits within(std::uint64_t working_memory, std::uint32_t local_ranks) {
+    LaneLimits limits;
+    limits.shard_quota = std::clamp<std::uint64_t>(working_memory / 8 / (2 * local_ranks), MiB, limits.shard_quota);
+    limits.stream_window = std::min(limits.stream_window, limits.shard_quota / 2);
+    limits.repair_window = std::min(limits.repair_window, limits.shard_quota / 2);
+    limits.third_copy_backlog = 2 * limits.shard_quota;
+    return limits;
+  }
+
   // A copy that is being made has all of a block, or none. So it must be whole numbers, and no more than a page.
   std::size_t block_bytes() const { return std::min(kPageBytes, image_bytes); }
 };

@@ -287,9 +287,20 @@ bool Primary::admit(const Request& request) {
   }
   if (must_withhold()) return false;
   if (is_write && own_.is_full()) close_local_log();
-  if (log_.weight() + waiting_weight_ < context_.limits.shard_quota) return true;
+  // An agent that is short of memory has a small quota, and beyond it one write for all other nodes together.
+  const bool is_short = context_.memory.header().short_of_memory.load(std::memory_order_relaxed);
+  const std::size_t quota = std::min(context_.limits.shard_quota, is_short ? 2 * kMaxPayload : SIZE_MAX);
+  if (log_.weight() + waiting_weight_ < quota) return true;
+  if (is_short && is_write && request.from != context_.self && logs_write_of_another_node()) return false;
   const Progress& progress = replica_.filter()[request.from];
   return parked_.empty() && (is_write ? progress.durable == progress.applied : held_.empty());
+}
+
+bool Primary::logs_write_of_another_node() const {
+  return std::ranges::any_of(log_.entries(), [this](const ReplicationLog::Entry& entry) {
+    const auto* write = std::get_if<wire::LogWrite>(&entry.message);
+    return write != nullptr && write->origin != context_.self;
+  });
 }
 
 void Primary::on_request(Request request) {

@@ -87,6 +87,7 @@ class Primary {
   void take_local_writes(Place newest);
 
   bool admit(const Request& request);
+  bool logs_write_of_another_node() const;
   void serve_or_park(Request request);
   // These return false if a stripe is locked, and otherwise have dealt with the request.
   bool try_request(Request& request);

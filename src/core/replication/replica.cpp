@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-Replica::Replica(const NodeMemory& memory, Heap& heap, ShardId shard)
-    : memory_(memory), heap_(heap), gate_(heap.allocate_gate()) {
+Replica::Replica(const NodeMemory& memory, Heap& heap, Gate& gate, ShardId shard)
+    : memory_(memory), heap_(heap), gate_(gate) {
   gate_.shard = shard;
   gate_.mirror = kNoNode;
   gate_.log.close();

@@ -24,7 +24,7 @@ struct Progress {
 
 class Replica {
  public:
-  Replica(const NodeMemory& memory, Heap& heap, ShardId shard);
+  Replica(const NodeMemory& memory, Heap& heap, Gate& gate, ShardId shard);  // It takes the gate over.
   Replica(const Replica&) = delete;
   ~Replica();  // Only once nobody is inside, or after abandon, which leaves the memory as it is for ever.
   void abandon() { abandoned_ = true; }

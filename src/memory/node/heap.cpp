@@ -1,12 +1,9 @@
 #include "memory/node/heap.h"
 
-#include <cstdio>
-#include <cstdlib>
 #include <thread>
 
 #include "base/debug/check.h"
 #include "memory/pages/pages.h"
-#include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {
@@ -73,7 +70,9 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   // The kernel does not know yet of what other lanes are about to take.
   const std::uint64_t being_taken = being_taken_ += bytes;
   const bool is_unchecked = (unchecked_ += bytes) >= kCheckEvery;
-  const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery));
+  // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
+  const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_) ||
+                    (prepaid == bytes && spare_memory() >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
   being_taken_ -= bytes;
   return is_reserved;
@@ -155,18 +154,25 @@ void Heap::give_back(Room& earmarked) {
 
 Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory() + shelved_, promised_)}; }
 
-Place Heap::allocate_metadata(std::uint64_t bytes) {
-  const Place place = take(round_up(bytes, kPageBytes));
-  if (place != Place{}) return place;
-  // Without a ulimit, the heap is far larger than all that segments and metadata can take.
-  std::fprintf(stderr, "ferry: node %u: no room is left for the agent's own tables%s\n", raw(memory_.shape().node),
-               limits_in_force().c_str());
-  std::_Exit(1);
-}
+Place Heap::allocate_metadata(std::uint64_t bytes) { return take(round_up(bytes, kPageBytes)); }
 
 void Heap::release_metadata(Place place, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   add_garbage({raw(place), round_up(bytes, kPageBytes)});
+}
+
+Place Heap::allocate_receiving_page() {
+  const bool is_allowed = (receiving_ += kHugePageBytes) <= memory_.shape().receiving_bytes();
+  const Place place = is_allowed ? take(kHugePageBytes) : Place{};
+  if (place != Place{} && raw(place) % kHugePageBytes == 0) return place;
+  if (place != Place{}) release_metadata(place, kHugePageBytes);  // A heap that is nearly full gives what it has.
+  receiving_ -= kHugePageBytes;
+  return {};
+}
+
+void Heap::release_receiving_page(Place place) {
+  release_metadata(place, kHugePageBytes);
+  receiving_ -= kHugePageBytes;
 }
 
 void Heap::add_garbage(const Block& block) {
@@ -195,13 +201,14 @@ bool Heap::sweep() {
   return has_garbage_;
 }
 
-Gate& Heap::allocate_gate() {
+Gate* Heap::allocate_gate() {
   std::unique_lock lock(mutex_);
   if (spare_gates_.empty()) {
     lock.unlock();
-    return *memory_.at<Gate>(allocate_metadata(sizeof(Gate)));
+    const Place place = allocate_metadata(sizeof(Gate));
+    return place == Place{} ? nullptr : memory_.at<Gate>(place);
   }
-  Gate& gate = *spare_gates_.back();
+  Gate* const gate = spare_gates_.back();
   spare_gates_.pop_back();
   return gate;
 }

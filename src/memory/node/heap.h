@@ -40,15 +40,19 @@ class Heap {
   void give_back(Room& earmarked);
   Room room() const;  // What nobody has earmarked. It asks the kernel.
 
-  // The same for the agent's own small tables, which do not count against the limit and cannot be refused.
+  // The same for the agent's own small tables, which do not count against the limit. Segments may have left no room.
   Place allocate_metadata(std::uint64_t bytes);
   void release_metadata(Place place, std::uint64_t bytes);
+
+  // An aligned huge page for a ReceivePool, or nowhere. All lanes together get NodeShape::receiving_bytes at most.
+  Place allocate_receiving_page();
+  void release_receiving_page(Place place);
 
   // Giving gigabytes back takes the kernel seconds, so it is done in steps. Returns whether more is left.
   bool sweep();
 
   // A gate is only ever reused as a gate, and is not cleared, because a paused rank may still look at it.
-  Gate& allocate_gate();
+  Gate* allocate_gate();  // Null if there is no room.
   void release(Gate& gate);
   std::uint64_t next_opening() { return ++openings_; }
 
@@ -66,7 +70,7 @@ class Heap {
   void add_garbage(const Block& block);
 
   NodeMemory memory_;
-  std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0;
+  std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0, receiving_ = 0;
   std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all that is earmarked.
   std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.

@@ -11,7 +11,7 @@ namespace {
 std::uint64_t address_space_for_file() {
   const std::uint64_t limit = limit_on(kAddressSpace);
   if (limit == kNoLimit) return kNoLimit;
-  return limit - std::min(limit, address_space_in_use() + 96 * MiB + limit / 8);
+  return limit - std::min(limit, address_space_in_use() + own_share_of(limit));
 }
 
 std::uint64_t round_down(std::uint64_t bytes, std::uint64_t unit) { return bytes / unit * unit; }

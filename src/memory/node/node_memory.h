@@ -132,6 +132,7 @@ struct NodeHeader {
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner. It decides who polls.
   std::int32_t agent_pid;
   std::atomic<bool> expelled;
+  std::atomic<bool> short_of_memory;     // The agent is living on its slack (agent/slack.h).
   std::atomic<bool> unprotected;         // Some RankEntry says so.
   std::atomic<std::uint32_t> exits;      // Local ranks that have `exited` set.
   std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.

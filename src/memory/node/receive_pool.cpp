@@ -35,29 +35,18 @@ void ReceivePool::give_back(Buffer buffer) {
   page.free.push_back(buffer.start);
   --page.in_use;
   if (!page.forfeited || page.in_use > 0) return;
-  heap_.release_metadata(page.start, kHugePageBytes);  // The heap discards it whole before it hands it out again.
+  heap_.release_receiving_page(page.start);  // The heap discards it whole before it hands it out again.
   pages_.remove_if([&](const Page& other) { return &other == &page; });
-}
-
-// A heap that a ulimit has made small has set only so much aside for all lanes. A very small one needs even that, in
-// one piece, for segments.
-bool ReceivePool::may_grow() const {
-  const NodeShape& shape = memory_.shape();
-  if (shape.cramped_by == 0) return true;
-  const std::uint64_t of_all_lanes = (pages_.size() + 1) * kHugePageBytes * memory_.header().lanes;
-  return shape.heap_bytes >= GiB && of_all_lanes <= shape.receiving_bytes();
 }
 
 ReceivePool::Page* ReceivePool::page_with_room(std::size_t buffer_bytes) {
   for (Page& page : pages_)
     if (page.buffer_bytes == buffer_bytes && !page.free.empty() && !page.forfeited) return &page;
 
-  if (!may_grow()) return nullptr;
-  const Place start = heap_.allocate_metadata(kHugePageBytes);
-  if (raw(start) % kHugePageBytes != 0) {  // A heap that is nearly full gives what it has.
-    heap_.release_metadata(start, kHugePageBytes);
-    return nullptr;
-  }
+  // A heap that a ulimit has made very small needs all its room, in one piece, for segments.
+  if (memory_.shape().cramped_by != 0 && memory_.shape().heap_bytes < GiB) return nullptr;
+  const Place start = heap_.allocate_receiving_page();
+  if (start == Place{}) return nullptr;
   Page& page = pages_.emplace_back();
   page.start = start;
   page.buffer_bytes = buffer_bytes;

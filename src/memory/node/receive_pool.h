@@ -1,5 +1,5 @@
 // One lane's buffers for large writes that it receives. They lie in the node's file, so that they can be lent to the
-// network on their way to the mirror. It keeps what it has taken from the heap, which the shards' quotas bound.
+// network on their way to the mirror. It keeps what it has taken from the heap.
 #pragma once
 
 #include <list>
@@ -32,7 +32,6 @@ class ReceivePool {
   void give_back(Buffer buffer);
 
  private:
-  bool may_grow() const;
   Page* page_with_room(std::size_t buffer_bytes);
 
   NodeMemory memory_;

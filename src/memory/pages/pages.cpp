@@ -1,5 +1,6 @@
 #include "memory/pages/pages.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -7,9 +8,11 @@
 #include <algorithm>
 #include <fstream>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/debug/check.h"
+#include "base/sys/fd.h"
 #include "base/sys/newer_linux.h"
 #include "memory/pages/address_range.h"
 
@@ -47,6 +50,24 @@ std::uint64_t spare_in_control_groups() {
     }
   }
   return spare;
+}
+
+// It allocates nothing, since malloc may need a mapping too.
+void unlock_mappings_around(const std::byte* start, std::size_t bytes) {
+  const auto first = reinterpret_cast<std::uintptr_t>(start);
+  const Fd maps(open("/proc/self/maps", O_RDONLY | O_CLOEXEC));
+  if (!maps) return void(munlockall());
+  char text[4096], line[40];  // Of each line, only the addresses.
+  std::size_t length = 0;
+  for (ssize_t count; (count = read(maps.get(), text, sizeof text)) > 0;)
+    for (const char letter : std::string_view(text, count)) {
+      if (length < sizeof line - 1) line[length++] = letter;
+      if (letter != '\n') continue;
+      line[std::exchange(length, 0)] = '\0';
+      char* dash;
+      const std::uintptr_t begin = std::strtoull(line, &dash, 16), end = std::strtoull(dash + 1, nullptr, 16);
+      if (begin < first + bytes && first < end) munlock(reinterpret_cast<void*>(begin), end - begin);
+    }
 }
 
 // One thread's share of a reservation. A std::thread would come with megabytes of stack, and with an arena of malloc's,
@@ -99,7 +120,8 @@ bool reserve_pages_in_parallel(std::byte* start, std::size_t bytes) {
 }
 
 void discard_pages(std::byte* start, std::size_t bytes) {
-  munlock(start, bytes);  // The program may have locked all its memory.
+  // The program may have locked all its memory. Unlocking a part splits a mapping, which vm.max_map_count may forbid.
+  if (munlock(start, bytes) != 0) unlock_mappings_around(start, bytes);
   FERRY_CHECK(madvise(start, bytes, MADV_REMOVE) == 0);
 }
 

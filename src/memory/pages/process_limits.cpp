@@ -3,16 +3,29 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/data/bytes.h"
 
 namespace ferry {
+namespace {
 
-std::uint64_t limit_on(Ulimit what) {
+std::uint64_t soft_limit(int resource) {
   rlimit limit{};
-  getrlimit(what == kAddressSpace ? RLIMIT_AS : RLIMIT_FSIZE, &limit);
+  getrlimit(resource, &limit);
   return limit.rlim_cur == RLIM_INFINITY ? kNoLimit : limit.rlim_cur;
+}
+
+}  // namespace
+
+std::uint64_t limit_on(Ulimit what) { return soft_limit(what == kAddressSpace ? RLIMIT_AS : RLIMIT_FSIZE); }
+
+std::uint64_t own_share_of(std::uint64_t address_limit) { return 96 * MiB + address_limit / 8; }
+
+std::uint64_t working_memory() {
+  const std::uint64_t addresses = soft_limit(RLIMIT_AS);
+  return std::min(addresses == kNoLimit ? kNoLimit : own_share_of(addresses), soft_limit(RLIMIT_DATA));
 }
 
 std::uint64_t address_space_in_use() {

@@ -14,6 +14,11 @@ enum Ulimit : std::uint32_t { kAddressSpace = 1, kFileSize = 2 };
 std::uint64_t limit_on(Ulimit what);  // In bytes, or kNoLimit.
 std::uint64_t address_space_in_use();
 
+// The part of ulimit -v that the agent keeps out of the node's file, for its threads, logs and queues.
+std::uint64_t own_share_of(std::uint64_t address_limit);
+// What the agent can count on from malloc, under ulimit -v and ulimit -d; or kNoLimit.
+std::uint64_t working_memory();
+
 // "ulimit -v", "ulimit -f", or both.
 std::string names_of_limits(std::uint32_t set);
 // For the end of an error message: " (ulimit -v is 512 MiB)". Empty if neither limit is set.
