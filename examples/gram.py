@@ -15,5 +15,5 @@ with ferry.session():
         total.accumulate(np.outer(column, column))
     ferry.barrier()
 
-    if ferry.rank() == 0:
-        print(f"trace = {np.trace(total.get()):.0f}")
+    for _ in ferry.tasks(1):  # one rank prints, and another if that one dies
+        print(f"trace = {np.trace(total.get()):.0f}", flush=True)

@@ -85,9 +85,8 @@ def main():
 
     with ferry.session():
         energy = hartree_fock(molecule, psi4.core.BasisSet.build(molecule, "ORBITAL", basis_name))
-        reporter = min(set(range(ferry.size())) - set(ferry.failed_ranks())) == ferry.rank()
-    if reporter:
-        print(f"ferry: {energy:.10f} hartree\nPsi4:  {psi4.energy('scf'):.10f} hartree")
+        for _ in ferry.tasks(1):  # One rank prints, and another if that one dies.
+            print(f"ferry: {energy:.10f} hartree\nPsi4:  {psi4.energy('scf'):.10f} hartree", flush=True)
 
 
 if __name__ == "__main__":

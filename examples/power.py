@@ -10,5 +10,5 @@ with ferry.session():
         v = a @ v
         length = v.norm()
         v /= length
-    if ferry.rank() == 0:
-        print(f"the Hilbert matrix's largest eigenvalue is {length:.8f}")
+    for _ in ferry.tasks(1):  # one rank prints, and another if that one dies
+        print(f"the Hilbert matrix's largest eigenvalue is {length:.8f}", flush=True)

@@ -32,6 +32,7 @@ class EtcdMember {
   // Both tell the user if the member has ended. The first is for as long as nobody else reaps our children.
   void check();
   void on_child_exit(pid_t pid);
+  pid_t pid() const { return pid_; }
 
  private:
   void end();

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <bitset>
 #include <thread>
 
@@ -27,6 +28,16 @@ bool reap_children() {
   pid_t reaped;
   while ((reaped = waitpid(-1, nullptr, WNOHANG)) > 0) continue;
   return reaped == 0;
+}
+
+std::vector<pid_t> children() {
+  std::vector<pid_t> found;
+  for (const std::string& name : list_folder("/proc")) {
+    const pid_t pid = std::atoi(name.c_str());
+    if (siginfo_t ignored; pid > 0 && waitid(P_PID, pid, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0)
+      found.push_back(pid);
+  }
+  return found;
 }
 
 std::string name_scratch() {
@@ -53,7 +64,10 @@ Janitor::Janitor(std::string pid_file)
 
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   pid_ = or_throw(fork(), "cannot start a process");
-  if (pid_ != 0) return;
+  if (pid_ != 0) {
+    earlier_children_ = children();
+    return;
+  }
   setsid();
   prctl(PR_SET_NAME, "ferry-janitor");
   lifeline_ = {};
@@ -72,7 +86,19 @@ Janitor::~Janitor() {
 }
 
 void Janitor::add_group(pid_t group) { shared_->groups.set(group); }
-void Janitor::remove_group(pid_t group) { shared_->groups.reset(group); }
+
+void Janitor::forget_empty_groups() {
+  std::erase_if(released_, [&](pid_t group) {
+    if (kill(-group, 0) == 0) return false;
+    shared_->groups.reset(group);
+    return true;
+  });
+}
+
+bool Janitor::has_leftovers(pid_t known) const {
+  return std::ranges::any_of(children(),
+                             [&](pid_t pid) { return pid != known && !std::ranges::count(earlier_children_, pid); });
+}
 
 // A process that has begun to exit no longer shows an environment.
 bool Janitor::signal_marked(int number, const std::function<bool(pid_t)>& is_exempt) const {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/sys/fd.h"
 
@@ -24,7 +25,10 @@ class Janitor {
   // The pid file is written under this name first. It is removed only if it holds the mark, and so is this job's.
   std::string pid_file_draft() const { return pid_file_ + '.' + mark_; }
   void add_group(pid_t group);
-  void remove_group(pid_t group);  // It has been killed, and its number may be given to a stranger.
+  void release_group(pid_t group) { released_.push_back(group); }  // Only leftovers can still be in it.
+  // Call after reaping. Leftovers are this process's to reap, and an empty group's number may be given to a stranger.
+  void forget_empty_groups();
+  bool has_leftovers(pid_t known) const;  // Children other than that one, and than those from before the job.
 
  private:
   void clean_up(bool seek_strays) const;
@@ -34,6 +38,8 @@ class Janitor {
   const std::string pid_file_, mark_, scratch_;
   Fd lifeline_;
   pid_t pid_;
+  std::vector<pid_t> released_;
+  std::vector<pid_t> earlier_children_;  // The janitor's process, and what a shell has started for a redirection.
 };
 
 }  // namespace ferry

@@ -123,7 +123,7 @@ void JobStore::announce(Intent intent) {
 // The machine offers itself, so the log never goes to one that had died before.
 void JobStore::offer_to_keep(const View& view) {
   if (!own_ || intent_ != Intent::stays || is_given_up_ || offer_.epoch > moves() || !view.started()) return;
-  if (!roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
+  if (view.over() || !roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
   offer_ = {.kind = EventKind::log_moves, .epoch = moves() + 1, .endpoint = endpoint(), .machine = plan_.machine};
   offer_.incarnation = load<Incarnation>(random_nonce().data());  // Unlike that of an earlier launcher here.
   append(offer_);

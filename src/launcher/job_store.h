@@ -44,7 +44,7 @@ class JobStore {
 
   // Asked again and again. True if the job's own store has not answered for so long that it must be gone.
   bool is_lost();
-  // The log shows the end of the job, so a store that is the job's own may go at any moment.
+  // The log shows an abort, so a store that is the job's own may go at any moment.
   void on_end();
   // If the job has ended, removes it for every machine. The others still receive the events that they have not seen.
   void close(const View& view, bool has_job_ended);

@@ -67,12 +67,12 @@ void Node::signal(int number) const {
     if (getpgid(pid) != group_) kill(pid, number);
 }
 
-bool Node::tend() {
+bool Node::tend(bool kills_leftovers) {
   feed_lifeline();
   receive_liveness_lock();
   if (!processes_.empty()) return false;
-  kill(-group_, SIGKILL);
-  janitor_.remove_group(group_);
+  if (kills_leftovers) kill(-group_, SIGKILL);
+  janitor_.release_group(group_);
   return true;
 }
 

@@ -36,9 +36,10 @@ class Node {
 
   void signal(int number) const;  // The agent ignores those that warn.
   void terminate() const;
-  // Call often. Serves the lifeline, and once the agent and the ranks have exited, kills whatever they left in their
-  // group and returns true. That proves nothing about ranks that a wrapper has put elsewhere.
-  bool tend();
+  // Call often. Serves the lifeline, and returns true once the agent and the ranks have exited. Whatever they left in
+  // their group is then killed, or else left to the janitor. That proves nothing about ranks that a wrapper has put
+  // elsewhere.
+  bool tend(bool kills_leftovers);
   // Once the agent has exited. There is none if it never came as far as making the node's memory.
   std::optional<LivenessLock> take_liveness_lock() { return std::exchange(liveness_lock_, std::nullopt); }
 

@@ -14,10 +14,16 @@ constexpr Duration kNoticeTime = 1s;
 
 bool Outcome::survived(Rank rank, const View& view) const {
   const auto ending = exits_.find(rank);
-  if (ending == exits_.end()) return !plan_.is_here(plan_.node_of(rank)) && view.failed_at(rank) == 0;
+  if (ending == exits_.end())
+    return !plan_.is_here(plan_.node_of(rank)) && view.failed_at(rank) == 0 &&
+           farewells_.may_have_survivors(plan_.machine_of(rank));
   const auto death = deaths_.find(plan_.node_of(rank));
   return !ending->second.exit.by_signal() && !expelled_.contains(plan_.node_of(rank)) &&
          (death == deaths_.end() || ending->second.at + kNoticeTime < death->second);
+}
+
+bool Outcome::has_survivors_here(const View& view) const {
+  return std::ranges::any_of(exits_, [&](const auto& entry) { return survived(entry.first, view); });
 }
 
 int Outcome::conclude(const View& view, int status_without_survivors) const {

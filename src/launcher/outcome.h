@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/view/view.h"
+#include "launcher/farewells.h"
 #include "launcher/launcher.h"
 #include "launcher/process.h"
 
@@ -15,12 +16,13 @@ namespace ferry {
 // rank that exits with an error on a healthy node is a survivor that failed.
 class Outcome {
  public:
-  explicit Outcome(const Plan& plan) : plan_(plan) {}
+  Outcome(const Plan& plan, const Farewells& farewells) : plan_(plan), farewells_(farewells) {}
 
   void on_rank_exit(Rank rank, Exit exit, Instant now) { exits_[rank] = {exit, now}; }
   void on_agent_death(NodeId node, Instant now) { deaths_.try_emplace(node, now); }
   void on_expulsion(NodeId node) { expelled_.insert(node); }
 
+  bool has_survivors_here(const View& view) const;
   // Tells the user, and returns the status. Other machines answer for their own survivors.
   int conclude(const View& view, int status_without_survivors) const;
 
@@ -32,6 +34,7 @@ class Outcome {
   bool survived(Rank rank, const View& view) const;
 
   const Plan& plan_;
+  const Farewells& farewells_;
   std::map<Rank, Ending> exits_;
   std::map<NodeId, Instant> deaths_;
   std::set<NodeId> expelled_;

@@ -12,6 +12,8 @@ enum class Intent : std::int32_t {
   stays,
   leaves,
   leaves_with_a_vote,  // It runs a member of etcd, and too few of the others answer to go on without it.
+  ended,               // The job is over, and its ranks have exited (launcher/farewells.h).
+  ended_without_survivors,
 };
 
 class Roster {

@@ -69,7 +69,8 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
       store_(plan, janitor.scratch(), [&] { return signals.stop_request() != 0; }),
       config_(common_config(plan, store_)),
       view_(config_.node_of),
-      outcome_(plan),
+      farewells_(plan),
+      outcome_(plan, farewells_),
       no_input_(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null")) {}
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.

@@ -15,6 +15,7 @@ constexpr Duration kLastWords = 500ms;  // When one rank exits with an error, an
 constexpr Duration kTermGrace = 2s;     // From SIGTERM to SIGKILL.
 constexpr Duration kExitTime = 2s;      // From closing its socket to being reaped, for a process that is exiting.
 constexpr Duration kSettleLimit = 10s;
+constexpr Duration kLeftoverTime = 10s;  // For what the ranks have left running, such as a filter of their output.
 
 void wait_for(int one, int other) {
   pollfd fds[] = {{.fd = one, .events = POLLIN}, {.fd = other, .events = POLLIN}};
@@ -32,21 +33,27 @@ int Supervisor::run() {
   for (step(); has_work(); step()) wait_for(signals_.fd(), store_.fd());
   if (store_.own() && store_.own()->is_kept_here() && !is_finished())
     end_here(1, "no other machine answers, so what became of the job is not known here");
+  await_leftovers();
+  take_leave();
   settle();
   if (ending_) return ending_->status;
   return plan_.survive ? outcome_.conclude(view_, warning_ ? 128 + warning_->signal : 1) : 0;
 }
 
-// A machine that keeps the job's log stays for the others, even when its own nodes have all died.
+// A machine that keeps the job's log stays for the others, even when its own nodes have all died. So does any
+// machine until the job has started, since no other may have a survivor either.
 bool Supervisor::has_work() {
   if (!nodes_.empty() || !restarts_.empty()) return true;
-  return !ending_ && !is_finished() && store_.is_needed_by_others(view_);
+  return !ending_ && !is_finished() && (!view_.started() || store_.is_needed_by_others(view_));
 }
 
 void Supervisor::step() {
   for (const int signal : signals_.take()) on_signal(signal);
   read_log();
-  if (store_.is_lost()) end_here(1, store_.own()->loss());
+  if (store_.is_lost()) {
+    is_log_gone_ = true;
+    if (!over_at_) end_here(1, store_.own()->loss());  // Afterwards no rank needs it.
+  }
   reap();
   check_arrivals();
   check_deserters();
@@ -54,6 +61,7 @@ void Supervisor::step() {
   store_.offer_to_keep(view_);
   leave_if_unneeded();
   tend_nodes();
+  janitor_.forget_empty_groups();
   report_gone_nodes();
 }
 
@@ -112,9 +120,13 @@ void Supervisor::read_log() {
   const JobStore::News news = store_.take_news();
   for (const Event& event : news.events) {
     if (view_.apply(event)) on_event(event);
-    if (view_.over() && !over_at_) over_at_ = Clock::now();
-    if (view_.over()) store_.on_end();
+    farewells_.on_event(event);
+    if (view_.over() && !over_at_) {
+      over_at_ = Clock::now();
+      farewells_.expect(view_);
+    }
   }
+  is_log_gone_ |= news.removed;
   if (news.removed && !is_finished()) {
     aborted_ = true;
     end_here(1, "the job's keys have gone from etcd, so it has ended without this machine");
@@ -189,7 +201,7 @@ void Supervisor::tend_nodes() {
   }
   nodes_.remove_if([&](Node& node) {
     if (should_kill(node)) node.signal(SIGKILL);
-    return node.tend();
+    return node.tend(ending_ || node.lost_at);
   });
 }
 
@@ -211,13 +223,39 @@ bool Supervisor::should_kill(const Node& node) const {
   return node.is_stopped() || Clock::now() >= *over_at_ + plan_.settings.timeout + kExitTime;
 }
 
+// After a job that has ended by itself, what its ranks have left running may still be writing their output.
+void Supervisor::await_leftovers() {
+  const EtcdMember* member = store_.own() ? store_.own()->member() : nullptr;
+  for (const Instant until = Clock::now() + kLeftoverTime; over_at_ && !ending_; step()) {
+    if (!janitor_.has_leftovers(member ? member->pid() : 0)) return;
+    if (Clock::now() > until)
+      return spdlog::warn("killing what the ranks have left behind, after {:g} s; output may be cut short",
+                          kLeftoverTime / 1.0s);
+    wait_for(signals_.fd(), store_.fd());
+  }
+}
+
+// Without --survive a rank's failure is an abort, so a machine that has ended without one has succeeded.
+void Supervisor::take_leave() {
+  if (!over_at_ || aborted_ || (ending_ && !plan_.survive) || !plan_.meets_others()) return;
+  store_.announce(outcome_.has_survivors_here(view_) ? Intent::ended : Intent::ended_without_survivors);
+  for (; !ending_ && !is_log_gone_ && !farewells_.are_complete(); step()) {
+    farewells_.call_the_awaited();
+    wait_for(signals_.fd(), store_.fd());
+  }
+  for (std::uint32_t machine = 0; machine < plan_.machines && !plan_.survive; ++machine)
+    if (machine != plan_.machine && farewells_.is_missing(machine))
+      end_here(1, fmt::format("how the ranks of machine {} have ended is not known here", machine));
+}
+
 // Gives our last events the time to land, since other machines may be waiting for them.
 void Supervisor::settle() {
   for (const Instant until = Clock::now() + kSettleLimit; !store_.is_settled(); read_log()) {
+    if (Clock::now() > until && over_at_) return;
     if (Clock::now() > until) return end_here(1, "etcd does not answer, so what became of the job is not known here");
     wait_for(store_.fd(), -1);
   }
-  store_.close(view_, is_finished());
+  store_.close(view_, aborted_ || (over_at_ && farewells_.are_complete()));
 }
 
 // A machine that rejoins has no ranks. The job has done without it, and can do so again.

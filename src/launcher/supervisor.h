@@ -48,7 +48,9 @@ class Supervisor {
   void report_gone_nodes();
   bool should_kill(const Node& node) const;
   bool has_work();
+  void take_leave();
   void settle();
+  void await_leftovers();
 
   void abort_job(int status, const std::string& cause, Event event, Duration grace = 0s);
   void end_here(int status, const std::string& message, Duration grace = 0s);
@@ -64,6 +66,7 @@ class Supervisor {
   JobStore store_;
   AgentConfig config_;
   View view_;
+  Farewells farewells_;
   Outcome outcome_;
   const Fd no_input_;
 
@@ -81,6 +84,7 @@ class Supervisor {
   Duration waited_{};  // For the job to start.
   Instant waited_until_ = Clock::now();
   std::optional<Instant> over_at_;
+  bool is_log_gone_ = false;
   bool aborted_ = false;  // The log holds an abort, or will.
   // Ranks that left without ferry_finalize. That is no error of ours if they exit with 0, but it may explain one.
   std::optional<Rank> first_deserter_;

@@ -48,6 +48,12 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktemp -d) && "$@" && rm -r "$SCRATCH"]] sh
+  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+  -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/example_crash_test.py ${PROJECT_SOURCE_DIR}/examples/power.py)
+set_tests_properties(Example.PrintsThroughACrash PROPERTIES PASS_REGULAR_EXPRESSION "eigenvalue is 2.44315162"
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)
 set_tests_properties(Bindings.PythonSaves PROPERTIES LABELS unsanitized
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;PYTHONDONTWRITEBYTECODE=1")

@@ -40,6 +40,61 @@ class Folder : public testing::Test {
   std::deque<Launcher> machines;
 };
 
+// Each rank has finalised, and then waits until the test gives it a status to exit with.
+class AfterTheJob : public Folder {
+ protected:
+  void finalise_all(const std::string& options) {
+    program.finish();
+    const std::string rank = fmt::format("sh -c '{} && until test -s {}; do sleep 0.02; done; exit $(cat {})'",
+                                         program.command(), scratch / "$M", scratch / "$M");
+    for (int machine = 0; machine < 3; ++machine)
+      machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines 3 --machine {} {}",
+                                        shared.path(), machine, options),
+                            rank, fmt::format("FERRY_LEASE=1s FERRY_EXPEL=4s M={}", machine));
+    for (Launcher& machine : machines) machine.await_output("is done");
+    for (Launcher& machine : machines) {
+      const std::string agent = fmt::format("/proc/{}", machine.node(0)["agent"].get<pid_t>());
+      await("the agent to end", [&] { return !fs::exists(agent); });
+    }
+  }
+  void let_exit(int machine, int status) { scratch.write(std::to_string(machine), std::to_string(status)); }
+
+  const Scratch scratch;
+};
+
+TEST_F(AfterTheJob, ARankThatFailsGivesEveryMachineItsStatus) {
+  finalise_all("");
+  let_exit(0, 0), let_exit(1, 0), let_exit(2, 3);
+  for (Launcher& machine : machines) machine.expect_end(3, "rank 2");
+}
+
+TEST_F(AfterTheJob, AMachineThatDiesIsNotTakenForASuccess) {
+  finalise_all("");
+  machines[2].signal(SIGKILL);
+  let_exit(0, 0), let_exit(1, 0);
+  for (int machine : {0, 1}) machines[machine].expect_end(1, "not known");
+}
+
+TEST_F(AfterTheJob, NoMachineSucceedsIfEveryRankIsKilled) {
+  finalise_all("--survive");
+  for (Launcher& machine : machines) machine.signal_rank(0, 0, SIGKILL);
+  for (Launcher& machine : machines) machine.expect_end(1, "no rank survived");
+}
+
+TEST_F(AfterTheJob, OneSurvivorIsEnoughForEveryMachine) {
+  finalise_all("--survive");
+  machines[0].signal(SIGKILL);
+  machines[1].signal_rank(0, 0, SIGKILL);
+  let_exit(2, 0);
+  for (int machine : {1, 2}) machines[machine].expect_end(0, "ranks 0-1 did not survive");
+}
+
+TEST_F(Folder, NoMachineSucceedsIfNoAgentStarts) {
+  has_etcd = true;
+  for (int machine = 0; machine < 3; ++machine) start(machine, "--survive", "FERRY_AGENT=/bin/false");
+  for (Launcher& machine : machines) machine.expect_end(1, "no rank survived");
+}
+
 class FolderWithEtcd : public Folder {
  protected:
   FolderWithEtcd() { has_etcd = true; }

@@ -129,7 +129,17 @@ TEST(Run, AKilledLauncherLeavesNothing) {
   await("nothing to be left", [&] { return job.has_left_nothing(); });
 }
 
-TEST(Run, ANormalEndLeavesNothing) { Launcher(kTwoByTwo, "sh -c 'sleep 600 & setsid sleep 600 &'").expect_end(0); }
+TEST(Run, ANormalEndLeavesNothing) {
+  Launcher(kTwoByTwo, "sh -c 'sleep 600 & setsid sleep 600 &'").expect_end(0, "left behind");
+}
+
+// One filter stays in the node's process group, and one leaves the session. Neither writes before its rank has gone.
+TEST(Run, LetsFiltersOfTheOutputFinish) {
+  const std::string filter = "sh -c \"cat >/dev/null; sleep 1; echo filter $n is done\"";
+  Launcher job("", fmt::format("bash -c 'n=1; exec 3> >({0}); n=2; exec 4> >(setsid {0})'", filter));
+  job.expect_end(0, "filter 1 is done");
+  EXPECT_THAT(job.output(), HasSubstr("filter 2 is done"));
+}
 
 TEST(Run, ExplainsMistakes) {
   Launcher(kTwoByTwo, "no-such-program").expect_end(127, "cannot run no-such-program");
