@@ -239,7 +239,9 @@ ferry_status ferry_fence(void); /* every target */
 /* A collective begins with a fence, and can time out only there, before it has entered: call it again.
  * Once entered, all survivors get the same outcome and the same failed ranks. That outcome is the worst that any
  * survivor's fence met, so FERRY_ERR_LOST too means that the collective itself was carried out. Once a rank is
- * reported as failed, nothing more that it wrote will appear. Ranks whose calls differ all get FERRY_ERR_ARGUMENT. */
+ * reported as failed, nothing more that it wrote will appear. Ranks whose calls differ all get FERRY_ERR_ARGUMENT.
+ * If one rank has no memory for its share, all get FERRY_ERR_NO_MEMORY, and nothing has changed. That never happens
+ * to a barrier, to ferry_free or ferry_finalize, or to the end of a phase or of a pool. */
 ferry_status ferry_barrier(void);
 /* Combines the values of the ranks not reported as failed. Complex values have no minimum or maximum,
  * and one NaN makes either NaN. It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and

@@ -68,9 +68,12 @@ Status explain(Status status, const char* reason) {
   return status;
 }
 
-Status elaborate(Status status, const std::string& more) {
-  const Texts* texts = texts_of_thread();
-  return explain(status, texts != nullptr && texts->explained == status ? texts->explanation + ("; " + more) : more);
+Status elaborate(Status status, const char* more) {
+  Texts* texts = texts_of_thread();
+  if (texts == nullptr || texts->explained != status) return explain(status, more);
+  const std::size_t used = std::strlen(texts->explanation);
+  std::snprintf(texts->explanation + used, sizeof texts->explanation - used, "; %s", more);
+  return status;
 }
 
 void report(const char* call, Status status) noexcept {

@@ -21,7 +21,8 @@ constexpr Status worse(Status a, Status b) { return is_done(a) == is_done(b) ? s
 // Says why this thread's current call is about to return `status`, where that is first understood.
 [[gnu::cold]] Status explain(Status status, const std::string& reason);
 [[gnu::cold]] Status explain(Status status, const char* reason);  // So that no hot function has to build a string.
-// For a status that says that something was accepted or done. Lack of memory for the text must not replace it.
+// For a status that lack of memory for the text must not replace: it says that something was accepted or done, or other
+// ranks have been given it too.
 template <class MakeReason>
 [[gnu::cold]] Status explain_if_possible(Status status, MakeReason make_reason) noexcept {
   try {
@@ -31,7 +32,7 @@ template <class MakeReason>
   }
 }
 // Adds to what was said about `status`.
-[[gnu::cold]] Status elaborate(Status status, const std::string& more);
+[[gnu::cold]] Status elaborate(Status status, const char* more);
 // Makes ferry_last_error's text as the call returns.
 [[gnu::cold]] void report(const char* call, Status status) noexcept;
 

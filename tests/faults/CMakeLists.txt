@@ -7,15 +7,18 @@ add_library(missed_outcomes MODULE missed_outcomes.cpp)
 target_include_directories(missed_outcomes PRIVATE ..)
 target_link_libraries(missed_outcomes PRIVATE ferry_wire ${CMAKE_DL_LIBS})
 
+add_library(failing_heap MODULE failing_heap.cpp)
+
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
-list(FILTER scenarios EXCLUDE REGEX "/(resets|missed_outcomes).cpp$")
+list(FILTER scenarios EXCLUDE REGEX "/(failing_heap|resets|missed_outcomes).cpp$")
 add_executable(faults_test ${scenarios})
 target_include_directories(faults_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            WITHOUT_DESCRIPTORS="${without_descriptors}" RESETS_LIBRARY="$<TARGET_FILE:resets>")
 target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nlohmann_json fmt::fmt)
 target_compile_definitions(faults_test PRIVATE MISSED_OUTCOMES_LIBRARY="$<TARGET_FILE:missed_outcomes>")
-add_dependencies(faults_test resets missed_outcomes)
+target_compile_definitions(faults_test PRIVATE FAILING_HEAP_LIBRARY="$<TARGET_FILE:failing_heap>")
+add_dependencies(faults_test failing_heap resets missed_outcomes)
 gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES TIMEOUT 600 PROCESSORS 2)
 

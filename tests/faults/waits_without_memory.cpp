@@ -97,6 +97,19 @@ TEST_F(ARankWithoutMemory, KeepsItsOpsThroughManyRefusals) {
   job.on(0, [word = word] { EXPECT_EQ(get(word), 8u); });
 }
 
+TEST_F(ARankWithoutMemory, CanGiveUpAGetIntoARegisteredBuffer) {
+  job.pause_node(1);
+  job.on(0, [word = word] {
+    void* buffer;
+    ferry_request request;
+    ASSERT_OK(ferry_buffer_alloc(MiB, &buffer));
+    ASSERT_OK(ferry_get(buffer, word, MiB, &request));
+    EXPECT_EQ(without_heap([&] { return ferry_abandon(&request); }), FERRY_OK);
+    std::memset(buffer, 1, MiB);
+  });
+  job.resume(1);
+}
+
 // The library has room to record the first piece, from the get before, and not the second.
 TEST_F(ARankWithoutMemory, KeepsTheBufferOfAGetThatFailed) {
   static std::vector<uint64_t> words;

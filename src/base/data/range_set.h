@@ -16,9 +16,9 @@ class RangeSet {
     for (auto [start, end] : free_) {
       const std::uint64_t at = round_up(start, alignment);
       if (at > end || end - at < bytes) continue;
-      free_.erase(start);
+      if (at + bytes < end) free_[at + bytes] = end;  // First, since only this can throw.
       if (start < at) free_[start] = at;
-      if (at + bytes < end) free_[at + bytes] = end;
+      if (start == at && bytes > 0) free_.erase(start);
       return at;
     }
     return std::nullopt;

@@ -10,7 +10,9 @@
 namespace ferry {
 
 struct Client {
-  Client(Ticket ticket, const Settings& settings) : attachment(std::move(ticket), settings) {}
+  Client(Ticket ticket, const Settings& settings) : attachment(std::move(ticket), settings) {
+    group.runs.reserve(attachment.ranks() / 2 + 1);
+  }
 
   Attachment attachment;
   Meters meters{attachment.memory(), attachment.local_rank()};
@@ -21,6 +23,7 @@ struct Client {
   Mutexes mutexes{attachment, rma};
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
+  Team group;  // The one that is allocating. A rank must be able to name it even without heap, to refuse there.
   std::optional<Pool> pool;
 
   Status check_rank(int rank) const {
@@ -28,7 +31,7 @@ struct Client {
     return no_such_rank(rank);
   }
   [[gnu::cold, gnu::noinline]] static Status no_such_rank(int rank) {
-    return explain(FERRY_ERR_ARGUMENT, "there is no rank " + std::to_string(rank));
+    return explain_if_possible(FERRY_ERR_ARGUMENT, [&] { return "there is no rank " + std::to_string(rank); });
   }
   Status find(ferry_segment handle, Segment*& segment) const {
     segment = segments.find(SegmentId{handle.id});

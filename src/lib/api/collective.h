@@ -14,12 +14,12 @@ std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
   return signature;
 }
 
-// Runs body(Rounds&) between the opening fence and the closing verdict.
+// Runs body(Rounds&) between the opening fence and the closing verdict. It must not throw after its last round.
 template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;
-  const Status status = rounds.conclude(body(rounds));
+  const Status status = rounds.conclude(rounds.guard([&] { return body(rounds); }));
   if (status == FERRY_ERR_RANKS_FAILED || status == FERRY_ERR_NOT_SAVED)
     client.history.failures_told = client.history.failures;
   return status;

@@ -7,13 +7,7 @@ namespace {
 // A long vector takes several rounds. If ranks fail between them it starts again, so that all of it is of the same
 // ranks.
 Status reduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine combine) {
-  std::vector<std::byte> result;
-  try {
-    result.assign(values.begin(), values.end());
-  } catch (const std::bad_alloc&) {
-    rounds.refuse(FERRY_ERR_NO_MEMORY);
-    return rounds.run();
-  }
+  std::vector<std::byte> result(values.begin(), values.end());
   std::size_t at = 0;
   do {
     const std::uint32_t survivors = rounds.survivors();

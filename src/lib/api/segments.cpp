@@ -105,15 +105,23 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
               Segment*& segment) {
   SegmentId id{};
   if (const Status status = choose_id(client, team, rounds, id)) return status;
-  if (id == SegmentId{}) return explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already");
-  segment = &client.segments.entry(slot_of(id));
+  if (id == SegmentId{}) {
+    rounds.refuse(explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already"));
+    return rounds.run();  // Which also carries any other refusal, so that none is left for a later round.
+  }
+  Segment stand_in;  // For the rounds in which a rank without room for the real one refuses.
+  segment = &stand_in;
+  rounds.prepare([&] {
+    segment = &client.segments.entry(slot_of(id));
+    segment->team = team;
+  });
   static_cast<SegmentKind&>(*segment) = kind;
   segment->sealing = 0;
   segment->seal = Seal{};
   segment->accumulating = segment->lost = false;
-  segment->team = team;
   const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes);
   if (status == FERRY_OK) segment->id = id;
+  if (status != FERRY_OK) segment = nullptr;
   return status;
 }
 
@@ -156,20 +164,26 @@ void refuse_unless_phase_can_begin(Client& client, Rounds& rounds, const Segment
   refuse_while_writing(client, rounds, segment);
 }
 
-// Partial sums only save traffic, so where there is no room for them the phase goes ahead without.
+// Partial sums only save traffic, so where there is no room for them the phase goes ahead without. So only the first
+// round can be refused, and the end of the phase has all the memory that it needs.
 Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   refuse_unless_phase_can_begin(client, rounds, segment);
   if (const Status status = rounds.run()) return status;
   if (std::exchange(segment.accumulating, true)) return FERRY_OK;
-  PartialPlan plan(client.attachment, segment, rounds.failures());
-  if (plan.sets == 0) return FERRY_OK;
+  if (!has_nodes_for_partial_sums(client.attachment, segment.team, rounds.failures())) return FERRY_OK;
+  std::shared_ptr<PartialSums> sums;
+  rounds.prepare([&] {
+    sums = std::make_shared<PartialSums>(client.attachment, client.rma,
+                                         PartialPlan(client.attachment, segment, rounds.failures()));
+  });
   Segment* scratch;
   const Status status =
       create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
-             plan.bytes, scratch);
+             sums ? sums->plan().bytes : 0, scratch);
   if (status == FERRY_ERR_NO_MEMORY) return FERRY_OK;
   if (status != FERRY_OK) return status;
-  segment.partial_sums = std::make_shared<PartialSums>(client.attachment, client.rma, std::move(plan), *scratch);
+  sums->keep_in(*scratch);
+  segment.partial_sums = std::move(sums);
   return rounds.confirm();  // Or the survivors could take a part that holds sums for one that was never made.
 }
 
@@ -196,21 +210,14 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
                                ferry_segment* segment) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
-    std::vector<int> members(ranks, ranks + count);
-    std::ranges::sort(members);
-    const bool valid = members.front() >= 0 && members.back() < ferry_size() &&
-                       std::ranges::binary_search(members, ferry_rank()) &&
-                       std::ranges::adjacent_find(members) == members.end();
+    const std::span members(ranks, count);
+    const bool valid = std::ranges::min(members) >= 0 && std::ranges::max(members) < ferry_size() &&
+                       std::ranges::count(members, ferry_rank()) > 0 && client.group.assign(members);
     if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them"))
       return status;
-    std::vector<RankRun> runs;
-    for (const std::uint32_t rank : members) {
-      if (runs.empty() || runs.back().first + runs.back().count != rank) runs.push_back({rank, 0});
-      ++runs.back().count;
-    }
-    if (const Status status = require(runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps"))
-      return status;
-    return allocate(client, Team(std::move(runs)), bytes, options, segment);
+    const bool fits = client.group.runs.size() * sizeof(RankRun) <= kMaxPayload / 2;
+    if (const Status status = require(fits, "the group has too many gaps")) return status;
+    return allocate(client, client.group, bytes, options, segment);
   });
 }
 

@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-Status find_outputs(Client& client, const ferry_segment* handles, int count, std::vector<Segment*>& outputs) {
+Status check_outputs(Client& client, const ferry_segment* handles, int count) {
   if (const Status status = require(count == 0 || (count > 0 && handles), "the list of outputs is null")) return status;
   for (const ferry_segment handle : std::span(handles, count)) {
     Segment* segment;
@@ -14,9 +14,14 @@ Status find_outputs(Client& client, const ferry_segment* handles, int count, std
     if (const Status status = require(segment->team.id == client.world.id,
                                       "an output belongs to a group, but any rank may have to run any task"))
       return status;
-    if (std::ranges::count(outputs, segment) == 0) outputs.push_back(segment);
   }
   return FERRY_OK;
+}
+
+// Calls visit(SegmentId) once for each, however often it is listed.
+void for_each_output(std::span<const ferry_segment> handles, auto visit) {
+  for (auto at = handles.begin(); at != handles.end(); ++at)
+    if (std::ranges::find(handles, at->id, &ferry_segment::id) == at) visit(SegmentId{at->id});
 }
 
 // The shards of failed ranks take tasks' writes too, so they need the same room as the others.
@@ -26,9 +31,7 @@ Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan
   for (std::uint32_t rank = 0; rank < client.attachment.ranks() && plan.host == client.attachment.rank(); ++rank)
     if (segment.sizes.of(Rank{rank}) == 0)
       rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}, false), room, 0));
-  const Status status = rounds.run();
-  rounds.withdraw_refusal();
-  return status;
+  return rounds.run();
 }
 
 // Each part is the room for its shard's tallies (core/replication/receipts.h), and the host's begins with the counter
@@ -60,7 +63,9 @@ Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind
   }
 }
 
+// Only what comes before the first round needs the heap. So the pool's meetings and its end are never refused for that.
 Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
+  Meetings::Room room(client.attachment);
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
   SegmentKind kind{.unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored), .sums = FERRY_SUMS_SERIAL};
@@ -77,7 +82,7 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;
   plan.failures = rounds.failures();
-  client.pool.emplace(client.attachment, client.rma, client.history, std::move(plan));
+  client.pool.emplace(client.attachment, client.rma, client.history, std::move(plan), std::move(room));
   return FERRY_OK;
 }
 
@@ -85,7 +90,7 @@ void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
   for (std::uint32_t rank = 0; rank < client.attachment.ranks(); ++rank) {
     const ShardId shard = shard_of(Rank{rank}, output.unmirrored);
     if (client.attachment.is_lost(shard) && output.sizes.of(Rank{rank}) > 0)
-      return rounds.warn(explain(FERRY_ERR_LOST, client.attachment.describe(shard)));
+      return rounds.warn(explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(shard); }));
   }
 }
 
@@ -131,11 +136,13 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
     Pool::Plan plan{.count = std::uint64_t(count)};
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
-    if (refusal == FERRY_OK) refusal = find_outputs(client, outputs, output_count, plan.outputs);
+    if (refusal == FERRY_OK) refusal = check_outputs(client, outputs, output_count);
+    const std::span handles(outputs, refusal == FERRY_OK ? output_count : 0);
     std::uint64_t signature = signature_of("tasks", count, client.attachment.settings().phase_nodes);
-    for (const Segment* output : plan.outputs) signature = scramble(signature + raw(output->id.load()));
+    for_each_output(handles, [&](SegmentId id) { signature = scramble(signature + raw(id)); });
     return collective(client, client.world, signature, [&](Rounds& rounds) {
       rounds.refuse(refusal);
+      for_each_output(handles, [&](SegmentId id) { plan.outputs.push_back(client.segments.find(id)); });
       const Status status = begin_pool(client, rounds, std::move(plan));
       if (status == FERRY_OK) pool->id = raw(client.pool->plan().hidden->id.load());
       return status;

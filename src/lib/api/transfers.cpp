@@ -298,7 +298,7 @@ ferry_status ferry_flush(int rank) {
     const ShardId shard = shard_of(Rank(rank), false);
     if (!client.attachment.is_lost(shard)) return status;
     if (status == FERRY_ERR_INEXACT) client.rma.flusher.report_later(shard, status);  // It may be of other memory.
-    return explain(FERRY_ERR_LOST, client.attachment.describe(shard));
+    return explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(shard); });
   });
 }
 

@@ -1,5 +1,6 @@
 #include "lib/collectives/allocation.h"
 
+#include <cstdio>
 #include <thread>
 
 #include "memory/pages/pages.h"
@@ -22,9 +23,11 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   const NodeMemory& memory = attachment_.memory();
   const ShardId shard = shard_of(attachment_.rank(), segment.unmirrored);
   if (bytes > kMaxSegmentBytes) {
-    rounds_.refuse(explain(FERRY_ERR_NO_MEMORY, "no machine has " + std::to_string(bytes) + " bytes"));
+    rounds_.refuse(
+        explain_if_possible(FERRY_ERR_NO_MEMORY, [&] { return "no machine has " + std::to_string(bytes) + " bytes"; }));
     bytes = 0;
   }
+  rounds_.prepare([&] { segment.sizes.own.reserve(rounds_.most_steps()); });
   const std::uint64_t backed = std::min(segment.backed, bytes);
   const bool small = backed <= kSmallPart && 4 * memory.shape().local_ranks * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
@@ -32,19 +35,22 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
 
   if (status == FERRY_OK && (rounds_.flags & kNeedsAdmission) != 0) {
-    rounds_.refuse(admit(segment));
+    rounds_.prepare([&] { rounds_.refuse(admit(segment)); });
     status = rounds_.release_sizes(id);
     if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
     // Gathered again, since a rank that has failed meanwhile may have only some of its part.
     if (status == FERRY_OK) status = rounds_.gather_sizes(id, bytes, segment.sizes);
   }
+  if (status == FERRY_OK) segment.sizes.trim();
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
   rma_.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
-  rounds_.withdraw_refusal();  // A round that is refused releases nothing.
   if (status != FERRY_ERR_ARGUMENT && rounds_.release_sizes(id) == FERRY_ERR_EXPELLED) return FERRY_ERR_EXPELLED;
   memory.give_back(id);
-  if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY)
-    return elaborate(status, "a node's memory is bounded by " + names_of_limits(limits));
+  if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY) {
+    char more[80];
+    std::snprintf(more, sizeof more, "a node's memory is bounded by %s", names_of_limits(limits));
+    return elaborate(status, more);
+  }
   return status;
 }
 
@@ -88,7 +94,7 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
   const std::uint64_t step_bytes = std::clamp(shares * kReserveShare, kReserveShare, kMaxReserve);
   std::uint64_t at = 0;
   do {
-    const RequestId request = rma_.requests.open();
+    const RequestId request = rma_.requests.open_spare();
     if (at == 0) rma_.routes.via_agent.send_control(shard, define, request);
     for (int step = 0; step < 2 && at < backed; ++step, at += step_bytes) {
       const std::uint32_t part = std::min(backed - at, step_bytes);
@@ -98,7 +104,9 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
     const Status status = rma_.requests.wait(request, Timeout::never());
     if (status == FERRY_ERR_LOST || status == FERRY_ERR_EXPELLED) break;  // Whoever uses the part will hear of it.
     if (!is_done(status))
-      return explain(FERRY_ERR_NO_MEMORY, "no room for " + in_mib(bytes) + " on this rank's node or on its mirror's");
+      return explain_if_possible(FERRY_ERR_NO_MEMORY, [&] {
+        return "no room for " + in_mib(bytes) + " on this rank's node or on its mirror's";
+      });
   } while (at < backed);
   return FERRY_OK;
 }
@@ -112,15 +120,13 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
     rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
   };
   drop(attachment_.rank());
-  std::vector<Rank> failed;
+  const auto has_failed = [&](std::uint32_t rank) { return memory.entry(Rank{rank}).failed_at != 0; };
   for (const RankRun& run : segment.team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
-      if (memory.entry(Rank{rank}).failed_at != 0)
-        failed.push_back(Rank{rank});
-      else if (Rank{rank} < attachment_.rank())
-        return FERRY_OK;
-    }
-  std::ranges::for_each(failed, drop);
+    for (std::uint32_t rank = run.first; rank < run.first + run.count && Rank{rank} < attachment_.rank(); ++rank)
+      if (!has_failed(rank)) return FERRY_OK;
+  for (const RankRun& run : segment.team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      if (has_failed(rank)) drop(Rank{rank});
   return FERRY_OK;
 }
 

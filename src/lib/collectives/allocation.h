@@ -10,7 +10,7 @@ class Allocation {
   Allocation(const Attachment& attachment, Rma& rma, Rounds& rounds)
       : attachment_(attachment), rma_(rma), rounds_(rounds) {}
 
-  // Fills in segment.sizes, or fails on every rank and leaves nothing behind, not even a refusal.
+  // Fills in segment.sizes, or fails on every rank and leaves nothing behind. None of these throws.
   Status create(SegmentId id, Segment& segment, std::uint64_t bytes);
   Status destroy(SegmentId id, const Segment& segment);
   // Not collective: gives one shard its part, and memory for the first `backed` bytes of it.

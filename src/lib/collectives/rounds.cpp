@@ -7,6 +7,17 @@ namespace {
 
 constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63;  // A flag of every round.
 
+// Where the outcome of a round goes. The team lies between the two, and comes back unchanged.
+struct Outcome final : GetHandler {
+  Outcome(CollectiveCall& call, MutableBytes values) : call(call), values(values) {}
+  void on_data(const Op&, Bytes data, const Piece&) override {
+    call = load<CollectiveCall>(data.data());
+    std::ranges::copy(data.last(values.size()), values.begin());
+  }
+  CollectiveCall& call;
+  MutableBytes values;
+};
+
 }  // namespace
 
 Status Rounds::begin() {
@@ -53,16 +64,15 @@ Status Rounds::release_sizes(SegmentId segment) { return run({.segment = segment
 
 Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes) {
   const std::uint32_t rank = raw(attachment_.rank());
-  sizes.own = {{mine, rank}, {0, rank + 1}};
-  sizes.own.resize(kInlineSteps);
-  const Status status =
-      run({.tally = {.combine = Combine::sizes}, .segment = segment}, std::as_writable_bytes(std::span(sizes.own)));
+  SizeStep steps[kInlineSteps] = {{mine, rank}, {0, rank + 1}};
+  const CollectiveCall call{.tally = {.combine = Combine::sizes}, .segment = segment};
+  if (const Status status = run(call, std::as_writable_bytes(std::span(steps)))) return status;
   const bool shared = last_.table != Place{};
-  sizes.own.resize(shared ? 0 : last_.steps);
+  sizes.own.assign(steps, steps + (shared ? 0 : last_.steps));
   sizes.steps = sizes.own;
   sizes.dense = {};
   if (shared) read_table(segment, sizes);
-  return status;
+  return FERRY_OK;
 }
 
 // The other ranks have gone ahead, so one that has no addresses left for the table makes do with a copy.
@@ -81,18 +91,20 @@ void Rounds::read_table(SegmentId segment, Sizes& sizes) const {
 }
 
 Status Rounds::run(CollectiveCall call, MutableBytes values) {
-  call.tally.signature = signature_;
-  call.tally.refusal = refusal_;
+  const std::uint64_t signature = scramble(signature_ + scramble(++rounds_run_)) | 1;  // 0 says that some differed.
+  const Status own_refusal = std::exchange(refusal_, FERRY_OK);
+  call.tally.signature = signature;
+  call.tally.refusal = own_refusal;
   call.tally.warning = warning_;
   call.tally.flags = flags | (inexact_ ? kSomeInexact : 0);
   call.team = team_.id;
   call.runs = team_.runs.size();
 
-  std::vector<RankRun> runs = team_.runs;
-  const MutableBytes call_bytes = std::as_writable_bytes(std::span(&call, 1));
-  const MutableBytes run_bytes = std::as_writable_bytes(std::span(runs));
+  const std::span runs = team_.runs;
+  Outcome outcome(call, values);
   RequestId request;
-  if (const Status status = rma_.routes.via_agent.send_collective({call_bytes, run_bytes, values}, request))
+  if (const Status status =
+          rma_.routes.via_agent.send_collective({bytes_of(call), std::as_bytes(runs), values}, outcome, request))
     return status;
   if (const Status status = rma_.requests.wait(request, Timeout::never())) return status;
 
@@ -103,9 +115,9 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   history_.failures = call.tally.failures;
   if (runs.size() == 1 && runs[0].count == attachment_.ranks()) history_.world_round = call.round;
   const auto refusal = Status(call.tally.refusal);
-  if (call.tally.signature != signature_)
+  if (call.tally.signature != signature)
     return explain(FERRY_ERR_ARGUMENT, "the ranks made different collective calls, or passed different arguments");
-  if (refusal != FERRY_OK && refusal != refusal_) explain(refusal, "another rank could not go ahead");
+  if (refusal != FERRY_OK && refusal != own_refusal) explain(refusal, "another rank could not go ahead");
   return refusal;
 }
 

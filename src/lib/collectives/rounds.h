@@ -1,4 +1,7 @@
 // The rank's side of collectives. One call of the interface may take several rounds; this sums them up.
+//
+// No rank may leave a call alone, so neither a round nor a fence needs the heap. What does need it must be followed by
+// a round in which it can be refused, before anything has been changed.
 #pragma once
 
 #include "lib/rma/rma.h"
@@ -17,9 +20,9 @@ struct CollectiveHistory {
 
 class Rounds {
  public:
-  // Ranks whose `signature`s differ are not in the same call.
+  // Ranks whose `signature`s differ are not in the same call. Nor are those that have run different numbers of rounds.
   Rounds(const Attachment& attachment, Rma& rma, CollectiveHistory& history, const Team& team, std::uint64_t signature)
-      : attachment_(attachment), rma_(rma), history_(history), team_(team), signature_(signature | 1) {}
+      : attachment_(attachment), rma_(rma), history_(history), team_(team), signature_(signature) {}
 
   // The fence that a collective begins with. Unless this gives FERRY_OK, the collective has not been entered.
   Status begin();
@@ -28,8 +31,21 @@ class Rounds {
   void warn(Status status);  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.
   void refuse(Status status) { refusal_ = std::max(refusal_, status); }
-  // For a call that goes on without the optional step that was refused. Otherwise its later rounds would fail too.
-  void withdraw_refusal() { refusal_ = FERRY_OK; }
+  // Takes a step that needs the heap. If that has no room, this gives false, and the next round is refused.
+  template <class Step>
+  bool prepare(Step step) try {
+    step();
+    return true;
+  } catch (const std::bad_alloc&) {
+    refuse(FERRY_ERR_NO_MEMORY);
+    return false;
+  }
+  // The same for a body that has rounds of its own, and returns once one is refused. It may throw only before a round.
+  template <class Body>
+  Status guard(Body body) {
+    Status status{};
+    return prepare([&] { status = body(); }) ? status : run();
+  }
 
   // For a call after which an inexact sum matters more than failed ranks do: the end of a pool, or of the job.
   void put_inexact_first() { inexact_first_ = true; }
@@ -42,11 +58,13 @@ class Rounds {
   // afresh. Once this has returned, every rank that survives has the same outcomes of all earlier rounds. So it must
   // come before any write that would be wrong under another outcome. It may itself report further failures.
   Status confirm() { return run(); }
+  // `sizes.own` must have room for most_steps().
   Status gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes);
   Status release_sizes(SegmentId segment);
 
   std::uint64_t flags = 0;  // Or-ed among the ranks in each round. The highest bit is taken.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
+  std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
   std::uint32_t survivors() const { return last_.tally.survivors; }
   std::uint32_t failures() const { return last_.tally.failures; }
   std::uint64_t number() const { return last_.round; }
@@ -64,6 +82,7 @@ class Rounds {
   CollectiveHistory& history_;
   const Team& team_;
   const std::uint64_t signature_;
+  std::uint64_t rounds_run_ = 0;
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false;
   CollectiveCall last_{};

@@ -14,6 +14,7 @@ InFlight::InFlight(const Attachment& attachment)
       writes_(attachment.memory().shape().ops_per_rank),
       relayed_writes_(attachment.memory().shape().ops_per_rank) {
   tracked_.reserve(attachment.memory().shape().ops_per_rank);  // Tracking follows the hand-over, so it must not fail.
+  records_.reserve(attachment.memory().shape().ops_per_rank);
 }
 
 // ---- Issuing ----
@@ -29,8 +30,10 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     if (slot) break;
     const Status status = timeout.check(attachment_);
     if (status == FERRY_ERR_TIMEOUT)
-      return explain(FERRY_ERR_UNREACHABLE, "earlier operations on " + attachment_.describe(shard) +
-                                                " are stuck, and hold all the buffers that it may have");
+      return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
+        return "earlier operations on " + attachment_.describe(shard) +
+               " are stuck, and hold all the buffers that it may have";
+      });
     if (status != FERRY_OK) return status;
     // Any op may make room, and the oldest of this shard is the likeliest.
     const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
@@ -116,7 +119,7 @@ void InFlight::finish(PendingOp& pending) {
 void InFlight::deliver_data(const PendingOp& pending) const {
   const Op& op = *pending.op;
   const bool in_place = pending.kind == PendingOp::Kind::get_in_place || op.landing == Place{};
-  if (in_place || pending.rows.empty()) return;
+  if (in_place || (pending.rows.empty() && pending.handler == nullptr)) return;
   const std::byte* data = attachment_.memory().at(op.landing);
   const Piece wanted{pending.rows, 0};
   if (pending.handler != nullptr)

@@ -4,7 +4,7 @@
 // the transports. Every function needs it held unless it says otherwise, and those that take the Lock drop it to sleep.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "lib/completion/pending_op.h"
 #include "lib/completion/shard_clocks.h"
@@ -67,7 +67,7 @@ class InFlight {
   const Attachment& attachment_;
   std::mutex mutex_;
   OpPool pool_;
-  std::deque<PendingOp> records_;  // By the index of their op. It grows only as far as ops are used.
+  std::vector<PendingOp> records_;  // By the index of their op. It grows only as far as ops are used, and never moves.
   std::vector<PendingOp*> tracked_;
   std::optional<OpSlot> untracked_;
   std::uint64_t last_serial_ = 0;

@@ -43,7 +43,7 @@ struct PendingOp {
     relayed_write,  // The agent has it, and it may not be applied yet.
     logged_write,   // This rank has applied it in shared memory, and it waits only for the mirror.
     control,        // Defines, reserves or drops a segment. Only its request hears how it went.
-    collective,     // Its outcome is copied to `rows`.
+    collective,     // Its outcome goes to `handler`.
   };
   // The value with which a logged exact sum comes back, unless it had to be applied anew on another copy.
   static constexpr std::int64_t kAppliedHere = 1;
@@ -60,7 +60,7 @@ struct PendingOp {
   RequestId request;
   ShardId destination;  // As Write::destination. A flush of its owner covers this op.
 
-  std::vector<Rows> rows;  // Empty if nobody wants the data any more.
+  std::vector<Rows> rows;  // Empty, and without a handler, if nobody wants the data any more.
   GetHandler* handler;     // Or null, for a plain copy.
   Transport* transport;    // Or null, for the agent. It may have passed the op on to the agent since.
   // What a logged exact sum met. It counts only if the op comes back with kAppliedHere. Otherwise this node's copy had

@@ -22,12 +22,15 @@ struct Request {
 
 class RequestTable {
  public:
+  RequestTable() { grow(); }
+
   RequestId open() {
-    if (free_.empty()) {
-      if (free_.capacity() <= requests_.size()) free_.reserve(2 * requests_.size() + 1);  // Closing must not fail.
-      requests_.emplace_back();
-      free_.push_back(requests_.size() - 1);
-    }
+    while (free_.size() < 2) grow();
+    return open_spare();
+  }
+  // One request is kept for the thread that is in a collective, which must not depend on the heap.
+  RequestId open_spare() {
+    if (free_.empty()) grow();
     const std::uint32_t index = free_.back();
     free_.pop_back();
     const std::uint32_t generation = ++generations_;
@@ -47,6 +50,11 @@ class RequestTable {
   Request& operator[](RequestId id) { return requests_[index_of(id)]; }
 
  private:
+  void grow() {
+    if (free_.capacity() <= requests_.size()) free_.reserve(2 * requests_.size() + 1);  // Closing must not fail.
+    requests_.emplace_back();
+    free_.push_back(requests_.size() - 1);
+  }
   static std::uint32_t index_of(RequestId id) { return std::uint32_t(raw(id)) - 1; }
 
   // A handle may outlast its job, so this does too. A process has only one table at a time.

@@ -7,6 +7,11 @@ RequestId Requests::open() {
   return in_flight_.requests().open();
 }
 
+RequestId Requests::open_spare() {
+  const Lock lock = in_flight_.lock();
+  return in_flight_.requests().open_spare();
+}
+
 bool Requests::is_open(RequestId id) {
   const Lock lock = in_flight_.lock();
   return in_flight_.requests().is_open(id);
@@ -35,21 +40,31 @@ bool Requests::is_complete(RequestId id) {
 }
 
 void Requests::abandon(RequestId id) {
-  const Lock lock = in_flight_.lock();
+  Lock lock = in_flight_.lock();
   if (in_flight_.requests().is_open(id)) abandon(lock, id);
 }
 
-void Requests::abandon(const Lock&, RequestId id) {
+// Pages that cannot be taken back from the agent are the caller's again only once their get has ended.
+void Requests::abandon(Lock& lock, RequestId id) {
+  bool has_left_some = false;
   for (PendingOp* pending : in_flight_.ops()) {
     if (pending->request != id) continue;
     Op& op = *pending->op;
     // The agent has never heard of an op that a transport still had, so nobody else would finish it.
     if (pending->transport != nullptr && pending->transport->cancel(op)) op.state = Op::done;
-    if (pending->kind == PendingOp::Kind::get_in_place && !op.is_done())
-      buffers_.withdraw(pending->rows[0].local, pending->rows[0].remote.bytes);
+    const bool agent_has_pages = pending->kind == PendingOp::Kind::get_in_place && !op.is_done();
+    if (agent_has_pages && !buffers_.withdraw(pending->rows[0].local, pending->rows[0].remote.bytes)) {
+      has_left_some = true;
+      continue;
+    }
     pending->request = RequestId::none;
     pending->rows.clear();
+    pending->handler = nullptr;
   }
+  const auto is_left = [id](const PendingOp& pending) { return pending.request == id; };
+  if (has_left_some && in_flight_.wait(lock, Timeout::never(), is_left) != FERRY_OK)
+    for (PendingOp* pending : in_flight_.ops())
+      if (is_left(*pending)) pending->request = RequestId::none;
   in_flight_.requests().close(id);
 }
 

@@ -11,6 +11,7 @@ class Requests {
   Requests(InFlight& in_flight, Buffers& buffers) : in_flight_(in_flight), buffers_(buffers) {}
 
   RequestId open();
+  RequestId open_spare();  // See RequestTable.
   bool is_open(RequestId id);
 
   // These two need an open request.
@@ -24,7 +25,7 @@ class Requests {
   Status wait_for_gets(SegmentId segment, Timeout timeout);
 
  private:
-  void abandon(const Lock& held, RequestId id);
+  void abandon(Lock& lock, RequestId id);
 
   InFlight& in_flight_;
   Buffers& buffers_;

@@ -46,6 +46,7 @@ bool Attachment::ask_to_dial(DialRequest request) const {
 
 std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
   std::vector<Fd> descriptors;
+  descriptors.reserve(1);  // An answer that has been taken must not be dropped.
   const auto request = receive_with_descriptors<DialRequest>(socket_.get(), descriptors, MSG_DONTWAIT);
   connection = descriptors.empty() ? Fd() : std::move(descriptors[0]);
   return request;

@@ -2,13 +2,11 @@
 
 #include <sys/mman.h>
 
-#include "base/debug/check.h"
-
 namespace ferry {
 namespace {
 
-void* map_private(void* at, std::size_t bytes) {
-  return mmap(at, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | (at ? MAP_FIXED : 0), -1, 0);
+void* map_private(std::size_t bytes) {
+  return mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
 }  // namespace
@@ -26,22 +24,26 @@ Buffers::~Buffers() {
 Status Buffers::allocate(std::size_t bytes, void** buffer) {
   if (bytes > kHugePageBytes && bytes > spare_memory()) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
   bytes = round_up(std::max<std::size_t>(bytes, 1), kPageBytes);
+  decltype(buffers_) entry{{nullptr, {}}};  // Nothing may throw once the pages have been taken.
   const std::lock_guard lock(mutex_);
   // Beyond its window a rank gets ordinary memory, which works as well but for a copy.
   const auto offset = free_.take(bytes, kPageBytes);
-  auto* start = offset ? window_.base() + *offset : static_cast<std::byte*>(map_private(nullptr, bytes));
+  auto* start = offset ? window_.base() + *offset : static_cast<std::byte*>(map_private(bytes));
   if (start == MAP_FAILED) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
   if (const Status status = offset ? back(*offset, bytes) : FERRY_OK) {
     free_.give(*offset, bytes);
     return status;
   }
-  buffers_[start] = {bytes, offset ? Buffer::shared : Buffer::private_memory};
+  auto node = entry.extract(nullptr);
+  node.key() = start;
+  node.mapped() = {bytes, offset ? Buffer::shared : Buffer::private_memory};
+  buffers_.insert(std::move(node));
   *buffer = start;
   return FERRY_OK;
 }
 
 Status Buffers::back(std::uint64_t offset, std::size_t bytes) {
-  if (!window_.map(offset, bytes)) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
+  if (!window_.map(offset, bytes)) return explain_if_possible(FERRY_ERR_NO_MEMORY, why_mapping_failed);
   if (reserve_pages(window_.base() + offset, bytes)) return FERRY_OK;
   window_.unmap(offset, bytes);
   return FERRY_ERR_NO_MEMORY;
@@ -54,7 +56,11 @@ Status Buffers::free(void* buffer) {
   const auto [bytes, kind] = entry.mapped();
   if (kind == Buffer::shared) {  // A late reply may yet land in one that was withdrawn, so that is never reused.
     discard_pages(entry.key(), bytes);
-    free_.give(entry.key() - window_.base(), bytes);
+    try {
+      free_.give(entry.key() - window_.base(), bytes);
+    } catch (const std::bad_alloc&) {
+      // Then only its place in the window is not used again.
+    }
   }
   munmap(buffer, bytes);
   return FERRY_OK;
@@ -69,11 +75,13 @@ Place Buffers::place_of(const std::byte* start, std::size_t bytes) const {
   return inside && buffer->second.kind == Buffer::shared ? Place{raw(place_) + offset} : Place{};
 }
 
-void Buffers::withdraw(std::byte* start, std::size_t bytes) {
+// The new pages are shared like the old ones, if with nobody, since private ones would count against `ulimit -d`.
+bool Buffers::withdraw(std::byte* start, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
-  FERRY_CHECK(map_private(start, bytes) == start);
+  if (mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != start) return false;
   if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end())
     buffer->second.kind = Buffer::withdrawn;
+  return true;
 }
 
 }  // namespace ferry

@@ -21,7 +21,8 @@ class Buffers {
   Place place_of(const std::byte* start, std::size_t bytes) const;
   // Takes such pages back from a get that was given up. Its reply may still come, even from an agent that is stopped
   // in mid-write, so the caller gets other pages at the same address and the agent keeps the old ones.
-  void withdraw(std::byte* start, std::size_t bytes);
+  // Gives false if the process may have no more mappings.
+  [[nodiscard]] bool withdraw(std::byte* start, std::size_t bytes);
 
  private:
   struct Buffer {

@@ -16,7 +16,29 @@ struct Team {
   std::vector<RankRun> runs;
   std::uint64_t id = 0;
 
-  explicit Team(std::vector<RankRun> sorted = {}) : runs(std::move(sorted)) {
+  explicit Team(std::vector<RankRun> sorted = {}) : runs(std::move(sorted)) { find_id(); }
+
+  // Takes ranks in any order, and gives false if one is repeated. It needs no heap if `runs` has room for half the job.
+  bool assign(std::span<const int> ranks) {
+    runs.clear();
+    for (const std::uint32_t rank : ranks) {
+      const auto next = std::ranges::upper_bound(runs, rank, {}, &RankRun::first);
+      RankRun* const previous = next == runs.begin() ? nullptr : &next[-1];
+      if (previous && rank < previous->first + previous->count) return false;
+      const bool joins_previous = previous && rank == previous->first + previous->count;
+      const bool joins_next = next != runs.end() && rank + 1 == next->first;
+      if (joins_previous) previous->count += 1 + (joins_next ? next->count : 0);
+      if (joins_previous && joins_next) runs.erase(next);
+      if (!joins_previous && joins_next) *next = {rank, next->count + 1};
+      if (!joins_previous && !joins_next) runs.insert(next, {rank, 1});
+    }
+    find_id();
+    return true;
+  }
+
+ private:
+  void find_id() {
+    id = 0;
     for (const RankRun& run : runs) id = scramble(id + load<std::uint64_t>(&run));
   }
 };
@@ -31,6 +53,15 @@ struct Sizes {
     const auto after =
         std::ranges::upper_bound(steps, raw(rank), {}, [](SizeStep step) -> std::uint32_t { return step.rank; });
     return after == steps.begin() ? 0 : std::prev(after)->bytes;
+  }
+  // Gives up the room that was kept for the longest table.
+  void trim() try {
+    if (own.capacity() <= kInlineSteps) return;
+    std::vector(own).swap(own);
+    if (!own.empty() && !dense.empty()) dense = {reinterpret_cast<const DenseSize*>(own.data()), dense.size()};
+    if (!own.empty() && dense.empty()) steps = {own.data(), steps.size()};
+  } catch (const std::bad_alloc&) {
+    // Then it stays.
   }
 };
 

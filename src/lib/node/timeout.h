@@ -29,7 +29,7 @@ class Timeout {
 // For a wait before acceptance, or for a blocking get. Nothing is left under way when those time out.
 inline Status refuse_if_timed_out(Status status, const Attachment& attachment, ShardId shard) {
   if (status != FERRY_ERR_TIMEOUT) return status;
-  return explain(FERRY_ERR_UNREACHABLE, "no answer from " + attachment.describe(shard));
+  return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] { return "no answer from " + attachment.describe(shard); });
 }
 
 }  // namespace ferry

@@ -17,92 +17,116 @@ void for_each_touched(const std::byte* data, std::size_t bytes, Bits blank, Visi
   }
 }
 
+// Where this rank stands among those that were not among the first `failures` to fail, and how many they are.
+std::pair<std::uint64_t, std::uint64_t> place_among_survivors(const Attachment& attachment, const PartialPlan& plan,
+                                                              std::uint32_t failures) {
+  std::uint64_t place = 0, survivors = 0;
+  for (const Hosts& hosts : plan.nodes)
+    for (const Rank rank : hosts) {
+      if (rank == attachment.rank()) place = survivors;
+      survivors += !attachment.has_failed(rank, failures);
+    }
+  return {place, survivors};
+}
+
 }  // namespace
 
 Fold::Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment)
-    : attachment_(attachment), rma_(rma), rounds_(rounds), segment_(segment), sums_(*segment.partial_sums) {}
+    : attachment_(attachment),
+      rma_(rma),
+      rounds_(rounds),
+      segment_(segment),
+      sums_(*segment.partial_sums),
+      room_(sums_.fold_room()) {}
 
 // After the first round no slot changes any more: every rank has either fenced or been cut off.
 Status Fold::run() {
   rounds_.flags = sums_.is_used() ? kSomeUsed : 0;
   if (const Status status = rounds_.run()) return status;
   if (rounds_.flags == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;
-  nodes_ = hosts_by_node(attachment_, segment_.team, sums_.plan().failures);
-  total_.resize(kBlockBytes);
+  ahead_.reset(new (std::nothrow) std::byte[std::min(kReadsAhead, sums_.plan().nodes.size() + 1) * kBlockBytes]);
   if (const Status status = repeat(&Fold::stage)) return status;
   if (const Status status = rounds_.confirm()) return status;  // Nobody may stage again once a home has changed.
   return repeat(&Fold::commit);
 }
 
 Status Fold::repeat(void (Fold::*step)(const Block&)) {
+  const std::uint64_t sets = sums_.plan().sets;
+  std::uint32_t failures;
   do {
-    if (listed_at_ != rounds_.failures()) list_my_blocks();
-    for (const Block& block : blocks_) (this->*step)(block);
+    failures = rounds_.failures();
+    const auto [place, survivors] = place_among_survivors(attachment_, sums_.plan(), failures);
+    for (std::uint32_t set = 0; set < sets; ++set)
+      if (set * survivors / sets == place) take_step(step, set);
     if (expelled_) return FERRY_ERR_EXPELLED;
     if (const Status status = rounds_.fence()) return status;
     if (const Status status = rounds_.run()) return status;
     if (rounds_.flags & kSomeLost) return FERRY_ERR_LOST;
-  } while (listed_at_ != rounds_.failures());
+  } while (failures != rounds_.failures());
   return FERRY_OK;
 }
 
-void Fold::list_my_blocks() {
-  listed_at_ = rounds_.failures();
-  blocks_.clear();
-  std::vector<Rank> survivors;
-  for (const Hosts& hosts : hosts_by_node(attachment_, segment_.team, *listed_at_))
-    survivors.insert(survivors.end(), hosts.begin(), hosts.end());
-  const std::uint64_t sets = sums_.plan().sets;
-  for (std::uint32_t set = 0; set < sets; ++set)
-    if (survivors[set * survivors.size() / sets] == attachment_.rank()) list_blocks_of(set);
+void Fold::take_step(void (Fold::*step)(const Block&), std::uint32_t set) {
+  if (listed_ != set) list_slots(set);
+  for (std::span<const UsedSlot> rest = room_.slots; !rest.empty();) {
+    const SlotKey key = rest.front().key;
+    const auto end = std::ranges::find_if(rest, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
+    const Rank rank = Rank(key.rank);
+    const Target home{&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
+    const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes;
+    (this->*step)({home, offset, std::min(kBlockBytes, home.size - offset), {rest.begin(), end}});
+    rest = {end, rest.end()};
+  }
 }
 
-// The order of the parts depends on the set alone, so whoever commits finds the twin that was staged. It starts at the
-// node of the rank that folds the set if none has failed, which spreads the reads and keeps most twins local.
-void Fold::list_blocks_of(std::uint32_t set) {
-  std::vector<SetPlace> places;
-  std::vector<Read> reads;
-  const std::size_t first = set * nodes_.size() / sums_.plan().sets;
-  for (std::size_t i = 0; i < nodes_.size(); ++i) {
-    const SetPlace place = place_of(sums_.scratch(), nodes_[(first + i) % nodes_.size()], set);
-    if (!place.exists()) continue;
-    places.push_back(place);
-    reads.push_back({place.host, place.keys(), sizeof(SetKeys)});
-  }
-  std::map<std::uint64_t, Block> found;
-  read(reads, [&](std::size_t i, const std::byte* data) {
-    const auto keys = load<SetKeys>(data);
-    for (std::uint32_t way = 0; way < kWays; ++way) {
-      if (keys[way].state != SlotKey::ready) continue;
-      const Rank rank = Rank(keys[way].rank);
-      Block& block = found[keys[way].address()];
-      block.home = {&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
-      block.offset = std::uint64_t{keys[way].block} * kBlockBytes;
-      block.bytes = std::min(kBlockBytes, block.home.size - block.offset);
-      block.parts.push_back({places[i], way, ferry_type(keys[way].type)});
-    }
-  });
-  for (auto& [address, block] : found) blocks_.push_back(std::move(block));
+// By block, and within each in an order that depends on the set alone, so whoever commits finds the twin that was
+// staged.
+void Fold::list_slots(std::uint32_t set) {
+  listed_ = set;
+  room_.slots.clear();
+  const auto source = [&](std::size_t turn) {
+    const SetPlace place = place_at(turn);
+    return Read{place.host, place.keys()};
+  };
+  const bool whole =
+      read(sums_.plan().nodes.size(), sizeof(SetKeys), source, [&](std::uint32_t turn, const std::byte* data) {
+        const auto keys = load<SetKeys>(data);
+        for (std::uint32_t way = 0; way < kWays; ++way)
+          if (keys[way].state == SlotKey::ready) room_.slots.push_back({keys[way], turn, way});
+      });
+  if (!whole) room_.slots.clear();
+  std::ranges::sort(room_.slots, {}, [](UsedSlot slot) { return std::tuple(slot.key.address(), slot.turn, slot.way); });
+}
+
+// The turns start at the node of the rank that folds the set if none has failed, which spreads the reads and keeps most
+// twins local.
+SetPlace Fold::place_at(std::uint32_t turn) const {
+  const PartialPlan& plan = sums_.plan();
+  const std::size_t first = *listed_ * plan.nodes.size() / plan.sets;
+  return place_of(sums_.scratch(), plan.nodes[(first + turn) % plan.nodes.size()], *listed_);
 }
 
 void Fold::stage(const Block& block) {
-  std::vector<Read> reads{{block.home, block.offset, block.bytes}};
-  for (const Part& part : block.parts) reads.push_back({part.place.host, part.place.sum(part.way), block.bytes});
-  const bool whole = read(reads, [&](std::size_t i, const std::byte* data) {
+  const auto source = [&](std::size_t i) {
+    if (i == 0) return Read{block.home, block.offset};
+    const SetPlace place = place_at(block.slots[i - 1].turn);
+    return Read{place.host, place.sum(block.slots[i - 1].way)};
+  };
+  const bool whole = read(block.slots.size() + 1, block.bytes, source, [&](std::size_t i, const std::byte* data) {
     if (i == 0)
-      std::memcpy(total_.data(), data, block.bytes);
+      std::memcpy(room_.total.get(), data, block.bytes);
     else
-      add(block, block.parts[i - 1].type, data);
+      add(block, ferry_type(block.slots[i - 1].key.type), data);
   });
-  const Part& first = block.parts.front();
-  if (whole) put(first.place.host, first.place.twin(first.way), block.bytes);
+  const SetPlace first = place_at(block.slots.front().turn);
+  if (whole) put(first.host, first.twin(block.slots.front().way), block.bytes);
 }
 
 // If the home could not be read, the twin is not a total. But then the home is lost, and takes no put.
 void Fold::commit(const Block& block) {
-  const Part& first = block.parts.front();
-  const Read twin{first.place.host, first.place.twin(first.way), block.bytes};
-  if (read({&twin, 1}, [&](std::size_t, const std::byte* data) { std::memcpy(total_.data(), data, block.bytes); }))
+  const SetPlace first = place_at(block.slots.front().turn);
+  const std::uint64_t twin = first.twin(block.slots.front().way);
+  if (succeeded(first.host, rma_.reader.get_between_rounds(first.host, twin, {room_.total.get(), block.bytes})))
     put(block.home, block.offset, block.bytes);
 }
 
@@ -112,7 +136,7 @@ void Fold::add(const Block& block, ferry_type type, const std::byte* part) {
                       .flags = std::uint8_t(segment_.sums == FERRY_SUMS_EXACT ? Action::exact : 0),
                       .quantum_exponent = segment_.quantum_exponent};
   const auto add_run = [&](std::size_t at, std::size_t bytes) {
-    if (!add_elements(action, total_.data() + at, part + at, bytes)) rounds_.warn(FERRY_ERR_INEXACT);
+    if (!add_elements(action, room_.total.get() + at, part + at, bytes)) rounds_.warn(FERRY_ERR_INEXACT);
   };
   if (size_of(type) == 8)
     for_each_touched(part, block.bytes, untouched<std::uint64_t>(segment_, type), add_run);
@@ -120,25 +144,28 @@ void Fold::add(const Block& block, ferry_type type, const std::byte* part) {
     for_each_touched(part, block.bytes, untouched<std::uint32_t>(segment_, type), add_run);
 }
 
-bool Fold::read(std::span<const Read> reads, const std::function<void(std::size_t, const std::byte*)>& take) {
-  if (reads.empty()) return true;
-  const std::size_t window = std::min(kReadsAhead, reads.size()), bytes = reads[0].bytes;
-  const auto buffers = std::make_unique_for_overwrite<std::byte[]>(window * bytes);
+// Reading ahead is only for speed. What it has not brought, for whatever reason, is read when its turn comes.
+// A host without a part has no slots, and is passed over.
+template <class Source, class Take>
+bool Fold::read(std::size_t count, std::size_t bytes, Source source, Take take) {
+  const std::size_t window = ahead_ ? std::min(kReadsAhead, sums_.plan().nodes.size() + 1) : 1;
+  const auto buffer = [&](std::size_t i) { return ahead_ ? &ahead_[i % window * bytes] : room_.part.get(); };
   std::array<RequestId, kReadsAhead> requests{};
+  std::array<Status, kReadsAhead> statuses{};
   bool good = true;
-  for (std::size_t taken = 0, started = 0; taken < (good ? reads.size() : started); ++taken) {
-    for (; good && started < std::min(taken + window, reads.size()); ++started) {
-      const Read& next = reads[started];
-      const Patch patch(&buffers[started % window * bytes], next.offset, bytes);
-      Status status;
-      do status = rma_.reader.get(next.from, patch, &requests[started % window]);
-      while (status == FERRY_ERR_UNREACHABLE);
-      good = succeeded(next.from, status);
-    }
-    if (const RequestId request = std::exchange(requests[taken % window], {}); request != RequestId::none) {
-      good &= succeeded(reads[taken].from, rma_.requests.wait(request, Timeout::never()));
-    }
-    if (good) take(taken, &buffers[taken % window * bytes]);
+  for (std::size_t taken = 0, started = 0; taken < (good ? count : started); ++taken) {
+    for (; good && started < std::min(taken + window, count); ++started)
+      if (const Read next = source(started); next.from.size > 0)
+        statuses[started % window] =
+            rma_.reader.get(next.from, Patch(buffer(started), next.offset, bytes), &requests[started % window]);
+    const Read next = source(taken);
+    if (next.from.size == 0) continue;
+    Status status = statuses[taken % window];
+    if (const RequestId request = std::exchange(requests[taken % window], {}); request != RequestId::none)
+      status = rma_.requests.wait(request, Timeout::never());
+    if (status != FERRY_OK) status = rma_.reader.get_between_rounds(next.from, next.offset, {buffer(taken), bytes});
+    good &= succeeded(next.from, status);
+    if (good) take(taken, buffer(taken));
   }
   return good;
 }
@@ -146,8 +173,13 @@ bool Fold::read(std::span<const Read> reads, const std::function<void(std::size_
 // A put that is lost later leaves a shard that says so to whoever reads it.
 void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
   Status status;
-  do status = rma_.writer.put(to, Patch(total_.data(), offset, bytes));
-  while (status == FERRY_ERR_UNREACHABLE);
+  do {
+    try {
+      status = rma_.writer.put(to, Patch(room_.total.get(), offset, bytes));
+    } catch (const std::bad_alloc&) {
+      status = FERRY_ERR_NO_MEMORY;
+    }
+  } while (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY);
   succeeded(to, status);
 }
 

@@ -8,8 +8,6 @@
 // dealt out among the ranks, so a node takes in about as many blocks as it has slots, however hot any one of them is.
 #pragma once
 
-#include <map>
-
 #include "lib/collectives/rounds.h"
 #include "lib/partial_sums/slots.h"
 
@@ -20,33 +18,32 @@ class Fold {
   Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment);
 
   // Collective, and waits for as long as it takes. Gives FERRY_ERR_LOST, on every rank, if partial sums are gone.
+  // It does without the heap if it must, so only its first round can be refused.
   Status run();
 
  private:
-  struct Part {
-    SetPlace place;
-    std::uint32_t way;
-    ferry_type type;
-  };
-  // The total is staged in the twin of the first part.
+  // The total is staged in the twin of the first slot.
   struct Block {
     Target home;
     std::uint64_t offset, bytes;
-    std::vector<Part> parts;
+    std::span<const UsedSlot> slots;
   };
   struct Read {
     Target from;
-    std::uint64_t offset, bytes;
+    std::uint64_t offset;
   };
 
   Status repeat(void (Fold::*step)(const Block&));
-  void list_my_blocks();
-  void list_blocks_of(std::uint32_t set);
+  void take_step(void (Fold::*step)(const Block&), std::uint32_t set);
+  void list_slots(std::uint32_t set);
+  SetPlace place_at(std::uint32_t turn) const;
   void stage(const Block& block);
   void commit(const Block& block);
   void add(const Block& block, ferry_type type, const std::byte* part);
-  // Calls take(index, data) for each, in order, until one cannot be read. Returns whether all were.
-  bool read(std::span<const Read> reads, const std::function<void(std::size_t, const std::byte*)>& take);
+  // Reads `bytes` from each of source(0) to source(count - 1), and calls take(index, data) in that order, until one
+  // cannot be read. Returns whether all were.
+  template <class Source, class Take>
+  bool read(std::size_t count, std::size_t bytes, Source source, Take take);
   void put(const Target& to, std::uint64_t offset, std::uint64_t bytes);
   bool succeeded(const Target& target, Status status);
 
@@ -54,11 +51,10 @@ class Fold {
   Rma& rma_;
   Rounds& rounds_;
   const Segment& segment_;
-  const PartialSums& sums_;
-  std::vector<Hosts> nodes_;                // As they were when the phase began.
-  std::optional<std::uint32_t> listed_at_;  // The count of failures for which blocks_ is this rank's share.
-  std::vector<Block> blocks_;
-  std::vector<std::byte> total_;
+  PartialSums& sums_;
+  PartialSums::FoldRoom& room_;
+  std::optional<std::uint32_t> listed_;  // The set whose slots are in `room_`.
+  std::unique_ptr<std::byte[]> ahead_;   // For the reads that are under way, if the heap has had room.
   bool expelled_ = false;
 };
 

@@ -43,8 +43,16 @@ struct SetPlace {
 
 using Hosts = std::vector<Rank>;  // Of one node.
 
+// A slot that is in use, as the fold finds it.
+struct UsedSlot {
+  SlotKey key;
+  std::uint32_t turn, way;  // Nodes take their turns in an order that depends on the set.
+};
+
 // The team's ranks that were not among the first `failures` to fail, by node. None is empty.
 std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team, std::uint32_t failures);
+// Whether those are enough nodes to gain. Every rank must find that out alike, so it needs no heap.
+bool has_nodes_for_partial_sums(const Attachment& attachment, const Team& team, std::uint32_t failures);
 
 inline SetPlace place_of(const Segment& scratch, const Hosts& hosts, std::uint32_t set) {
   const Rank host = hosts[set % hosts.size()];

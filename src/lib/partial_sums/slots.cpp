@@ -24,12 +24,26 @@ std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team,
   return nodes;
 }
 
+// Counts the nodes from the lowest upwards.
+bool has_nodes_for_partial_sums(const Attachment& attachment, const Team& team, std::uint32_t failures) {
+  std::uint64_t from = 0;
+  for (std::uint32_t found = 0; found < attachment.settings().phase_nodes; ++found) {
+    std::uint64_t next = UINT64_MAX;
+    for (const RankRun& run : team.runs)
+      for (std::uint32_t rank = run.first; rank < run.first + run.count && next != from; ++rank) {
+        const std::uint64_t node = raw(attachment.memory().entry(Rank{rank}).home);
+        if (node >= from && !attachment.has_failed(Rank{rank}, failures)) next = std::min(next, node);
+      }
+    if (next == UINT64_MAX) return false;
+    from = next + 1;
+  }
+  return true;
+}
+
 // A block overloads its home in proportion to the number of nodes, so that is how the number of sets grows. But a node
 // takes no more memory than its share of the segment itself.
 PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures)
-    : failures(failures) {
-  const std::vector<Hosts> nodes = hosts_by_node(attachment, segment.team, failures);
-  if (nodes.size() < attachment.settings().phase_nodes) return;
+    : failures(failures), nodes(hosts_by_node(attachment, segment.team, failures)) {
   std::uint64_t share = 0;
   for (const Hosts& some : nodes) {
     for (const Rank rank : some) share += segment.sizes.of(rank) / nodes.size();
@@ -42,15 +56,17 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
 }
 
-PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan, Segment& scratch)
-    : attachment_(attachment), rma_(rma), plan_(std::move(plan)), scratch_(scratch), known_(plan_.sets) {}
+PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan)
+    : attachment_(attachment), rma_(rma), plan_(std::move(plan)), known_(plan_.sets) {
+  fold_room_.slots.reserve(plan_.nodes.size() * kWays);
+}
 
 PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait) {
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;
   const SlotKey key{SlotKey::ready, type, block, raw(target)};
   const std::uint32_t set = scramble(key.address()) % plan_.sets;
-  const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_.id.load())));
+  const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_->id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
     const Status status = await_slot(set, key);
@@ -60,7 +76,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const auto way = known_way(set, key);
   if (!way) return {std::nullopt, timed_out};
   if (!used_) used_ = true;
-  const SetPlace place = place_of(scratch_, plan_.hosts, set);
+  const SetPlace place = place_of(*scratch_, plan_.hosts, set);
   return {Slot{place.host, place.sum(*way)}, timed_out};
 }
 
@@ -109,7 +125,7 @@ Status PartialSums::await_slot(std::uint32_t set, SlotKey key) {
 // Whatever goes wrong here, the block simply goes on without a slot.
 Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken) {
   const std::unique_lock only_thread(taking_, std::try_to_lock);
-  const SetPlace place = place_of(scratch_, plan_.hosts, set);
+  const SetPlace place = place_of(*scratch_, plan_.hosts, set);
   SetKeys keys;
   if (!only_thread || !place.exists()) return FERRY_OK;
   if (const Status status = rma_.reader.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr))
@@ -134,8 +150,8 @@ Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_
 Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
   key.state = SlotKey::taken;
   const Action reserve{
-      .segment = scratch_.id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
-  const Action swap{.segment = scratch_.id,
+      .segment = scratch_->id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
+  const Action swap{.segment = scratch_->id,
                     .offset = place.keys() + way * sizeof key,
                     .bytes = sizeof key,
                     .verb = Verb::compare_swap,
@@ -160,8 +176,8 @@ Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, 
 Status PartialSums::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
   const auto type = ferry_type(key.type);
   const std::uint64_t blank = size_of(type) == 8
-                                  ? untouched<std::uint64_t>(scratch_, type)
-                                  : untouched<std::uint32_t>(scratch_, type) * std::uint64_t{0x1'0000'0001};
+                                  ? untouched<std::uint64_t>(*scratch_, type)
+                                  : untouched<std::uint32_t>(*scratch_, type) * std::uint64_t{0x1'0000'0001};
   if (blank != 0) {
     if (const Status status = rma_.writer.fill(place.host, place.sum(way), kBlockBytes, bytes_of(blank))) return status;
   }

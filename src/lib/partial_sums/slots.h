@@ -11,7 +11,8 @@ struct PartialPlan {
   PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures);
 
   std::uint32_t failures;
-  std::uint32_t sets = 0;   // On each node. 0 if the job is too small to gain.
+  std::vector<Hosts> nodes;
+  std::uint32_t sets = 0;   // On each node.
   Hosts hosts;              // On this rank's node.
   std::uint64_t bytes = 0;  // This rank's part of the hidden segment.
 };
@@ -27,14 +28,23 @@ class PartialSums {
     bool timed_out = false;
   };
 
-  PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan, Segment& scratch);
+  // All that the fold needs of the heap. Once it has changed a block it cannot be refused, so this is taken early.
+  struct FoldRoom {
+    std::unique_ptr<std::byte[]> total = std::make_unique_for_overwrite<std::byte[]>(kBlockBytes);
+    std::unique_ptr<std::byte[]> part = std::make_unique_for_overwrite<std::byte[]>(kBlockBytes);
+    std::vector<UsedSlot> slots;  // Of one set, on all nodes.
+  };
+
+  PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan);
+  void keep_in(Segment& scratch) { scratch_ = &scratch; }  // Before any other use.
 
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
   // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
   Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait);
 
   const PartialPlan& plan() const { return plan_; }
-  Segment& scratch() const { return scratch_; }
+  Segment& scratch() const { return *scratch_; }
+  FoldRoom& fold_room() { return fold_room_; }
   bool is_used() const { return used_; }  // By this rank.
 
  private:
@@ -49,7 +59,8 @@ class PartialSums {
   const Attachment& attachment_;
   Rma& rma_;
   const PartialPlan plan_;
-  Segment& scratch_;
+  Segment* scratch_ = nullptr;
+  FoldRoom fold_room_;
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
   std::mutex taking_;
   std::atomic<std::uint32_t> sightings_made_ = 0;  // It stops at the first few.

@@ -39,7 +39,8 @@ class DeferredWrites {
   bool is_empty() const { return size_ == 0; }
   // Every get and write begins with this, since none may pass a deferred write to the same target.
   Status admit(ShardId shard) {
-    if (attachment_.is_lost(shard)) return explain(FERRY_ERR_LOST, attachment_.describe(shard));
+    if (attachment_.is_lost(shard))
+      return explain_if_possible(FERRY_ERR_LOST, [&] { return attachment_.describe(shard); });
     return is_empty() ? FERRY_OK : issue(owner_of(shard));
   }
   // Issues what was deferred for one target, or for all. Gives FERRY_ERR_UNREACHABLE if that is still stuck.

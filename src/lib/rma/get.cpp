@@ -27,6 +27,25 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
   return refuse_if_timed_out(status, attachment_, target.shard);
 }
 
+Status Reader::get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into) {
+  const Patch patch(into.data(), offset, into.size());
+  Status status;
+  do status = get(target, patch, nullptr);
+  while (status == FERRY_ERR_UNREACHABLE);
+  if (status != FERRY_ERR_NO_MEMORY) return status;
+
+  struct Copier final : GetHandler {
+    void on_data(const Op&, Bytes data, const Piece&) override { std::ranges::copy(data, to); }
+    std::byte* to;
+  } copier;
+  copier.to = into.data();
+  const Action action{
+      .segment = target.segment->id, .offset = offset, .bytes = std::uint32_t(into.size()), .verb = Verb::get};
+  RequestId request;
+  status = routes_.via_agent.send_get(target.shard, action, copier, request);
+  return status != FERRY_OK ? status : requests_.wait(request, Timeout::never());
+}
+
 std::optional<LocalPath> Reader::path_for_access(const Target& target, std::uint64_t reach) {
   const LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, reach);
   if (route_of_get(local_facts(target, path)) != GetRoute::shared_memory) return std::nullopt;

@@ -33,6 +33,9 @@ class Reader {
 
   // If `request` is null, this waits. Otherwise it is set to what remains to be waited for, if anything.
   Status get(const Target& target, const Patch& patch, RequestId* request);
+  // For the thread that is in a collective, and has fenced. It waits for as long as it takes, and does without the heap
+  // if it must. So it fails only with FERRY_ERR_LOST or FERRY_ERR_EXPELLED. `into` is at most one piece.
+  Status get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into);
 
   // The path to the target's first `reach` bytes, if a get of them would go through shared memory.
   std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);

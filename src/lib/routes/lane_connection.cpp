@@ -47,7 +47,8 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
-  owed_.reserve(gets_.size() + 1);  // Delivering must not throw.
+  gets_.reserve(std::bit_ceil(gets_.size() + 1));  // Nothing may throw once the get has been sent.
+  owed_.reserve(gets_.size() + 1);
   const wire::Get get{.shard = op.shard,
                       .epoch = epoch,
                       .failures = memory.header().failures,

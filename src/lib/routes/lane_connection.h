@@ -5,7 +5,7 @@
 // InFlight's mutex guards it.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "base/time/backoff.h"
 #include "base/time/response_time.h"
@@ -57,7 +57,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
   const Duration silence_limit_;  // How long it may be silent while it owes a reply.
   Fd socket_;
   Decoder decoder_;
-  std::deque<Get> gets_;           // Not answered yet.
+  std::vector<Get> gets_;          // Not answered yet.
   std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.
   std::vector<Message> owed_;      // A Repay for each lent reply. They go with the next get.
   std::uint64_t last_tag_ = 0;

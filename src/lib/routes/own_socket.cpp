@@ -80,7 +80,12 @@ LaneConnection* OwnSocketRoute::ready_connection(NodeId node, ShardId shard) {
 
 LaneConnection& OwnSocketRoute::connection_to(NodeId node, std::uint32_t lane) {
   const auto [entry, is_new] = connections_.try_emplace({node, lane}, attachment_, node, lane);
-  if (is_new) in_flight_.add_transport(entry->second);
+  try {
+    if (is_new) in_flight_.add_transport(entry->second);
+  } catch (const std::bad_alloc&) {
+    connections_.erase(entry);  // No test of a request would ever look at it.
+    throw;
+  }
   return entry->second;
 }
 

@@ -34,7 +34,8 @@ inline std::optional<Status> lock_or_wait(const Attachment& attachment, LocalPat
     const Status status = timeout.check(attachment);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)
-      return explain(FERRY_ERR_UNREACHABLE, "a stopped process holds a lock on " + attachment.describe(shard));
+      return explain_if_possible(FERRY_ERR_UNREACHABLE,
+                                 [&] { return "a stopped process holds a lock on " + attachment.describe(shard); });
     Meters::sleeping_on_stripes(shard, stripes);
     std::this_thread::sleep_for(nap);
     nap = std::min<Duration>(nap + nap / 4, 2ms);

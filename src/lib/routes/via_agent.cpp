@@ -30,26 +30,38 @@ Status AgentRoute::send_for_tally(ShardId shard, const Receipt& name, TaskTally&
   return FERRY_OK;
 }
 
-Status AgentRoute::send_collective(std::initializer_list<MutableBytes> parts, RequestId& request) const {
+Status AgentRoute::send_collective(std::initializer_list<Bytes> parts, GetHandler& handler, RequestId& request) const {
   std::size_t bytes = 0;
-  for (const MutableBytes part : parts) bytes += part.size();
+  for (const Bytes part : parts) bytes += part.size();
 
   Lock lock = in_flight_.lock();
   PendingOp* pending;
   const ShardId own = shard_of(attachment_.rank(), true);  // Only to say whose share of the pool it takes.
   if (const Status status = in_flight_.reserve(lock, own, bytes, Timeout::never(), pending)) return status;
   std::byte* payload = pending->buffer;
-  for (const MutableBytes part : parts) {
-    if (part.empty()) continue;
-    payload = std::ranges::copy(part, payload).out;
-    pending->rows.push_back({{0, 0, std::uint32_t(part.size()), 1}, part.data(), 0});
-  }
+  for (const Bytes part : parts) payload = std::ranges::copy(part, payload).out;
+  pending->handler = &handler;
   Op& op = *pending->op;
   op.action = {.bytes = std::uint32_t(bytes)};
   op.landing = op.payload;
-  request = in_flight_.requests().open();
+  request = in_flight_.requests().open_spare();
   attachment_.submit(op, NodeHeader::kConductor);
   in_flight_.track(*pending, PendingOp::Kind::collective, request);
+  return FERRY_OK;
+}
+
+Status AgentRoute::send_get(ShardId shard, const Action& get, GetHandler& handler, RequestId& request) const {
+  Lock lock = in_flight_.lock();
+  PendingOp* pending;
+  if (const Status status = in_flight_.reserve(lock, shard, get.bytes, Timeout::never(), pending)) return status;
+  pending->handler = &handler;
+  Op& op = *pending->op;
+  op.action = get;
+  op.landing = op.payload;
+  op.sealing = 0;
+  op.seal = {};
+  request = in_flight_.requests().open_spare();
+  send(*pending, PendingOp::Kind::get, request);
   return FERRY_OK;
 }
 

@@ -17,13 +17,15 @@ class AgentRoute {
   // Hands over a reserved and filled op, and tracks it. InFlight's lock must be held.
   void send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const;
 
-  // These three take the lock themselves.
+  // The others take the lock themselves.
   // Defines, reserves or drops a segment. The timeout is for finding a free op.
   Status send_control(ShardId shard, const Action& action, RequestId request, Timeout timeout = Timeout::never()) const;
   // As Action::receipts.
   Status send_for_tally(ShardId shard, const Receipt& name, TaskTally& tally, RequestId request) const;
-  // Sends `parts`, joined, to the conductor. When the new request completes, they hold the outcome of the round.
-  Status send_collective(std::initializer_list<MutableBytes> parts, RequestId& request) const;
+  // These two are for the thread that is in a collective, and need no heap. The handler has been given the outcome of
+  // the round, or the bytes, when the new request completes. The round's `parts` are sent joined.
+  Status send_collective(std::initializer_list<Bytes> parts, GetHandler& handler, RequestId& request) const;
+  Status send_get(ShardId shard, const Action& get, GetHandler& handler, RequestId& request) const;
 
  private:
   const Attachment& attachment_;

@@ -52,14 +52,15 @@ Status Ledger::record_inexact_sum() {
   return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
 }
 
-Status Ledger::read(Table& table) {
-  std::uint64_t head[3];
-  if (const Status status = rma_.reader.get(host_, Patch(head, kCounterOffset, sizeof head), nullptr)) return status;
-  table.counter = head[0];
-  table.inexact = head[2] != 0;
-  table.cells.resize(std::min(attachment_.ranks() + head[1], cells_));
-  const Patch cells(table.cells.data(), offset_of_cell(0), table.cells.size() * sizeof(Cell));
-  return rma_.reader.get(host_, cells, nullptr);
+Status Ledger::read(Head& head) {
+  std::uint64_t words[3];
+  const Status status = rma_.reader.get_between_rounds(host_, kCounterOffset, std::as_writable_bytes(std::span(words)));
+  if (status == FERRY_OK) head = {words[0], words[2] != 0, std::min(attachment_.ranks() + words[1], cells_)};
+  return status;
+}
+
+Status Ledger::read(std::uint64_t first, std::span<Cell> cells) {
+  return rma_.reader.get_between_rounds(host_, offset_of_cell(first), std::as_writable_bytes(cells));
 }
 
 // ---- Receipts ----

@@ -15,10 +15,10 @@ class Ledger {
     std::vector<TaskTally> tallies;
     Counted counted;
   };
-  struct Table {
+  struct Head {
     std::uint64_t counter = 0;
     bool inexact = false;
-    std::vector<Cell> cells;
+    std::uint64_t cells = 0;  // That may be in use.
   };
 
   // How many cells this rank's node would let a pool have. The pool takes the least that any rank says.
@@ -35,9 +35,12 @@ class Ledger {
   Status claim(std::uint64_t cell, Resumable& pending);
   Status store(std::uint64_t cell, Cell value, Resumable& pending);
 
-  // These three may be called again after FERRY_ERR_UNREACHABLE.
+  // These two are for a meeting, as Reader::get_between_rounds.
+  Status read(Head& head);
+  Status read(std::uint64_t first, std::span<Cell> cells);
+
+  // These two may be called again after FERRY_ERR_UNREACHABLE.
   Status record_inexact_sum();  // It applies before this rank's next claim or store.
-  Status read(Table& table);
   // Only once nothing more can arrive from the task's earlier runs.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);
 

@@ -1,10 +1,12 @@
 #include "lib/tasks/meeting.h"
 
+#include <cstdio>
+
 namespace ferry {
 namespace {
 
 constexpr std::uint64_t kSomeStopped = 1, kSomeGaveBack = 2;  // Flags of the rounds.
-constexpr std::size_t kOrphansAtOnce = 256;
+constexpr std::size_t kOrphansAtOnce = 256, kCellsAtOnce = 512;
 
 }  // namespace
 
@@ -19,13 +21,18 @@ struct Meetings::Survey {
   HeldTask orphans[kOrphansAtOnce] = {};
 };
 
+// The words are the survey, and then a bit for each rank that is willing.
+Meetings::Room::Room(const Attachment& attachment) : words(sizeof(Survey) / 8 + (attachment.ranks() + 63) / 64) {
+  share.reserve(kOrphansAtOnce);
+}
+
 Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
   for (std::uint32_t rank = 0;; ++rank)
     if (!attachment.has_failed(Rank{rank}, failures)) return Rank{rank};
 }
 
 // A healthy pool needs only the first round.
-Status Meetings::meet(Rounds& rounds, const Report& mine, std::deque<HeldTask>& share) {
+Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTask>& share) {
   rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0);
   std::uint64_t claimed = mine.claimed;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&claimed, 1)))) return status;
@@ -35,78 +42,85 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::deque<HeldTask>& 
   }
 
   Survey survey;
-  std::vector<Rank> volunteers;
   if (rounds.failures() != failures_ || (rounds.flags & kSomeGaveBack) != 0 || shared_out_ > 0) {
     while (!survey.taken)
-      if (const Status status = take_survey(rounds, mine.willing, survey, volunteers)) return status;
+      if (const Status status = take_survey(rounds, mine.willing, survey)) return status;
   }
   if (survey.inexact) rounds.warn(FERRY_ERR_INEXACT);
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
-  if (survey.listed == 0 || volunteers.empty()) {
+  const std::uint64_t volunteers = survey.listed > 0 ? volunteers_below(attachment_.ranks()) : 0;
+  if (volunteers == 0) {
     verdict_ = judge(survey, (rounds.flags & kSomeStopped) != 0);
     return FERRY_OK;
   }
   // A survey that was decided afresh would still list a task that has since counted.
   if (const Status status = rounds.confirm()) return status;
   shared_out_ += survey.listed;
-  for (std::size_t i = 0; i < survey.listed; ++i)
-    if (volunteers[i * volunteers.size() / survey.listed] == attachment_.rank()) share.push_back(survey.orphans[i]);
+  const std::uint64_t my_place = volunteers_below(raw(attachment_.rank()));
+  room_.share.clear();
+  for (std::size_t i = 0; i < survey.listed && mine.willing; ++i)
+    if (i * volunteers / survey.listed == my_place) room_.share.push_back(survey.orphans[i]);
+  share = room_.share;
   return FERRY_OK;
 }
 
-// The values of the round are the survey, and then a bit for each rank that is willing.
-Status Meetings::take_survey(Rounds& rounds, bool willing, Survey& survey, std::vector<Rank>& volunteers) {
-  constexpr std::size_t kFirstBit = 8 * sizeof survey;
+Status Meetings::take_survey(Rounds& rounds, bool willing, Survey& survey) {
   survey = {};
   if (first_survivor(attachment_, rounds.failures()) == attachment_.rank()) {
     if (const Status status = read_orphans(survey)) return status;
   }
-  std::vector<std::uint64_t> words((kFirstBit + attachment_.ranks() + 63) / 64);
+  const std::span words = room_.words;
+  std::ranges::fill(words, 0);
   std::memcpy(words.data(), &survey, sizeof survey);
-  const std::size_t my_bit = kFirstBit + raw(attachment_.rank());
-  words[my_bit / 64] |= std::uint64_t{willing} << my_bit % 64;
-  if (const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(words)))) return status;
-
+  const std::uint32_t me = raw(attachment_.rank());
+  words[sizeof survey / 8 + me / 64] |= std::uint64_t{willing} << me % 64;
+  if (const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(words))) return status;
   survey = load<Survey>(words.data());
-  volunteers.clear();
-  for (std::size_t bit = kFirstBit; bit < kFirstBit + attachment_.ranks(); ++bit)
-    if ((words[bit / 64] >> bit % 64 & 1) != 0) volunteers.push_back(Rank(bit - kFirstBit));
   return FERRY_OK;
 }
 
-Status Meetings::read_orphans(Survey& survey) {
-  Ledger::Table table;
-  Status status;
-  do status = ledger_.read(table);
-  while (status == FERRY_ERR_UNREACHABLE);
-  if (status == FERRY_ERR_EXPELLED) return status;
-  survey.taken = true;
-  survey.counter_lost = status != FERRY_OK;
-  if (survey.counter_lost) return FERRY_OK;
+std::uint64_t Meetings::volunteers_below(std::uint32_t rank) const {
+  std::uint64_t count = 0;
+  for (std::uint32_t other = 0; other < rank; ++other)
+    count += room_.words[sizeof(Survey) / 8 + other / 64] >> other % 64 & 1;
+  return count;
+}
 
-  survey.counter = table.counter;
-  survey.inexact = table.inexact;
-  for (std::size_t cell = 0; cell < table.cells.size(); ++cell) {
-    const Cell value = table.cells[cell];
-    if (!value.holds_task(count_)) continue;
-    if (!can_repeat_ || !value.may_be_repeated())
-      survey.hopeless = value;
-    else if (survey.listed < kOrphansAtOnce)
-      survey.orphans[survey.listed++] = {cell, value};
+Status Meetings::read_orphans(Survey& survey) {
+  Ledger::Head head;
+  Status status = ledger_.read(head);
+  Cell cells[kCellsAtOnce];
+  for (std::uint64_t first = 0; first < head.cells && status == FERRY_OK; first += kCellsAtOnce) {
+    const std::span some(cells, std::min(kCellsAtOnce, head.cells - first));
+    status = ledger_.read(first, some);
+    for (std::size_t i = 0; i < some.size() && status == FERRY_OK; ++i) {
+      if (!some[i].holds_task(count_)) continue;
+      if (!can_repeat_ || !some[i].may_be_repeated())
+        survey.hopeless = some[i];
+      else if (survey.listed < kOrphansAtOnce)
+        survey.orphans[survey.listed++] = {first + i, some[i]};
+    }
   }
+  if (status == FERRY_ERR_EXPELLED) return status;
+  survey.counter = head.counter;
+  survey.inexact = head.inexact;
+  if (status != FERRY_OK) survey = {.counter_lost = true};
+  survey.taken = true;
   return FERRY_OK;
 }
 
 Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const {
-  const auto blame = [](std::uint64_t task, const std::string& fault) {
-    return Verdict{FERRY_ERR_TASK, "task " + std::to_string(task) + " " + fault};
+  const auto blame = [](unsigned long long task, const char* fault) {
+    Verdict verdict{FERRY_ERR_TASK};
+    std::snprintf(verdict.reason, sizeof verdict.reason, "task %llu %s", task, fault);
+    return verdict;
   };
   if (survey.counter_lost) return {FERRY_ERR_LOST, "the pool's counter"};
   if (const Cell cell = survey.hopeless; cell.holds_task(count_)) {
     if (cell.differs) return blame(cell.task(), "did not make the same accumulates when it was run again");
     if (!can_repeat_) return blame(cell.task(), "was left unfinished, and cannot be run again on an unmirrored output");
-    return blame(cell.task(), "was begun " + std::to_string(kMostAttempts) +
-                                  " times and never finished; it may be what kills its ranks");
+    static_assert(kMostAttempts == 3);
+    return blame(cell.task(), "was begun 3 times and never finished; it may be what kills its ranks");
   }
   if (survey.listed > 0)
     return blame(survey.orphans[0].value.task(), "was left unfinished, and every rank has left the loop");

@@ -3,8 +3,6 @@
 // and its receipts are final.
 #pragma once
 
-#include <deque>
-
 #include "lib/collectives/rounds.h"
 #include "lib/tasks/ledger.h"
 
@@ -29,15 +27,28 @@ class Meetings {
   // The same on every rank, once the pool is done.
   struct Verdict {
     Status status = FERRY_OK;
-    std::string reason;
+    char reason[160] = "";
+  };
+  // All that meetings need of the heap.
+  struct Room {
+    explicit Room(const Attachment& attachment);
+    std::vector<std::uint64_t> words;  // The values of a survey's round.
+    std::vector<HeldTask> share;
   };
 
   // `failures` counts those from before the first claim. Without `can_repeat`, outputs keep no receipts.
-  Meetings(const Attachment& attachment, Ledger& ledger, std::uint64_t count, std::uint32_t failures, bool can_repeat)
-      : attachment_(attachment), ledger_(ledger), count_(count), can_repeat_(can_repeat), failures_(failures) {}
+  Meetings(const Attachment& attachment, Ledger& ledger, std::uint64_t count, std::uint32_t failures, bool can_repeat,
+           Room room)
+      : attachment_(attachment),
+        ledger_(ledger),
+        count_(count),
+        can_repeat_(can_repeat),
+        failures_(failures),
+        room_(std::move(room)) {}
 
   // Waits for as long as it takes. Afterwards there is a verdict, or some ranks have a share to run.
-  Status meet(Rounds& rounds, const Report& mine, std::deque<HeldTask>& share);
+  // That is valid until the next meeting.
+  Status meet(Rounds& rounds, const Report& mine, std::span<const HeldTask>& share);
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   std::uint64_t claimed() const { return claimed_; }
@@ -45,7 +56,8 @@ class Meetings {
 
  private:
   struct Survey;
-  Status take_survey(Rounds& rounds, bool willing, Survey& survey, std::vector<Rank>& volunteers);
+  Status take_survey(Rounds& rounds, bool willing, Survey& survey);
+  std::uint64_t volunteers_below(std::uint32_t rank) const;  // In the last survey.
   Status read_orphans(Survey& survey);
   Verdict judge(const Survey& survey, bool any_stopped) const;
 
@@ -54,6 +66,7 @@ class Meetings {
   const std::uint64_t count_;
   const bool can_repeat_;
   const std::uint32_t failures_;
+  Room room_;
   std::uint64_t claimed_ = 0, shared_out_ = 0, retaken_ = 0;
   std::optional<Verdict> verdict_;
 };

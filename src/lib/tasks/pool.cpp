@@ -37,22 +37,17 @@ std::shared_ptr<const std::atomic<bool>> watch_for_exit() {
   return *static_cast<Flag*>(pthread_getspecific(key));
 }
 
-HeldTask take_first(std::deque<HeldTask>& tasks) {
-  const HeldTask first = tasks.front();
-  tasks.pop_front();
-  return first;
-}
-
 }  // namespace
 
-Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan)
+Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan, Meetings::Room room)
     : attachment_(attachment),
       rma_(rma),
       history_(history),
       plan_(std::move(plan)),
       serial_(++last_serial),
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
-      meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored) {}
+      meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
+                std::move(room)) {}
 
 Pool::Worker* Pool::find_worker() const {
   return current_worker.pool_serial == serial_ ? static_cast<Worker*>(current_worker.worker) : nullptr;
@@ -207,7 +202,11 @@ Status Pool::give_back() {
 // The cell is left as a failed rank would leave it. The fence that a meeting begins with completes whatever is under
 // way.
 void Pool::give_back(Worker& me) {
-  if (me.step == Worker::running) given_back_.push_back(me.held);
+  try {
+    if (me.step == Worker::running) given_back_.push_back(me.held);
+  } catch (const std::bad_alloc&) {
+    // A meeting finds it all the same.
+  }
   rma_.requests.abandon(me.pending.request);
   gave_back_ = true;
   retire(me);
@@ -233,10 +232,12 @@ bool Pool::hire() {
   Worker& me = workers_.emplace_back(Worker{.has_exited = watch_for_exit()});
   current_worker = {serial_, &me};
   if (!share_.empty()) {
-    me.held = take_first(share_);
+    me.held = share_.front();
+    share_ = share_.subspan(1);
     me.step = Worker::gathering;
   } else if (retakes) {
-    me.held = take_first(given_back_);
+    me.held = given_back_.front();
+    given_back_.pop_front();
     me.step = Worker::gathering;
     ++retaken_, ++repeated_;
   } else if (!std::exchange(own_cell_taken_, true)) {
@@ -262,29 +263,22 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
 Status Pool::meet(std::unique_lock<std::mutex>& lock) {
   const Meetings::Report mine{!leaving_, stopped_, gave_back_, claimed_, retaken_};
   given_back_.clear();
-  const Team world({{0, attachment_.ranks()}});
-  Rounds rounds(attachment_, rma_, history_, world, kMeetingSignature);
+  Rounds rounds(attachment_, rma_, history_, plan_.hidden->team, kMeetingSignature);
   if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.
-  std::deque<HeldTask> share;
-  Duration waited{};
+  std::span<const HeldTask> share;
   meeting_ = true;
   lock.unlock();
-  Status status;
-  try {
-    status = rounds.begin();
-    const Instant entered = Clock::now();
-    if (status == FERRY_OK) status = meetings_.meet(rounds, mine, share);
-    waited = Clock::now() - entered;
-  } catch (const std::bad_alloc&) {
-    status = FERRY_ERR_NO_MEMORY;
-  }
+  Status status = rounds.begin();
+  const Instant entered = Clock::now();
+  if (status == FERRY_OK) status = meetings_.meet(rounds, mine, share);
+  const Duration waited = Clock::now() - entered;
   lock.lock();
   meeting_ = false;
   changed_.notify_all();
   waited_ += waited;
   warning_ = std::max(warning_, rounds.warning());
   inexact_ |= rounds.is_inexact();
-  share_ = std::move(share);
+  share_ = share;
   claimed_ = std::max(claimed_, meetings_.claimed());
   repeated_ = meetings_.repeated();
   done_ = meetings_.verdict().has_value();
@@ -295,7 +289,7 @@ Status Pool::leave() {
   std::unique_lock lock(mutex_);
   while (!workers_.empty()) give_back(workers_.front());
   serial_ = ++last_serial;
-  share_.clear();
+  share_ = {};
   leaving_ = true;
   return await_work(lock);
 }

@@ -11,7 +11,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <list>
 
 #include "lib/tasks/attempt.h"
@@ -31,7 +30,8 @@ class Pool {
     std::uint32_t failures_before_claims;  // No rank among these can have claimed a task.
   };
 
-  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan);
+  // It follows the last round of the collective that begins the pool, so it needs no heap.
+  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan, Meetings::Room room);
 
   const Plan& plan() const { return plan_; }
 
@@ -98,8 +98,8 @@ class Pool {
   std::condition_variable changed_;
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
   bool own_cell_taken_ = false, is_out_of_cells_ = false;
-  std::deque<HeldTask> given_back_;  // Since the last meeting.
-  std::deque<HeldTask> share_;       // What a meeting has given this rank to run again.
+  std::list<HeldTask> given_back_;   // Since the last meeting.
+  std::span<const HeldTask> share_;  // What a meeting has given this rank to run again.
   bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
   std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.
   std::uint64_t repeated_ = 0, retaken_ = 0;

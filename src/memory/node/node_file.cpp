@@ -17,7 +17,7 @@ std::uint64_t address_space_for_file() {
 std::uint64_t round_down(std::uint64_t bytes, std::uint64_t unit) { return bytes / unit * unit; }
 
 std::runtime_error too_small(std::uint32_t limits) {
-  return std::runtime_error(names_of_limits(limits) + " leaves no room for the node's memory");
+  return std::runtime_error(std::string(names_of_limits(limits)) + " leaves no room for the node's memory");
 }
 
 Fd create(std::uint64_t bytes) {

@@ -34,7 +34,7 @@ std::uint64_t address_space_in_use() {
   return pages * sysconf(_SC_PAGESIZE);
 }
 
-std::string names_of_limits(std::uint32_t set) {
+const char* names_of_limits(std::uint32_t set) {
   if (set == kAddressSpace) return "ulimit -v";
   return set == kFileSize ? "ulimit -f" : "ulimit -v and ulimit -f";
 }
@@ -43,7 +43,8 @@ std::string limits_in_force() {
   std::string text;
   for (const Ulimit what : {kAddressSpace, kFileSize})
     if (const std::uint64_t limit = limit_on(what); limit != kNoLimit)
-      text += (text.empty() ? " (" : ", ") + names_of_limits(what) + " is " + std::to_string(limit / MiB) + " MiB";
+      text += std::string(text.empty() ? " (" : ", ") + names_of_limits(what) + " is " + std::to_string(limit / MiB) +
+              " MiB";
   return text.empty() ? text : text + ")";
 }
 

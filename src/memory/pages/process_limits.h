@@ -20,7 +20,7 @@ std::uint64_t own_share_of(std::uint64_t address_limit);
 std::uint64_t working_memory();
 
 // "ulimit -v", "ulimit -f", or both.
-std::string names_of_limits(std::uint32_t set);
+const char* names_of_limits(std::uint32_t set);
 // For the end of an error message: " (ulimit -v is 512 MiB)". Empty if neither limit is set.
 std::string limits_in_force();
 

@@ -1,6 +1,7 @@
 #include "memory/pages/window.h"
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <cstdio>
 
@@ -27,9 +28,9 @@ Window::Window(int fd, std::uint64_t file_bytes, AddressRange::Access access)
 }
 
 Window::~Window() {
-  std::vector<std::uint64_t> mapped;
-  for (const auto& [chunk, users] : users_) mapped.push_back(chunk);
-  unmap(std::move(mapped));
+  idle_.clear();
+  for (const auto& [chunk, users] : users_) idle_.push_back(chunk);
+  unmap_idle(0);
 }
 
 bool Window::keep_slowly(std::uint64_t offset, std::uint64_t bytes) {
@@ -41,18 +42,21 @@ bool Window::keep_slowly(std::uint64_t offset, std::uint64_t bytes) {
   return true;
 }
 
-bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
+bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) try {
   if (!is_in_file(offset, bytes)) return false;
   const Borrowed part{chunks_of(offset, bytes), slot_of(segment), owner};
   const std::lock_guard lock(mutex_);
   std::set<Borrowed>& borrowed = borrowed_[part.slot];
-  if (!borrowed.contains(part) && !acquire(part.chunks)) {
+  if (borrowed.insert(part).second && !acquire(part.chunks)) {
+    borrowed.erase(part);
     warn_once();
     return false;
   }
-  borrowed.insert(part);
   recent_entry(part).store(part.word(), std::memory_order_release);
   return true;
+} catch (const std::bad_alloc&) {
+  errno = ENOMEM;
+  return false;
 }
 
 void Window::give_back(SegmentId segment) {
@@ -73,12 +77,12 @@ bool Window::acquire(Chunks chunks) {
     if (!map_missing(chunks)) return false;
   }
   std::erase_if(idle_, [&](std::uint64_t chunk) { return chunk >= chunks.first && chunk < chunks.end; });
-  for (std::uint64_t chunk = chunks.first; chunk < chunks.end; ++chunk) ++users_[chunk];
+  for (std::uint64_t chunk = chunks.first; chunk < chunks.end; ++chunk) ++users_.at(chunk);
   return true;
 }
 
-// All or none. The caller enters them in `users_`.
-bool Window::map_missing(Chunks chunks) {
+// All or none, so the heap is asked first.
+bool Window::map_missing(Chunks chunks) try {
   std::vector<Chunks> missing;
   std::uint64_t next = chunks.first;
   for (auto mapped = users_.lower_bound(next); mapped != users_.end() && mapped->first < chunks.end; ++mapped) {
@@ -86,6 +90,10 @@ bool Window::map_missing(Chunks chunks) {
     next = mapped->first + 1;
   }
   if (next < chunks.end) missing.push_back({next, chunks.end});
+  std::map<std::uint64_t, std::uint32_t> entries;
+  for (const Chunks run : missing)
+    for (std::uint64_t chunk = run.first; chunk < run.end; ++chunk) entries[chunk] = 0;
+  idle_.reserve(std::bit_ceil(users_.size() + entries.size()));
 
   const auto bytes_in = [](Chunks run) { return (run.end - run.first) * kHugePageBytes; };
   for (auto run = missing.begin(); run != missing.end(); ++run) {
@@ -93,7 +101,11 @@ bool Window::map_missing(Chunks chunks) {
     for (auto done = missing.begin(); done != run; ++done) range_.unmap(done->first * kHugePageBytes, bytes_in(*done));
     return false;
   }
+  users_.merge(entries);
   return true;
+} catch (const std::bad_alloc&) {
+  errno = ENOMEM;
+  return false;
 }
 
 void Window::unmap_idle(std::size_t most) {
@@ -104,7 +116,7 @@ void Window::unmap_idle(std::size_t most) {
 }
 
 // With one system call for each run of neighbours.
-void Window::unmap(std::vector<std::uint64_t> chunks) {
+void Window::unmap(std::span<std::uint64_t> chunks) {
   std::ranges::sort(chunks);
   for (const std::uint64_t chunk : chunks) users_.erase(chunk);
   for (std::size_t first = 0, end = 0; first < chunks.size(); first = end) {

@@ -2,14 +2,15 @@
 //
 // So ulimit -v and mlockall see what the process uses, and not the far larger file. A chunk is a huge page, and the
 // kernel joins neighbouring ones into one mapping. Thread-safe, and without a lock when nothing has to be mapped.
+// Only the constructor throws: a chunk that the heap has no room to note is one that cannot be mapped.
 #pragma once
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/job/ids.h"
@@ -78,7 +79,7 @@ class Window {
   bool acquire(Chunks chunks);
   bool map_missing(Chunks chunks);
   void unmap_idle(std::size_t most);
-  void unmap(std::vector<std::uint64_t> chunks);
+  void unmap(std::span<std::uint64_t> chunks);
 
   const std::uint64_t file_bytes_;
   AddressRange range_;
@@ -88,7 +89,7 @@ class Window {
   std::mutex mutex_;
   std::map<std::uint32_t, std::set<Borrowed>> borrowed_;  // By the segment's slot.
   std::map<std::uint64_t, std::uint32_t> users_;          // Of each mapped chunk. A call of `keep` is a user for ever.
-  std::deque<std::uint64_t> idle_;                        // The mapped chunks without users, oldest first.
+  std::vector<std::uint64_t> idle_;  // The mapped chunks without users, oldest first. It has room for all of `users_`.
 };
 
 }  // namespace ferry

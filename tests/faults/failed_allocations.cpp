@@ -1,0 +1,292 @@
+// Each allocation of each public call fails in turn, on one rank: that one alone, or all from there to the call's end.
+// A call that is refused is made again, and every rank must have the right results.
+#include <dlfcn.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <fstream>
+#include <numeric>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+constexpr size_t kBlock = 64 * KiB;
+constexpr int kTerms = 6;  // Enough for a block to get a partial sum.
+
+// ---- In a rank ----
+
+long allocations_left = -1;  // Before the one that fails. Only those in the calls below count.
+bool heap_stays_full = false;
+
+ferry_status once(auto call) {
+  static const auto fail_after = reinterpret_cast<long (*)(long, bool)>(dlsym(RTLD_DEFAULT, "fail_allocations_after"));
+  fail_after(allocations_left, heap_stays_full);
+  const ferry_status status = call();
+  allocations_left = fail_after(-1, false);
+  return status;
+}
+
+ferry_status alone(auto call) {
+  const ferry_status status = once(call);
+  if (status != FERRY_ERR_NO_MEMORY) return status;
+  allocations_left = -1;
+  return call();
+}
+
+// All ranks must get the same status. If that is a refusal, is_unchanged() must hold.
+ferry_status together(auto call, auto is_unchanged) {
+  const ferry_status status = once(call);
+  int32_t extremes[] = {status, -status};
+  EXPECT_PRED1(is_done, ferry_allreduce(extremes, 2, FERRY_INT32, FERRY_MAX));
+  EXPECT_EQ(extremes[0], -extremes[1]) << "this rank got " << ferry_status_name(status);
+  if (status != FERRY_ERR_NO_MEMORY) return status;
+  allocations_left = -1;
+  EXPECT_TRUE(is_unchanged());
+  return call();
+}
+ferry_status together(auto call) {
+  return together(call, [] { return true; });
+}
+
+#define ALONE(call) [&] { EXPECT_OK(alone([&] { return call; })); }()
+#define TOGETHER(call) EXPECT_OK(together([&] { return call; }))
+
+ferry_segment allocate(size_t bytes, bool unmirrored = false) {
+  const ferry_alloc_options options{.size = sizeof options, .unmirrored = unmirrored};
+  ferry_segment segment;
+  EXPECT_PRED1(is_done, ferry_alloc(bytes, &options, &segment));
+  return segment;
+}
+
+bool takes_gets(ferry_segment segment) {
+  uint64_t word;
+  return ferry_get(&word, {segment, ferry_rank(), 0}, sizeof word, nullptr) == FERRY_OK;
+}
+
+// ---- What every rank does ----
+
+void transfer_to(ferry_address at) {
+  constexpr size_t kBytes = 8 * kBlock, kHalf = kBytes / 2;
+  std::vector<uint64_t> words = pattern(kBytes, 1), got(words.size());
+  const ferry_shape rows = {2, {KiB, kBytes / KiB}, {0, KiB}, {0, KiB}};
+  const auto halves = [](std::vector<uint64_t>& of) {
+    return std::array<ferry_piece, 2>{{{&of[kHalf / 8], kHalf, kHalf}, {&of[0], 0, kHalf}}};
+  };
+  const auto expect_got = [&](uint64_t identity) {
+    EXPECT_TRUE(got == pattern(kBytes, identity));
+    std::ranges::fill(got, 0);
+  };
+  ALONE(ferry_put(at, words.data(), kBytes, nullptr));
+  ALONE(ferry_accumulate(at, words.data(), kBytes, FERRY_INT64, nullptr, nullptr));
+  ALONE(ferry_get(got.data(), at, kBytes, nullptr));
+  expect_got(2);
+  ALONE(ferry_put_strided(at, words.data(), &rows, nullptr));
+  ALONE(ferry_accumulate_strided(at, words.data(), &rows, FERRY_INT64, nullptr, nullptr));
+  ALONE(ferry_flush(at.rank));
+  ferry_request request;
+  ALONE(ferry_get_strided(got.data(), at, &rows, &request));
+  for (int done = 0; !done && !testing::Test::HasFailure();) ALONE(ferry_test(&request, &done));
+  expect_got(2);
+  ALONE(ferry_put_vector(at, halves(words).data(), 2, nullptr));
+  ALONE(ferry_accumulate_vector(at, halves(words).data(), 2, FERRY_INT64, nullptr, nullptr));
+  ALONE(ferry_fence());
+  ALONE(ferry_get_vector(at, halves(got).data(), 2, &request));
+  ALONE(ferry_wait(&request));
+  expect_got(2);
+
+  void* buffer = nullptr;
+  ALONE(ferry_buffer_alloc(kBytes, &buffer));
+  ALONE(ferry_get(buffer, at, kBytes, nullptr));
+  std::memcpy(got.data(), buffer, kBytes);
+  expect_got(2);
+  ALONE(ferry_get(buffer, at, kBytes, &request));
+  ALONE(ferry_abandon(&request));
+  ALONE(ferry_buffer_free(buffer));
+  ALONE(ferry_fill(at, kBytes, FERRY_INT64, nullptr, nullptr));
+  EXPECT_TRUE(holds_pattern(at, kBytes, 0));
+}
+
+void update(ferry_address at) {
+  int64_t old = -1;
+  ALONE(ferry_lock(at));
+  EXPECT_NE(get(at), 0u);
+  ALONE(ferry_unlock(at));
+  ALONE(ferry_fetch_add(at, FERRY_INT64, 5, &old, nullptr));
+  EXPECT_EQ(old, 0);
+  ALONE(ferry_compare_swap(at, FERRY_INT64, 5, 6, &old, nullptr));
+  EXPECT_EQ(old, 5);
+  ALONE(ferry_swap(at, FERRY_INT64, 7, &old, nullptr));
+  EXPECT_EQ(old, 6);
+
+  void* pointer = nullptr;
+  ALONE(ferry_access_begin(at, 8, FERRY_WRITE, &pointer));
+  ++*static_cast<uint64_t*>(pointer);
+  const ferry_status ended = alone([&] { return ferry_access_end(pointer); });
+  EXPECT_OK(ended == FERRY_ERR_UNREACHABLE ? ferry_access_end(pointer) : ended);
+  EXPECT_EQ(get(at), 8u);
+}
+
+void transfer() {
+  for (const bool unmirrored : {false, true}) {
+    const ferry_segment segment = allocate(ferry_size() * MiB, unmirrored);
+    for (const int rank : {ferry_rank(), (ferry_rank() + 1) % ferry_size()}) {
+      update({segment, rank, ferry_rank() * MiB});
+      transfer_to({segment, rank, ferry_rank() * MiB});
+    }
+    void* pointer;
+    size_t bytes;
+    ferry_counters counters{.size = sizeof counters};
+    if (unmirrored) ALONE(ferry_pointer({segment, ferry_rank(), 0}, &pointer));
+    ALONE(ferry_segment_size(segment, 0, &bytes));
+    ALONE(ferry_node_counters(&counters));
+    TOGETHER(ferry_free(segment));
+  }
+}
+
+// The rank has no addresses left for its own part, so it tries to map that at every step.
+void lock_unmapped() {
+  const ferry_segment segment = allocate(16 * MiB);
+  const ferry_address mutex = {segment, ferry_rank(), 0};
+  rlim_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  rlimit before;
+  getrlimit(RLIMIT_AS, &before);
+  const rlimit less{pages * getpagesize() + 8 * MiB, before.rlim_max};
+  setrlimit(RLIMIT_AS, &less);
+  ALONE(ferry_lock(mutex));
+  EXPECT_NE(get(mutex), 0u);
+  ALONE(ferry_unlock(mutex));
+  EXPECT_EQ(get(mutex), 0u);
+  setrlimit(RLIMIT_AS, &before);
+  EXPECT_OK(ferry_free(segment));
+}
+
+void meet() {
+  std::vector<int64_t> values(65504), sums(values.size());  // Two whole rounds.
+  std::iota(values.begin(), values.end(), 0);
+  std::ranges::transform(values, sums.begin(), [](int64_t value) { return value * ferry_size(); });
+  TOGETHER(ferry_barrier());
+  TOGETHER(ferry_allreduce(values.data(), values.size(), FERRY_INT64, FERRY_SUM));
+  EXPECT_TRUE(values == sums);
+
+  ferry_segment small, large, of_group, none;
+  const int group[] = {2, 0, 1};
+  TOGETHER(ferry_alloc(kBlock, nullptr, &small));
+  TOGETHER(ferry_alloc(ferry_rank() == 1 ? 3 * MiB : 8, nullptr, &large));
+  TOGETHER(ferry_alloc_group(group, 3, kBlock, nullptr, &of_group));
+  EXPECT_STATUS(
+      together([&] { return ferry_alloc(ferry_rank() == 1 ? 8 : 0, nullptr, ferry_rank() ? &none : nullptr); }),
+      FERRY_ERR_ARGUMENT);
+  for (const ferry_segment segment : {small, large, of_group}) {
+    put({segment, ferry_rank(), 0}, ferry_rank() + 1);
+    TOGETHER(ferry_seal(segment));
+    for (int rank = 0; rank < ferry_size(); ++rank) {
+      uint64_t word = 0;
+      ALONE(ferry_get(&word, {segment, rank, 0}, sizeof word, nullptr));
+      EXPECT_EQ(word, rank + 1u);
+    }
+    TOGETHER(ferry_unseal(segment));
+    EXPECT_OK(together([&] { return ferry_free(segment); }, [&] { return takes_gets(segment); }));
+  }
+}
+
+void add_to_all(ferry_segment segment, uint64_t identity) {
+  const std::vector<uint64_t> words = pattern(2 * kBlock, identity);
+  for (int rank = 0; rank < ferry_size(); ++rank)
+    ALONE(ferry_accumulate({segment, rank, 0}, words.data(), 2 * kBlock, FERRY_INT64, nullptr, nullptr));
+}
+
+void expect_sums_and_free(ferry_segment segment, uint64_t identity) {
+  for (int rank = 0; rank < ferry_size(); ++rank) EXPECT_TRUE(holds_pattern({segment, rank, 0}, 2 * kBlock, identity));
+  EXPECT_OK(ferry_free(segment));
+}
+
+void add_in_a_phase() {
+  const ferry_segment sums = allocate(2 * kBlock);
+  EXPECT_OK(together([&] { return ferry_accumulate_begin(sums); }, [&] { return takes_gets(sums); }));
+  for (int term = 0; term < kTerms; ++term) add_to_all(sums, 1);
+  EXPECT_OK(together([&] { return ferry_accumulate_end(sums); }, [&] { return !takes_gets(sums); }));
+  expect_sums_and_free(sums, kTerms * ferry_size());
+}
+
+// Rank 0 gives a task back half done, so that there is a meeting of several rounds.
+void add_in_a_pool() {
+  constexpr int kTasks = kTerms * 2;
+  const ferry_segment outputs[] = {allocate(2 * kBlock), allocate(2 * kBlock)};
+  ferry_tasks pool;
+  EXPECT_OK(together([&] { return ferry_tasks_begin(kTasks, outputs, 2, &pool); },
+                     [&] { return takes_gets(outputs[0]) && takes_gets(outputs[1]); }));
+  bool gives_back = ferry_rank() == 0;
+  for (int64_t task = 0; task >= 0;) {
+    ALONE(ferry_tasks_next(pool, &task));
+    if (task >= 0) add_to_all(outputs[0], task);
+    if (std::exchange(gives_back, false))
+      ALONE(ferry_tasks_give_back(pool));
+    else if (task >= 0)
+      add_to_all(outputs[1], task);
+  }
+  ferry_tasks_report report{.size = sizeof report};
+  ALONE(ferry_tasks_progress(pool, &report));
+  ALONE(ferry_tasks_stop(pool));
+  EXPECT_OK(together([&] { return ferry_tasks_end(pool); }, [&] { return !takes_gets(outputs[0]); }));
+  for (const ferry_segment output : outputs) expect_sums_and_free(output, kTasks * (kTasks - 1) / 2);
+}
+
+// ---- In the test ----
+
+class AFailedAllocation : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "the sanitizers have a malloc of their own";
+#endif
+  }
+
+  static Shape shape(int nodes, int ranks_per_node = 1) {
+    return {nodes,
+            ranks_per_node,
+            {"LD_PRELOAD=" FAILING_HEAP_LIBRARY, "FERRY_TIMEOUT=1min", "FERRY_LEASE=1min", "FERRY_EXPEL=1h"}};
+  }
+
+  // Gives whether the victim has come as far as that allocation.
+  template <void (*kScenario)()>
+  bool run(Job& job, int victim, long number) {
+    SCOPED_TRACE("allocation " + std::to_string(number) + " of rank " + std::to_string(victim));
+    job.on_all([=, all = GetParam()] {
+      allocations_left = ferry_rank() == victim ? number : -1;
+      heap_stays_full = all;
+      kScenario();
+    });
+    return job.on(victim, [] { return allocations_left <= 0; });
+  }
+
+  // Rank 0 does more than its share of a meeting or a save.
+  template <void (*kScenario)()>
+  void sweep() {
+    Job job(shape(3));
+    for (const int victim : {0, 1})
+      for (long number = 0; run<kScenario>(job, victim, number);) ++number;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, AFailedAllocation, testing::Bool(),
+                         [](auto info) { return info.param ? "and_all_later" : "alone"; });
+
+// The library keeps most of what a transfer allocates, so each allocation needs a new job.
+TEST_P(AFailedAllocation, SpoilsNoTransfer) {
+  for (long number = 0;; ++number) {
+    Job job(shape(2));
+    const bool has_failed = run<transfer>(job, 0, number);
+    if (!has_failed) break;
+  }
+}
+
+TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
+TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
+TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }
+TEST_P(AFailedAllocation, SpoilsNoPool) { sweep<add_in_a_pool>(); }
+
+}  // namespace
+}  // namespace ferry::test
