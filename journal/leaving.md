@@ -37,7 +37,8 @@ Agents start with the signal ignored. That is not enough for etcd, which install
 | **Move the log to a launcher** | Every launcher has the whole log already, to serve its agents. So one event can say "the rest is at machine 5", whatever the store. |
 
 We do the first while three members stay, and the third otherwise: two members need both their machines, and a launcher needs only
-one. The price is that a job whose members have left one by one ends up depending on one machine. Replacing members would mend that.
+one. The price is that a job whose members have left one by one ends up depending on one machine. Replacing members would mend that,
+and [has since been built](bugs/leaving_costs_etcd.md).
 
 The event that moves the log is the last that counts in the old store, so all change over at the same place, and no election is
 needed. Each machine that stays proposes itself, and the first wins. The old keeper stays until all have announced themselves in the new store.

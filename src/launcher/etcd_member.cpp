@@ -6,8 +6,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <fstream>
-#include <future>
 
 #include "base/sys/programs.h"
 #include "launcher/process.h"
@@ -15,15 +15,13 @@
 namespace ferry {
 namespace {
 
-std::string name_of(const Keeper& member) { return fmt::format("machine-{}", member.machine); }
-
 // Variables, and not flags, because etcd ignores a variable that its version does not know.
-std::vector<std::string> settings_of(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
-                                     const std::string& folder) {
-  std::vector<std::string> peers;
-  for (const Keeper& member : members) peers.push_back(name_of(member) + '=' + etcd_url(member, member.peer_port));
+std::vector<std::string> settings_of(const Keeper& self, std::vector<std::string> peers, EtcdMember::Cluster cluster,
+                                     const EtcdAccess& access, const std::string& folder) {
+  for (std::string& peer : peers) peer = peer + '=' + peer;  // Each is named after its URL.
   std::vector<std::string> settings = {
-      "ETCD_NAME=" + name_of(self), "ETCD_DATA_DIR=" + folder + "/etcd",
+      "ETCD_NAME=" + etcd_url(self, self.peer_port), "ETCD_DATA_DIR=" + folder + "/etcd",
+      cluster == EtcdMember::Cluster::fresh ? "ETCD_INITIAL_CLUSTER_STATE=new" : "ETCD_INITIAL_CLUSTER_STATE=existing",
       "ETCD_LISTEN_CLIENT_URLS=" + etcd_url(self, self.port), "ETCD_ADVERTISE_CLIENT_URLS=" + etcd_url(self, self.port),
       "ETCD_LISTEN_PEER_URLS=" + etcd_url(self, self.peer_port),
       "ETCD_INITIAL_ADVERTISE_PEER_URLS=" + etcd_url(self, self.peer_port),
@@ -56,48 +54,22 @@ std::string etcd_url(const Keeper& member, std::uint32_t port) {
 }
 
 // The user's environment stays out: proxies or ETCD_ variables in it are meant for something else.
-EtcdMember::EtcdMember(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
-                       const std::string& folder)
-    : log_path_(folder + "/etcd.log"), access_(access) {
-  access_.urls = {etcd_url(self, self.port)};
-  const Fd log(or_throw(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "cannot write " + log_path_));
+EtcdMember::EtcdMember(const Keeper& self, const std::vector<std::string>& peers, Cluster cluster,
+                       const EtcdAccess& access, const std::string& folder)
+    : log_path_(folder + "/etcd.log") {
+  std::filesystem::remove_all(folder + "/etcd");  // Of a learner that failed to start.
+  const Fd log(
+      or_throw(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + log_path_));
   pid_ = spawn({.path = find_etcd(),
                 .arguments = {"etcd"},
                 .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
-                .environment = settings_of(self, members, access, folder),
+                .environment = settings_of(self, peers, cluster, access, folder),
                 .warnings = Command::Warnings::ignored_by_force});
 }
 
 void EtcdMember::end() {
   if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
   pid_ = 0;
-}
-
-std::vector<Keeper> EtcdMember::those_who_answer(const std::vector<Keeper>& members) const {
-  std::vector<std::future<void>> calls;
-  for (const Keeper& member : members) {
-    EtcdAccess access = access_;
-    access.urls = {etcd_url(member, member.port)};
-    calls.push_back(std::async(std::launch::async, [access] { EtcdClient(access, 0).get("/"); }));
-  }
-  std::vector<Keeper> answering;
-  for (std::size_t i = 0; i < members.size(); ++i) try {
-      calls[i].get();
-      answering.push_back(members[i]);
-    } catch (const EtcdError& error) {
-      spdlog::debug("{}", error.what());
-    }
-  return answering;
-}
-
-// It would linger for a second, with clients that hear no news from it.
-bool EtcdMember::retire(const Keeper& heir) try {
-  if (pid_ != 0) EtcdClient(access_, 0).retire_member(name_of(heir));
-  end();
-  return true;
-} catch (const EtcdError& error) {
-  spdlog::debug("{}", error.what());
-  return false;
 }
 
 void EtcdMember::check() {
@@ -111,7 +83,7 @@ void EtcdMember::on_child_exit(pid_t pid) {
   std::ifstream log(log_path_);
   for (std::string line; std::getline(log, line);)
     if (line.find("fatal") != line.npos) last_words = ": " + line.substr(0, 300);
-  spdlog::warn("this machine's member of etcd has ended, and will not be started again{}", last_words);
+  spdlog::warn("this machine's member of etcd has ended{}", last_words);
 }
 
 }  // namespace ferry

@@ -112,12 +112,21 @@ JobStore::News JobStore::take_news() {
 
 void JobStore::announce(Intent intent) {
   intent_ = intent;
+  announced_seat_ = own_ ? own_->seat() : Seat::none;
   announced_moves_ = own_ ? own_->noted_moves() : 0;
   append({.kind = EventKind::launcher,
           .epoch = announced_moves_,
           .status = raw(intent),
+          .too_large = raw(announced_seat_),
           .endpoint = respondent_->contact().endpoint,
           .machine = plan_.machine});
+}
+
+void JobStore::tend_etcd(const View& view) {
+  if (!own_ || !own_->etcd() || is_given_up_) return;
+  own_->tend_etcd(roster_, view, std::exchange(may_retire_, false));
+  if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
+  if (own_->seat() != announced_seat_) announce(intent_);
 }
 
 // The machine offers itself, so the log never goes to one that had died before.
@@ -140,10 +149,7 @@ void JobStore::follow(const Event& move) {
 }
 
 bool JobStore::let_go(const View& view, bool may_retire) {
-  if (own_ && may_retire && intent_ == Intent::leaves) {
-    own_->retire(roster_, view);
-    if (own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
-  }
+  may_retire_ = may_retire;
   return !(own_ && own_->is_kept_here()) && roster_.have_all_followed(moves(), view);
 }
 

@@ -37,6 +37,7 @@ class JobStore {
 
   const Roster& roster() const { return roster_; }
   void announce(Intent intent);
+  void tend_etcd(const View& view);      // Called again and again, if the job runs its own.
   void offer_to_keep(const View& view);  // Called again and again. It does so when the keepers are leaving.
   // Asked again and again by a machine that is leaving. Returns whether the others can do without it, as to the log.
   bool let_go(const View& view, bool may_retire);
@@ -65,6 +66,8 @@ class JobStore {
   Roster roster_{plan_.nodes};
   Intent intent_ = Intent::stays;
   std::uint32_t announced_moves_ = 0;
+  Seat announced_seat_ = Seat::none;
+  bool may_retire_ = false;
   Event offer_{};            // The last move of the log that this launcher has proposed.
   std::uint64_t taken_ = 0;  // Events.
   std::deque<Event> unlanded_;

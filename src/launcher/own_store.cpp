@@ -32,6 +32,10 @@ std::string names_of(const std::vector<Keeper>& keepers) {
   return fmt::format("machine{} {}", names.size() > 1 ? "s" : "", fmt::join(names, ", "));
 }
 
+bool is_among(const std::vector<Keeper>& keepers, std::uint32_t machine) {
+  return std::ranges::count(keepers, machine, &Keeper::machine) > 0;
+}
+
 // etcd needs a majority of its members, so fewer than three would outlive no more than the embedded store does. They
 // are spread out, because machines with neighbouring numbers tend to share a rack.
 std::vector<Keeper> choose_members(const std::vector<Json>& offers) {
@@ -63,10 +67,14 @@ Json decide(const Plan& plan, const std::vector<Json>& offers) {
       spdlog::warn("this job cannot outlive {}, which keeps its log; it could with etcd on three machines", first);
     return decision;
   }
-  std::vector<std::string> addresses;
-  for (const Keeper& member : members) addresses.push_back(member.address);
+  std::set<std::string> addresses;
   decision["keepers"] = members;
-  const Certificate made = make_certificate(addresses);
+  for (const Json& offer : offers) {
+    const auto machine = offer.get<Keeper>();
+    if (machine.has_etcd) addresses.insert(machine.address);
+    if (machine.has_etcd && !is_among(members, machine.machine)) decision["spares"].push_back(offer);
+  }
+  const Certificate made = make_certificate({addresses.begin(), addresses.end()});
   decision["certificate"] = made.certificate;
   decision["key"] = made.key;
   spdlog::info("{} run etcd for this job, which can outlive {} of them", names_of(members), members.size() / 2);
@@ -103,8 +111,8 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     self.peer_port = local_endpoint(peer_port.get()).port;
     take_up(meeting_.meet(self, [&](const auto& offers) { return decide(plan, offers); }), scratch);
   }
-  is_keeper_ = std::ranges::count(keepers_, plan.machine, &Keeper::machine) > 0;
-  if (is_keeper_ && etcd_) member_.emplace(self, keepers_, *etcd_, scratch);
+  is_keeper_ = !etcd_ && is_among(keepers_, plan.machine);
+  if (etcd_ && self.has_etcd) membership_.emplace(self, keepers_, *etcd_, scratch);
 }
 
 // The certificate is copied to this machine, so that a shared folder that hangs does not stop the job.
@@ -118,7 +126,10 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
   etcd_ = EtcdAccess{.ca_file = certificate,
                      .cert_file = certificate,
                      .key_file = write_file(scratch + "/key.pem", decision.at("key"))};
-  for (const Keeper& keeper : keepers_) etcd_->urls.push_back(etcd_url(keeper, keeper.port));
+  spares_ = decision.value("spares", std::vector<Keeper>());
+  etcd_->spares = spares_.size();
+  for (const auto& some : {keepers_, spares_})
+    for (const Keeper& keeper : some) etcd_->urls.push_back(etcd_url(keeper, keeper.port));
 }
 
 Endpoint OwnStore::embedded() const { return {interface_address(keepers_.front().address), keepers_.front().port}; }
@@ -126,32 +137,39 @@ Endpoint OwnStore::embedded() const { return {interface_address(keepers_.front()
 Duration OwnStore::silence_limit() const { return 2 * plan_.settings.expel + (etcd_ ? kLongestElection : 0s); }
 
 std::string OwnStore::loss() const {
-  return fmt::format("the job's log is kept by {}{}, and has been out of reach for {:g} s; this machine cannot go on",
-                     etcd_ ? "a majority of " : "", names_of(keepers_), silence_limit() / 1.0s);
+  return fmt::format("the job's log is kept by {}{}{}, and has been out of reach for {:g} s; this machine cannot go on",
+                     etcd_ ? "a majority of " : "", names_of(keepers_), spares_.empty() ? "" : " or their successors",
+                     silence_limit() / 1.0s);
 }
 
-// A machine that has rejoined has no member any more.
-std::vector<Keeper> OwnStore::staying(const Roster& roster, const View& view) const {
-  std::vector<Keeper> keepers = keepers_;
-  std::erase_if(keepers, [&](const Keeper& keeper) {
-    return !roster.stays(keeper.machine, view) || view.node(NodeId{keeper.machine * plan_.nodes}).joins > 1;
-  });
-  return keepers;
+std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& view) const {
+  std::vector<Candidate> all;
+  for (const auto* some : {&keepers_, &spares_})
+    for (const Keeper& one : *some)
+      all.push_back({one, roster.seat(one.machine), roster.is_leaving(one.machine), roster.is_live(one.machine, view)});
+  return all;
 }
 
 // Two members would need both their machines, and the embedded store needs only one. A keeper announces the move to it
 // only after it has noted that in the folder, so its successor's note comes later.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
-  return std::ranges::any_of(keepers_, [&](const Keeper& keeper) {
-    const Intent intent = roster.intent(keeper.machine, moves_);
-    return intent == Intent::leaves_with_a_vote || (intent == Intent::leaves && staying(roster, view).size() < 3);
-  });
+  if (!etcd_) return roster.intent(keepers_.front().machine, moves_) != Intent::stays;
+  std::size_t seats = 0;
+  bool is_keeper_leaving = false;
+  for (const Candidate& one : candidates(roster, view)) {
+    if (roster.intent(one.keeper.machine) == Intent::leaves_with_a_vote) return true;
+    is_keeper_leaving |= one.is_leaving && (one.seat == Seat::member || is_among(keepers_, one.keeper.machine));
+    // A member outlives its machine's agents, so only a roll call can tell that it has gone.
+    seats += (one.seat == Seat::member && !one.is_leaving) || one.stays_as(Seat::spare);
+  }
+  return is_keeper_leaving && seats < 3;
 }
 
 void OwnStore::on_move(const Event& move) {
   const std::string address = address_text(move.endpoint.address);
   keepers_ = {
       {.machine = std::uint32_t(move.machine), .host = address, .address = address, .port = move.endpoint.port}};
+  spares_.clear();
   etcd_.reset();
   moves_ = move.epoch;
   is_keeper_ = move.machine == plan_.machine;
@@ -171,16 +189,9 @@ std::uint32_t OwnStore::noted_moves() const {
   return moves_ - (note_.valid() && note_.wait_for(0s) != std::future_status::ready);
 }
 
-// The view is not enough: it has a crashed machine until that is expelled, and knows nothing of a member's own death.
-// If nobody answers, etcd has no majority just now, which says nothing of any member.
-void OwnStore::retire(const Roster& roster, const View& view) {
-  if (!is_keeper_ || !etcd_ || should_move(roster, view) || Clock::now() < roll_call_at_) return;
-  roll_call_at_ = Clock::now() + kCallEvery;
-  const std::vector<Keeper> heirs = member_->those_who_answer(staying(roster, view));
-  if (heirs.size() >= 3)
-    is_keeper_ = !member_->retire(heirs.front());
-  else if (!heirs.empty())
-    ++roll_calls_missed_;
+void OwnStore::tend_etcd(const Roster& roster, const View& view, bool may_retire) {
+  if (etcd_ && membership_ && view.started() && !should_move(roster, view))
+    membership_->tend(candidates(roster, view), may_retire);
 }
 
 // The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.
@@ -197,7 +208,7 @@ bool OwnStore::is_needed_by_others(const View& view) {
 
 void OwnStore::close(const View& view, bool has_job_ended) {
   meeting_.leave();
-  if (!is_keeper_ || !has_job_ended) return;
+  if (!is_kept_here() || !has_job_ended) return;
   if (note_.valid()) note_.wait();
   meeting_.see_off([&](std::uint32_t machine) {
     for (std::uint32_t i = 0; i < plan_.nodes; ++i)

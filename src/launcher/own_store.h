@@ -1,6 +1,6 @@
 // The store of a job that was given no etcd. Its machines meet in a folder, and choose keepers of the log from among
-// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store. When too many
-// of them leave, the log moves to the embedded store of a machine that stays.
+// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store. When keepers
+// leave and too few can replace them, the log moves to the embedded store of a machine that stays.
 #pragma once
 
 #include <future>
@@ -8,8 +8,8 @@
 #include "base/job/endpoint.h"
 #include "base/sys/fd.h"
 #include "core/view/view.h"
-#include "launcher/etcd_member.h"
 #include "launcher/launcher.h"
+#include "launcher/membership.h"
 #include "launcher/roster.h"
 #include "store/meeting.h"
 
@@ -27,7 +27,7 @@ class OwnStore {
   Endpoint embedded() const;  // Where the keeper serves the log, if there is no etcd.
   std::uint32_t moves() const { return moves_; }
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
-  bool is_kept_here() const { return is_keeper_; }
+  bool is_kept_here() const { return etcd_ ? membership_ && membership_->is_needed() : is_keeper_; }
 
   // After this much silence from the keepers, the job cannot go on, for this reason.
   Duration silence_limit() const;
@@ -36,11 +36,12 @@ class OwnStore {
   // Whether keepers are leaving, and too few members of etcd stay to outlive another.
   bool should_move(const Roster& roster, const View& view) const;
   void on_move(const Event& move);
-  // Tried again and again by a machine that is leaving, until the log is not kept here or its vote proves to be needed.
-  void retire(const Roster& roster, const View& view);
-  bool is_vote_needed() const { return roll_calls_missed_ >= 3; }
+  // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
+  void tend_etcd(const Roster& roster, const View& view, bool may_retire);
+  Seat seat() const { return etcd_ && membership_ ? membership_->seat() : Seat::none; }
+  bool is_vote_needed() const { return etcd_ && membership_ && membership_->is_vote_needed(); }
 
-  EtcdMember* member() { return member_ ? &*member_ : nullptr; }
+  EtcdMember* member() { return membership_ ? membership_->member() : nullptr; }
   // Whether agents on other machines still run. Asked again and again by a keeper, once its own have gone.
   bool is_needed_by_others(const View& view);
   void leave() { meeting_.leave(); }  // This machine needs the log no more.
@@ -48,20 +49,18 @@ class OwnStore {
   void close(const View& view, bool has_job_ended);
 
  private:
-  std::vector<Keeper> staying(const Roster& roster, const View& view) const;
+  std::vector<Candidate> candidates(const Roster& roster, const View& view) const;
   void take_up(const nlohmann::json& decision, const std::string& scratch);
 
   const Plan& plan_;
   const std::unique_ptr<MeetingPlace> place_;
   Meeting meeting_;
   std::string secret_;
-  std::vector<Keeper> keepers_;
+  std::vector<Keeper> keepers_, spares_;  // As they were at the start, or since the last move.
   std::optional<EtcdAccess> etcd_;
-  std::optional<EtcdMember> member_;
-  bool is_keeper_ = false;
+  std::optional<Membership> membership_;
+  bool is_keeper_ = false;  // Of the embedded store.
   std::uint32_t moves_ = 0;
-  std::uint32_t roll_calls_missed_ = 0;  // How often some of the members that stay have answered, but too few.
-  Instant roll_call_at_;
   std::future<void> note_;  // From a thread, because a shared folder may hang.
 
   std::vector<Fd> calls_;  // To the other machines' agents.

@@ -16,6 +16,9 @@ enum class Intent : std::int32_t {
   ended_without_survivors,
 };
 
+// Its machine's part in the job's own etcd, as the `too_large` of an announcement.
+enum class Seat : std::uint64_t { none, spare, member };
+
 class Roster {
  public:
   explicit Roster(std::uint32_t nodes_per_machine) : nodes_(nodes_per_machine) {}
@@ -28,6 +31,9 @@ class Roster {
     const auto said = latest_.find(machine);
     return said != latest_.end() && said->second.epoch >= after_moves ? Intent{said->second.status} : Intent::stays;
   }
+  Seat seat(std::uint32_t machine) const {
+    return latest_.contains(machine) ? Seat{latest_.at(machine).too_large} : Seat::none;
+  }
   bool is_leaving(std::uint32_t machine) const { return intent(machine) != Intent::stays; }
   bool stays(std::uint32_t machine, const View& view) const { return !is_leaving(machine) && is_live(machine, view); }
   bool has_anybody_staying(const View& view) const {
@@ -38,14 +44,13 @@ class Roster {
     return std::ranges::none_of(
         latest_, [&](const auto& entry) { return entry.second.epoch < moves && is_live(entry.first, view); });
   }
-
- private:
   bool is_live(std::uint32_t machine, const View& view) const {
     for (std::uint32_t i = 0; i < nodes_; ++i)
       if (view.is_live(NodeId{machine * nodes_ + i})) return true;
     return false;
   }
 
+ private:
   const std::uint32_t nodes_;
   std::map<std::uint32_t, Event> latest_;  // By machine.
 };

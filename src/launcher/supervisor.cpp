@@ -60,6 +60,7 @@ void Supervisor::step() {
   restart_agents();
   store_.offer_to_keep(view_);
   leave_if_unneeded();
+  store_.tend_etcd(view_);
   tend_nodes();
   janitor_.forget_empty_groups();
   report_gone_nodes();

@@ -97,7 +97,7 @@ struct EtcdClient::Transfer {
 EtcdClient::EtcdClient(EtcdAccess access, std::size_t preferred)
     : access_(std::move(access)),
       multi_(new_multi(), [](void* multi) { curl_multi_cleanup(multi); }),
-      member_(preferred % access_.urls.size()) {}
+      member_(preferred % known_members()) {}
 
 EtcdClient::~EtcdClient() = default;
 
@@ -130,14 +130,26 @@ std::int64_t EtcdClient::grant_lease(std::chrono::seconds life) {
 void EtcdClient::renew_lease(std::int64_t lease) { call("lease/keepalive", {{"ID", std::to_string(lease)}}); }
 void EtcdClient::revoke_lease(std::int64_t lease) { call("lease/revoke", {{"ID", std::to_string(lease)}}); }
 
+std::vector<EtcdClient::Member> EtcdClient::members() {
+  std::vector<Member> members;
+  for (const Json& one : call("cluster/member/list", Json::object()).value("members", Json::array()))
+    members.push_back({one.at("ID"), one.at("peerURLs").at(0), one.value("isLearner", false)});
+  return members;
+}
+
+void EtcdClient::add_learner(const std::string& peer_url) {
+  call("cluster/member/add", {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}});
+}
+
+void EtcdClient::promote_member(const std::string& id) { call("cluster/member/promote", {{"ID", id}}); }
+void EtcdClient::remove_member(const std::string& id) { call("cluster/member/remove", {{"ID", id}}); }
+
 // An election would take a second or two, in which nobody could confirm that it is still in the job.
 void EtcdClient::retire_member(const std::string& heir) {
   const Json status = call("maintenance/status", Json::object());
   const std::string self = status.at("header").value("member_id", "");
-  if (status.value("leader", "") == self)
-    for (const Json& member : call("cluster/member/list", Json::object()).value("members", Json::array()))
-      if (member.value("name", "") == heir) call("maintenance/transfer-leadership", {{"targetID", member.at("ID")}});
-  call("cluster/member/remove", {{"ID", self}});
+  if (status.value("leader", "") == self) call("maintenance/transfer-leadership", {{"targetID", heir}});
+  remove_member(self);
 }
 
 void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Watcher watcher) {
@@ -151,7 +163,10 @@ void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Wa
 bool EtcdClient::is_watching() const { return watch_ != nullptr; }
 
 void EtcdClient::change_member() {
-  member_ = (member_ + 1) % access_.urls.size();
+  if (member_ + 1 == known_members() && access_.spares > 0)
+    member_ = known_members() + spares_tried_++ % access_.spares;
+  else
+    member_ = member_ + 1 < known_members() ? member_ + 1 : 0;
   token_.clear();
   watch_.reset();
 }
@@ -171,7 +186,13 @@ void EtcdClient::cancel() {
 Json EtcdClient::call(const std::string& path, const Json& request) {
   log_in();
   Json reply = exchange(path, request);
-  failures_in_a_row_ = 0;
+  failures_in_a_row_ = spares_tried_ = 0;
+  if (member_ >= known_members()) {
+    const auto first = access_.urls.begin();
+    std::rotate(first + known_members(), first + member_, first + member_ + 1);
+    member_ = known_members();
+    --access_.spares;
+  }
   return reply;
 }
 
@@ -181,7 +202,7 @@ void EtcdClient::log_in() {
 }
 
 Json EtcdClient::exchange(const std::string& path, const Json& request) {
-  const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / access_.urls.size(), 3);
+  const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
   const auto transfer = start(path, request, kFirstLimit * (1 << doublings));
   for (advance(); !transfer->result; wait(1s))
     if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");

@@ -19,6 +19,7 @@ struct EtcdAccess {
   std::vector<std::string> urls;
   std::string ca_file, cert_file, key_file;
   std::string user, password;
+  std::size_t spares = 0;  // So many at the end of `urls` may become members later. Each round tries one of them.
 };
 
 struct EtcdError : std::runtime_error {
@@ -43,6 +44,10 @@ class EtcdClient {
     std::vector<Entry> entries;  // In the order of their revisions.
     std::int64_t revision;       // Of the whole store.
   };
+  struct Member {
+    std::string id, peer_url;
+    bool is_learner;
+  };
   struct Watcher {
     std::function<void(const std::vector<Entry>&)> on_puts;  // Whole revisions, in order.
     std::function<void()> on_delete;
@@ -64,7 +69,11 @@ class EtcdClient {
   std::int64_t grant_lease(std::chrono::seconds life);
   void renew_lease(std::int64_t lease);
   void revoke_lease(std::int64_t lease);
-  // Takes the member that answers out of its cluster. If it leads, it first gives way to the one named `heir`.
+  std::vector<Member> members();  // As far as the one that answers knows.
+  void add_learner(const std::string& peer_url);
+  void promote_member(const std::string& id);
+  void remove_member(const std::string& id);
+  // Takes the member that answers out of its cluster. If it leads, it first gives way to the one with the id `heir`.
   void retire_member(const std::string& heir);
 
   // The watcher is called from within wait() and the requests above, until the watch ends.
@@ -84,13 +93,14 @@ class EtcdClient {
   Json exchange(const std::string& path, const Json& request);
   std::unique_ptr<Transfer> start(const std::string& path, const Json& request, Duration limit);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
+  std::size_t known_members() const { return access_.urls.size() - access_.spares; }
   void log_in();
   void advance();
   void read_watch();
 
-  const EtcdAccess access_;
+  EtcdAccess access_;  // A spare that answers moves up to the members.
   const std::unique_ptr<void, void (*)(void*)> multi_;
-  std::size_t member_, failures_in_a_row_ = 0;
+  std::size_t member_, failures_in_a_row_ = 0, spares_tried_ = 0;
   std::string token_, local_address_;
   std::unique_ptr<Transfer> watch_;
   Watcher watcher_;

@@ -25,6 +25,10 @@ void EtcdClient::erase(const std::string&) { refuse(); }
 std::int64_t EtcdClient::grant_lease(std::chrono::seconds) { refuse(); }
 void EtcdClient::renew_lease(std::int64_t) { refuse(); }
 void EtcdClient::revoke_lease(std::int64_t) { refuse(); }
+std::vector<EtcdClient::Member> EtcdClient::members() { refuse(); }
+void EtcdClient::add_learner(const std::string&) { refuse(); }
+void EtcdClient::promote_member(const std::string&) { refuse(); }
+void EtcdClient::remove_member(const std::string&) { refuse(); }
 void EtcdClient::retire_member(const std::string&) { refuse(); }
 void EtcdClient::watch(const std::string&, std::int64_t, Watcher) { refuse(); }
 bool EtcdClient::is_watching() const { refuse(); }

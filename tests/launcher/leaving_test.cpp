@@ -68,18 +68,38 @@ class Leaving : public testing::Test {
   void signal_member(int machine, int number) const {
     kill(std::stoi(shell(fmt::format("pgrep -x etcd -P {}", machines[machine].pid()))), number);
   }
-  bool leads_etcd(int machine) const {
+  json ask_member(int machine, const std::string& question) const {
     const json decision = json::parse(shell("cat " + shared / ".ferry-*/*/.call"))["decision"];
     const Scratch files;
-    const json member = json::parse(shell(
-        fmt::format("curl -sk --noproxy '*' --cert {} --key {} -d {{}} https://127.0.0.1:{}/v3/maintenance/status",
-                    files.write("certificate", decision["certificate"]), files.write("key", decision["key"]),
-                    decision["keepers"][machine]["port"].get<int>())));
+    return json::parse(
+        shell(fmt::format("curl -sk --noproxy '*' --cert {} --key {} -d {{}} https://127.0.0.1:{}/v3/{}",
+                          files.write("certificate", decision["certificate"]), files.write("key", decision["key"]),
+                          decision["keepers"][machine]["port"].get<int>(), question)));
+  }
+  json members_known_to(int machine) const { return ask_member(machine, "cluster/member/list").at("members"); }
+  bool leads_etcd(int machine) const {
+    const json member = ask_member(machine, "maintenance/status");
     return member.value("leader", "") == member.at("header").at("member_id");
   }
   json status() const { return json::parse(shell(FERRY_PROGRAM " status --json " + job)); }
   void await_leaving(int node) const {
     await("a node to be leaving", [&] { return !status()["nodes"][node].value("vacating", json()).empty(); });
+  }
+  // Its launcher reports the node's death first, since nobody is expelled here.
+  void crash(int machine, int witness) {
+    machines[machine].signal_node(0, SIGKILL);
+    machines[witness].await_output(fmt::format("node {} has died", machine));
+    machines[machine].signal(SIGKILL);
+    machines[machine].wait();
+  }
+  void await_two_copies() const {
+    await("every shard to have two copies", [&] {
+      const json shards = status()["shards"];
+      return std::ranges::all_of(shards, [](const json& shard) { return shard["state"] == "moved"; });
+    });
+  }
+  void expect_log_in_etcd() {
+    for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("taken over")));
   }
   void expect_no_harm() const {
     const json now = status();
@@ -252,6 +272,66 @@ TEST_F(Leaving, EtcdOutlivesACrashAfterTwoOfFiveMembersHaveLeft) {
   machines[3].await_output("node 2 has died");
   machines[2].signal(SIGKILL);
   expect_success_on({3, 4});
+}
+
+// Machines 0 to 2 run the members.
+TEST_F(Leaving, ASpareReplacesAMemberThatLeaves) {
+  start_all(4, "FERRY_LEASE=3s");
+  expect_to_leave({0});
+  expect_log_in_etcd();
+  crash(1, 2);
+  expect_success_on({2, 3});
+}
+
+TEST_F(Leaving, ASpareReplacesAMemberThatHasCrashed) {
+  start_all(4, "FERRY_LEASE=3s FERRY_LOG=info");
+  crash(0, 1);
+  machines[3].await_output("now runs a member");
+  await_two_copies();
+  crash(1, 2);
+  expect_success_on({2, 3});
+}
+
+// Machines 0, 1, 3, 4 and 6 run the members, and the three others are spares.
+TEST_F(Leaving, TheLogStaysInEtcdWhenAllItsFirstMembersLeave) {
+  start_all(8, "FERRY_LEASE=3s");
+  expect_to_leave({0, 1, 3, 4, 6});
+  expect_log_in_etcd();
+  start(0, "--rejoin").node(0);
+  crash(2, 5);
+  expect_success_on({5, 7, 8});
+}
+
+// With the vote of the dead still counted, the crash would leave two members of four.
+TEST_F(Leaving, EtcdOutlivesACrashAfterOneMemberHasDiedAndOneHasLeft) {
+  start_all(5, "FERRY_LEASE=3s");
+  signal_member(4, SIGKILL);
+  expect_to_leave({0});
+  await("three members", [&] { return members_known_to(1).size() == 3; });
+  crash(1, 2);
+  expect_success_on({2, 3, 4});
+}
+
+TEST_F(Leaving, TheLogStaysInEtcdIfTwoMembersAreOnlySlow) {
+  start_all(5, "FERRY_LEASE=3s");
+  for (int machine : {3, 4}) signal_member(machine, SIGSTOP);
+  expect_to_leave({0});
+  for (int machine : {3, 4}) signal_member(machine, SIGCONT);
+  expect_log_in_etcd();
+  crash(1, 2);
+  expect_success_on({2, 3, 4});
+}
+
+TEST_F(Leaving, AMemberCountsThoughItsMachinesAgentHasDied) {
+  start_all(5, "FERRY_LEASE=3s");
+  for (int machine : {3, 4}) {
+    machines[machine].signal_node(0, SIGKILL);
+    machines[1].await_output(fmt::format("node {} has died", machine));
+    await_two_copies();
+  }
+  expect_to_leave({0});
+  expect_log_in_etcd();
+  expect_success_on({1, 2, 3, 4});
 }
 
 // Their machines are still in the view, as are those that crashed a moment ago.

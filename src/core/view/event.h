@@ -43,7 +43,7 @@ enum class EventKind : std::uint32_t {
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
   reoccupy,  // That reason no longer holds.
   // Appended by launchers for each other, and no part of the view.
-  launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves, and has the Intent `status`.
+  launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves, and has an Intent and a Seat.
   log_moves,  // In its move number `epoch`, the log goes on in the memory of `machine`, at `endpoint`.
 };
 

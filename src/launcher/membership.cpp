@@ -1,0 +1,160 @@
+#include "launcher/membership.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "net/socket.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kCallEvery = 1s, kPromoteEvery = 200ms;
+constexpr Duration kTurn = 5s;              // A spare waits this long for each that is before it in line.
+constexpr Duration kWaitForSpare = 20s;     // A machine that is leaving has not much longer.
+constexpr Duration kLongestLearning = 30s;  // After that, a learner is only in the way.
+constexpr std::size_t kMostInLine = 3, kMostStarts = 3, kCallsToBeSure = 3;
+
+// Bound, so that nothing else is given it, but not listening, so that callers are turned away at once.
+Fd hold_port(const Keeper& self, std::uint32_t port) {
+  Fd socket = listen_tcp({interface_address(self.address), port});
+  shutdown(socket.get(), SHUT_RD);
+  return socket;
+}
+
+}  // namespace
+
+Membership::Membership(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
+                       const std::string& folder)
+    : self_(self),
+      wanted_(members.size()),
+      access_(access),
+      folder_(folder),
+      seat_(std::ranges::count(members, self.machine, &Keeper::machine) > 0 ? Seat::member : Seat::spare) {
+  if (seat_ == Seat::member) {
+    std::vector<std::string> peers;
+    for (const Keeper& member : members) peers.push_back(etcd_url(member, member.peer_port));
+    member_.emplace(self_, peers, EtcdMember::Cluster::fresh, access_, folder_);
+    return;
+  }
+  try {
+    for (const std::uint32_t port : {self.port, self.peer_port}) ports_.push_back(hold_port(self, port));
+  } catch (const std::system_error&) {
+    seat_ = Seat::none;
+  }
+}
+
+Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? Seat::none : seat_; }
+
+void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
+  if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
+  if (step_.valid() || Clock::now() < step_at_) return;
+
+  std::size_t members = 0, spares = 0, place = kMostInLine;
+  for (const Candidate& one : candidates) {
+    members += one.stays_as(Seat::member);
+    if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
+    spares += one.stays_as(Seat::spare);
+  }
+  const bool steps_in = seat() == Seat::spare && (is_listed_ || (members < wanted_ && place < kMostInLine));
+  const bool withdraws = seat() == Seat::member && may_retire && !is_vote_needed_;
+  if (!steps_in && !withdraws) {
+    streak_ = {};
+    return;
+  }
+  step_at_ = Clock::now() + (steps_in && is_listed_ ? kPromoteEvery : kCallEvery);
+  step_ = std::async(std::launch::async, [=, this, is_running = is_running()] {
+    try {
+      RollCall call(access_, candidates);
+      const std::string learner = call.learner ? call.learner->id : "";
+      if (streak_.calls == 0 || streak_.sound != call.sound.size() || streak_.learner != learner)
+        streak_ = {call.sound.size(), learner, 0, Clock::now()};
+      ++streak_.calls;
+      return steps_in ? step_in(call, place, is_running) : withdraw(call, spares > 0);
+    } catch (const EtcdError& error) {
+      spdlog::debug("{}", error.what());
+      streak_ = {};  // That etcd has no majority just now says nothing of any member.
+      return Next::again;
+    }
+  });
+}
+
+void Membership::take(Next next) {
+  switch (next) {
+    case Next::again:
+      break;
+    case Next::start_learner:
+      start_learner();
+      break;
+    case Next::sit:
+      spdlog::info("this machine now runs a member of the job's etcd");
+      seat_ = Seat::member;
+      break;
+    case Next::end:  // A member that has been removed would linger for a second, with clients that hear no news.
+      member_.reset();
+      seat_ = Seat::none;
+      break;
+    case Next::stay:
+      is_vote_needed_ = true;
+      break;
+  }
+}
+
+void Membership::start_learner() try {
+  std::vector<std::string> peers;
+  for (const RollCall::Member& member : peers_) peers.push_back(member.peer_url);
+  ports_.clear();
+  member_.emplace(self_, peers, EtcdMember::Cluster::running, access_, folder_);
+} catch (const std::system_error& error) {
+  spdlog::warn("this machine cannot run a member of etcd: {}", error.what());
+}
+
+// A learner fails to start if the members change meanwhile. So where those that leave need not wait, they go first.
+Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, bool is_running) {
+  const RollCall::Member* self = call.find(self_);
+  is_listed_ = self != nullptr;
+  if (self && self->is_learner) return go_on_learning(call, *self, is_running);
+  if (self) return call.remove_dead_weight(), Next::sit;
+  if (starts_ == kMostStarts || is_running || place_in_line >= kMostInLine)
+    return starts_ > 0 ? Next::end : Next::again;
+
+  const Duration waited = Clock::now() - streak_.since;
+  if (call.sound.size() >= (call.leaving.empty() ? wanted_ : 3)) return Next::again;
+  if (call.learner) {
+    if (waited > kLongestLearning) EtcdClient(call.access, 0).remove_member(call.learner->id);
+  } else if (waited >= kTurn * place_in_line) {
+    is_listed_ = true;
+    EtcdClient(call.access, 0).add_learner(etcd_url(self_, self_.peer_port));
+  }
+  return Next::again;
+}
+
+Membership::Next Membership::go_on_learning(RollCall& call, const RollCall::Member& learner, bool is_running) {
+  if (std::exchange(started_id_, learner.id) != learner.id) {
+    ++starts_;
+    peers_ = call.all;
+    return Next::start_learner;
+  }
+  EtcdClient etcd(call.access, 0);
+  if (is_running)
+    etcd.promote_member(learner.id);  // Refused until it has caught up.
+  else
+    etcd.remove_member(learner.id);
+  return Next::again;
+}
+
+// Two that answer and one that may only be slow are better than one launcher, since the log never comes back from that.
+Membership::Next Membership::withdraw(RollCall& call, bool has_spare) {
+  if (!call.find(self_)) return Next::end;
+  if ((call.sound.size() < 3 || !call.silent.empty()) && streak_.calls < kCallsToBeSure) return Next::again;
+  if (call.sound.size() < 3) {
+    if (has_spare && Clock::now() - streak_.since < kWaitForSpare) return Next::again;
+    if (call.sound.size() < 2 || call.silent.empty()) return Next::stay;
+  }
+  call.remove_dead_weight();
+  EtcdAccess own = call.access;
+  own.urls = {etcd_url(self_, self_.port)};
+  EtcdClient(own, 0).retire_member(call.sound.front().id);
+  return Next::end;
+}
+
+}  // namespace ferry

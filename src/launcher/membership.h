@@ -1,0 +1,67 @@
+// One machine's part in keeping a job's own etcd able to outlive a crash, while machines leave and die.
+//
+// A machine that could run a member, but was not chosen, is a spare. When members are missing, the first spare joins as
+// a learner, which has no vote until it has caught up. etcd takes one learner at a time. A machine that leaves
+// withdraws its member only after that, and after it has removed the votes of the dead.
+#pragma once
+
+#include <future>
+
+#include "base/sys/fd.h"
+#include "launcher/etcd_member.h"
+#include "launcher/roll_call.h"
+
+namespace ferry {
+
+class Membership {
+ public:
+  // Starts this machine's member, unless it is a spare.
+  Membership(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
+             const std::string& folder);
+
+  Seat seat() const;
+  bool is_needed() const { return step_.valid() || is_running(); }
+  // This machine is leaving, and too few members would stay to outlive a crash.
+  bool is_vote_needed() const { return is_vote_needed_; }
+  EtcdMember* member() { return member_ ? &*member_ : nullptr; }
+
+  // Called again and again. It never waits.
+  void tend(std::vector<Candidate> candidates, bool may_retire);
+
+ private:
+  enum class Next { again, start_learner, sit, end, stay };
+  bool is_running() const { return member_ && member_->is_running(); }
+  void take(Next next);
+  void start_learner();
+
+  // These run in a thread, one at a time, and throw EtcdError.
+  Next step_in(RollCall& call, std::size_t place_in_line, bool is_running);
+  Next go_on_learning(RollCall& call, const RollCall::Member& learner, bool is_running);
+  Next withdraw(RollCall& call, bool has_spare);
+
+  const Keeper self_;
+  const std::size_t wanted_;  // Members.
+  const EtcdAccess access_;
+  const std::string folder_;
+  Seat seat_;
+  std::vector<Fd> ports_;  // Held for a spare's member.
+  std::optional<EtcdMember> member_;
+  bool is_vote_needed_ = false;
+  Instant step_at_;
+
+  // These belong to the step, while there is one.
+  struct Streak {  // Of roll calls that have shown the same.
+    std::size_t sound = 0;
+    std::string learner;
+    std::uint32_t calls = 0;
+    Instant since;
+  } streak_;
+  std::vector<RollCall::Member> peers_;
+  std::string started_id_;
+  std::uint32_t starts_ = 0;
+  bool is_listed_ = false;  // As a learner, or perhaps so.
+
+  std::future<Next> step_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,71 @@
+#include "launcher/roll_call.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "launcher/etcd_member.h"
+
+namespace ferry {
+namespace {
+
+EtcdAccess through(EtcdAccess access, const Keeper& keeper) {
+  access.urls = {etcd_url(keeper, keeper.port)};
+  access.spares = 0;
+  return access;
+}
+
+// And is in touch with a majority, and has every change of members that came before.
+bool answers(const EtcdAccess& access) try {
+  EtcdClient(access, 0).get("/");
+  return true;
+} catch (const EtcdError& error) {
+  spdlog::debug("{}", error.what());
+  return false;
+}
+
+}  // namespace
+
+RollCall::RollCall(const EtcdAccess& common, const std::vector<Candidate>& candidates) {
+  std::map<std::uint32_t, std::shared_future<bool>> calls;
+  const auto call = [&](const Keeper& keeper) {
+    if (!calls.contains(keeper.machine))
+      calls[keeper.machine] = std::async(std::launch::async, answers, through(common, keeper));
+    return calls[keeper.machine];
+  };
+  for (const Candidate& one : candidates)
+    if (one.seat == Seat::member) call(one.keeper);
+  const auto witness = std::ranges::find_if(
+      candidates, [&](const Candidate& one) { return one.seat == Seat::member && call(one.keeper).get(); });
+  if (witness == candidates.end()) throw EtcdError(EtcdError::Kind::unavailable, "no member of etcd answers");
+  access = through(common, witness->keeper);
+  all = EtcdClient(access, 0).members();
+
+  for (const Candidate& one : candidates) {
+    const Member* member = find(one.keeper);
+    if (!member) continue;
+    if (member->is_learner)
+      learner = *member;
+    else if (call(one.keeper).get())
+      (one.is_leaving ? leaving : sound).push_back(*member);
+    else
+      (one.seat != Seat::none && one.is_live && !one.is_leaving ? silent : gone).push_back(*member);
+  }
+}
+
+const RollCall::Member* RollCall::find(const Keeper& keeper) const {
+  const auto found = std::ranges::find(all, etcd_url(keeper, keeper.peer_port), &Member::peer_url);
+  return found == all.end() ? nullptr : &*found;
+}
+
+void RollCall::remove_dead_weight() {
+  for (std::size_t voters; (voters = sound.size() + silent.size() + gone.size()) > 3;) {
+    const bool outlives_a_crash = sound.size() > voters / 2 + 1;
+    std::vector<Member>& from = gone.empty() ? silent : gone;
+    if (gone.empty() && (silent.empty() || outlives_a_crash)) return;
+    EtcdClient(access, 0).remove_member(from.back().id);
+    from.pop_back();
+  }
+}
+
+}  // namespace ferry
