@@ -11,20 +11,26 @@ namespace halcyon {
 
 namespace patient = apps::patient;
 
-Arrays::Arrays(const Options& options)
-    : blocks_per_rank_(std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes)),
-      input_(patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror})),
-      output_(patient::alloc(blocks_per_rank_ * kBlockBytes,
-                             {.unmirrored = options.no_mirror,
-                              .sums = FERRY_SUMS_EXACT,
-                              .quantum = options.full_precision ? kFineQuantum : kQuantum})),
-      words_(patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror})),
-      scratch_(patient::buffer(kBlockLength)) {}
+std::uint64_t blocks_per_rank(const Options& options) {
+  return std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes);
+}
 
-void Arrays::narrow_holders(const Survivors& to) {
-  if (!std::ranges::includes(to.failed(), holders_.failed()))
-    throw std::runtime_error("ranks have failed before they got room for their saved blocks; start the job again");
-  holders_ = to;
+// A rank that fails before the allocations have ended holds no blocks. If their number is given, the others need more.
+Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks) : scratch_(patient::buffer(kBlockLength)) {
+  for (;;) {
+    blocks_per_rank_ = blocks ? (*blocks + holders_.count() - 1) / holders_.count() : blocks_per_rank(options);
+    input_ = patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror});
+    output_ =
+        patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror,
+                                                        .sums = FERRY_SUMS_EXACT,
+                                                        .quantum = options.full_precision ? kFineQuantum : kQuantum});
+    words_ = patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror});
+    holders_ = Survivors();
+    blocks_ = blocks.value_or(blocks_per_rank_ * holders_.count());
+    if (blocks_ <= blocks_per_rank_ * holders_.count()) return;
+    for (const ferry_segment segment : {input_, output_, words_})
+      patient::collective([&] { return ferry_free(segment); });
+  }
 }
 
 ferry_address Arrays::address(ferry_segment segment, Block block) const {
@@ -34,23 +40,26 @@ ferry_address Arrays::address(ferry_segment segment, Block block) const {
 
 // Each survivor looks after its own blocks, and those of failed ranks are dealt out among all survivors.
 void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
-  const auto block = [&](int rank, std::uint64_t i) { return Block{holders_.index_of(rank) * blocks_per_rank_ + i}; };
+  const auto visit_at = [&](int rank, std::uint64_t i) {
+    if (const std::uint64_t number = holders_.index_of(rank) * blocks_per_rank_ + i; number < blocks_)
+      visit(Block{number});
+  };
   if (holders_.contains(ferry_rank()))
-    for (std::uint64_t i = 0; i < blocks_per_rank_; ++i) visit(block(ferry_rank(), i));
+    for (std::uint64_t i = 0; i < blocks_per_rank_; ++i) visit_at(ferry_rank(), i);
 
   const Survivors survivors;
   std::uint64_t i = survivors.index_of(ferry_rank());
   for (int rank : survivors.failed()) {
     if (!holders_.contains(rank)) continue;
-    for (; i < blocks_per_rank_; i += survivors.count()) visit(block(rank, i));
+    for (; i < blocks_per_rank_; i += survivors.count()) visit_at(rank, i);
     i -= blocks_per_rank_;
   }
 }
 
-void Arrays::fill_input(const Problem& problem) {
+void Arrays::fill_input(const std::function<void(Block, std::span<double>)>& fill) {
   do {
     for_my_blocks([&](Block block) {
-      problem.fill_input(block, scratch_);
+      fill(block, scratch_);
       patient::put(input(block), scratch_);
     });
   } while (!patient::barrier());
@@ -58,11 +67,6 @@ void Arrays::fill_input(const Problem& problem) {
 
 void Arrays::save_input(const std::string& path) const {
   patient::save([&] { return ferry_save(input_, path.c_str()); });
-}
-
-void Arrays::restore_input(const std::string& path) {
-  patient::collective([&] { return ferry_free(input_); });
-  patient::collective([&] { return ferry_restore(path.c_str(), &input_); });
 }
 
 void Arrays::seal_input() {

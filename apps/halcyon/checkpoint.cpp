@@ -1,5 +1,6 @@
 #include "halcyon/checkpoint.h"
 
+#include <memory>
 #include <stdexcept>
 
 #include "common/patient.h"
@@ -17,39 +18,59 @@ struct Progress {
   std::int64_t iterations_done;
 };
 
+auto open_save(const std::string& path, int flags) {
+  const ferry_saved* saved;
+  patient::collective([&] { return ferry_saved_open(path.c_str(), flags, &saved); });
+  return std::unique_ptr<const ferry_saved, void (*)(const ferry_saved*)>(saved, ferry_saved_close);
+}
+
 }  // namespace
 
-void Checkpoint::save_input() {
+Checkpoint::Checkpoint(const Options& options) : options_(options) {
+  if (options.save.empty()) return;
+  const auto saved = open_save(options.save + "/progress", options.resume ? 0 : FERRY_SAVED_OPTIONAL);
+  if (!saved) return;
+  if (saved->state_bytes < sizeof(Progress)) throw std::runtime_error("that save is not Halcyon's");
+  const Progress* const progress = static_cast<const Progress*>(saved->state);
+  const bool has_input = progress->iterations_done != kInputNotSaved;
+  if (!options.resume && !has_input) return;
+  if (!options.resume) throw std::runtime_error(options.save + " has a checkpoint; add --resume, or remove it");
+
+  if (!has_input) throw std::runtime_error("the saved job ended before its input was saved");
+  if (saved->ranks != ferry_size()) throw std::runtime_error(fmt::format("the saved job had {} ranks", saved->ranks));
+  const int* const failed = reinterpret_cast<const int*>(progress + 1);
+  holders_ = Survivors({failed, failed + (saved->state_bytes - sizeof(Progress)) / sizeof(int)});
+  if (progress->seed != options.seed || progress->blocks != blocks_per_rank(options) * holders_.count())
+    throw std::runtime_error("the saved job had another --seed or --mib-per-rank");
+  blocks_ = progress->blocks;
+  iterations_done_ = progress->iterations_done;
+}
+
+void Checkpoint::restore_input(Arrays& arrays) const {
+  const auto saved = open_save(options_.save + "/input", 0);
+  const std::uint64_t per_rank = blocks_per_rank(options_);
+  arrays.fill_input([&](Block block, std::span<double> into) {
+    const auto number = static_cast<std::uint64_t>(block);
+    patient::require(ferry_saved_read(saved.get(), 0, holders_.rank_at(number / per_rank),
+                                      number % per_rank * kBlockBytes, into.data(), into.size_bytes()));
+  });
+}
+
+void Checkpoint::save_input(const Arrays& arrays) {
+  blocks_ = arrays.blocks();
+  holders_ = arrays.holders();
   save_progress(kInputNotSaved);
-  arrays_.save_input(folder_ + "/input");
+  arrays.save_input(options_.save + "/input");
   save_progress(0);
 }
 
-void Checkpoint::save_progress(std::int64_t iterations_done) {
-  const Progress progress{seed_, arrays_.blocks(), iterations_done};
-  const std::span failed = arrays_.holders().failed();
+void Checkpoint::save_progress(std::int64_t iterations_done) const {
+  const Progress progress{options_.seed, *blocks_, iterations_done};
+  const std::span failed = holders_.failed();
   std::string state(reinterpret_cast<const char*>(&progress), sizeof progress);
   state.append(reinterpret_cast<const char*>(failed.data()), failed.size_bytes());
   patient::save(
-      [&] { return ferry_save_all(nullptr, 0, state.data(), state.size(), (folder_ + "/progress").c_str()); });
-}
-
-int Checkpoint::resume() {
-  const ferry_saved* saved;
-  patient::collective([&] { return ferry_saved_open((folder_ + "/progress").c_str(), 0, &saved); });
-  if (saved->state_bytes < sizeof(Progress)) throw std::runtime_error("that save is not Halcyon's");
-  if (saved->ranks != ferry_size()) throw std::runtime_error(fmt::format("the saved job had {} ranks", saved->ranks));
-  const Progress* const state = static_cast<const Progress*>(saved->state);
-  const Progress progress = *state;
-  const int* const failed = reinterpret_cast<const int*>(state + 1);
-  arrays_.narrow_holders(Survivors({failed, failed + (saved->state_bytes - sizeof progress) / sizeof(int)}));
-  ferry_saved_close(saved);
-  if (progress.iterations_done == kInputNotSaved)
-    throw std::runtime_error("the saved job ended before its input was saved");
-  if (progress.seed != seed_ || progress.blocks != arrays_.blocks())
-    throw std::runtime_error("the saved job had another --seed or --mib-per-rank");
-  arrays_.restore_input(folder_ + "/input");
-  return progress.iterations_done;
+      [&] { return ferry_save_all(nullptr, 0, state.data(), state.size(), (options_.save + "/progress").c_str()); });
 }
 
 }  // namespace halcyon

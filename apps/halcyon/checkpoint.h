@@ -14,18 +14,23 @@ namespace halcyon {
 // belongs to it, so a job may be killed between the two.
 class Checkpoint {
  public:
-  Checkpoint(std::string folder, std::uint64_t seed, Arrays& arrays)
-      : folder_(std::move(folder)), seed_(seed), arrays_(arrays) {}
+  // Throws if the folder has no checkpoint for a job that resumes, or has one that another job would overwrite.
+  explicit Checkpoint(const Options& options);
 
-  void save_input();
-  void save_progress(std::int64_t iterations_done);
-  // Restores the input, and returns the number of iterations that are done.
-  int resume();
+  // Of the job that is resumed.
+  std::optional<std::uint64_t> blocks() const { return blocks_; }
+  int iterations_done() const { return iterations_done_; }
+  // Into this job's own memory, so that it is mirrored as this job asks, and lies on ranks that this job still has.
+  void restore_input(Arrays& arrays) const;
+
+  void save_input(const Arrays& arrays);
+  void save_progress(std::int64_t iterations_done) const;
 
  private:
-  const std::string folder_;
-  const std::uint64_t seed_;
-  Arrays& arrays_;
+  const Options& options_;
+  std::optional<std::uint64_t> blocks_;
+  Survivors holders_;  // Of the input on the disk.
+  int iterations_done_ = 0;
 };
 
 }  // namespace halcyon

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
 #include <string>
 
 #include "common/patient.h"
@@ -56,22 +57,23 @@ bool run(Options options) {
   patient::accepts_inexact_sums = options.full_precision;
   trace(options, "allocate");
   Meter meter;
-  Arrays arrays(options);
+  Checkpoint checkpoint(options);
+  Arrays arrays(options, checkpoint.blocks());
   Worker worker(options, arrays, meter);
 
   say("{} ranks {} {} blocks of 64 KiB, {}", Survivors().count(), options.resume ? "restore" : "fill", arrays.blocks(),
       options.no_mirror ? "unmirrored" : "mirrored");
   trace(options, "fill");
-  Checkpoint checkpoint(options.save, options.seed, arrays);
-  const int first_iteration = options.resume ? checkpoint.resume() : 0;
+  if (options.resume) checkpoint.restore_input(arrays);
+  const int first_iteration = checkpoint.iterations_done();
   if (first_iteration >= options.iterations) {
     say("the saved job has done {} iterations already", first_iteration);
     return true;
   }
   const Problem::Shape shape{options.seed,          arrays.blocks(), options.tasks,
                              options.gets_per_task, options.zipf,    options.full_precision};
-  if (!options.resume) arrays.fill_input(Problem(shape, 0));
-  if (!options.resume && !options.save.empty()) checkpoint.save_input();
+  if (!options.resume) arrays.fill_input(std::bind_front(&Problem::fill_input, Problem(shape, 0)));
+  if (!options.resume && !options.save.empty()) checkpoint.save_input(arrays);
   if (!options.no_cache) arrays.seal_input();
 
   int iteration = first_iteration;

@@ -39,7 +39,8 @@ Options parse_options(int argc, char** argv) {
       "--full-precision", options.full_precision,
       "Make contributions fill all 53 bits, so that they cannot be packed; the check then allows for rounding");
   auto* save = app.add_option("--save", options.save, "Save the input and each iteration's end in this shared folder");
-  app.add_flag("--resume", options.resume, "Go on where the job that saved there stopped")->needs(save);
+  app.add_flag("--resume", options.resume, "Go on from the checkpoint there; without this, there must be none")
+      ->needs(save);
   app.add_flag("--trace", options.trace, "Have every node print its counters at the start of each phase");
   apps::parse_or_exit(app, argc, argv);
   return options;

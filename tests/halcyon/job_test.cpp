@@ -81,9 +81,30 @@ TEST(HalcyonCheckpoint, ResumesThoughARankHadFailedBeforeItGotBlocks) {
   char folder[] = "/tmp/halcyon-XXXXXX";
   const std::string save = fmt::format("--save {} ", mkdtemp(folder));
   expect_verified(run(save + "--iterations 1", "0 alloc 2 kill-rank", "--survive"));
-  EXPECT_THAT(run(save + "--resume 2>&1", "3 alloc 1 kill-rank", "--survive").output, HasSubstr("start the job again"));
   expect_verified(run(save + "--resume --iterations 2"));
   expect_verified(run(save + "--resume --iterations 3", "0 accumulate 5 kill-node", "--survive"));
+  expect_verified(run(save + "--resume --iterations 4", "3 alloc 1 kill-rank", "--survive"));
+  expect_verified(run(save + "--resume --iterations 5", "2 alloc 2 kill-node", "--survive"));
+  expect_verified(run(save + "--resume --iterations 6", "1 put 3 kill-node", "--survive"));
+  std::filesystem::remove_all(folder);
+}
+
+TEST(HalcyonCheckpoint, IsNotOverwrittenByAJobThatDoesNotResume) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string save = fmt::format("--save {} ", mkdtemp(folder));
+  expect_verified(run(save + "--iterations 2"));
+  const Outcome again = run(save + "--iterations 1 2>&1");
+  EXPECT_NE(again.exit_code, 0);
+  EXPECT_THAT(again.output, HasSubstr("add --resume"));
+  EXPECT_THAT(run(save + "--resume --iterations 2 2>&1").output, HasSubstr("has done 2 iterations"));
+  std::filesystem::remove_all(folder);
+}
+
+TEST(HalcyonCheckpoint, IsMirroredAsTheJobThatResumesAsks) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string save = fmt::format("--save {} ", mkdtemp(folder));
+  expect_verified(run(save + "--no-mirror --iterations 1"));
+  expect_verified(run(save + "--resume --no-cache --iterations 2", "0 accumulate 5 kill-node", "--survive"));
   std::filesystem::remove_all(folder);
 }
 

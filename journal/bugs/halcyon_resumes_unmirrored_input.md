@@ -1,0 +1,11 @@
+# A resumed Halcyon said that its input was mirrored, and it was not
+
+**How it showed.** A job saved with `--no-mirror`, and was resumed without it. One crash then ended it with `FERRY_ERR_LOST`.
+
+**Cause.** `ferry_restore` made the input with the options of the save.
+
+**Fix.** The job keeps the segment that it has allocated, and fills it with `ferry_saved_read`.
+
+**Test.** `HalcyonCheckpoint.IsMirroredAsTheJobThatResumesAsks`.
+
+**Cost.** The input is read a block at a time, each with its own `open`. Not measured.
