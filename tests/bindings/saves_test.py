@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import ctypes
+import errno
 import fcntl
 import importlib.util
 import mmap
@@ -236,6 +237,33 @@ def write_hdf5_while_the_name_is_taken():
     assert_raises((FileExistsError, ferry.Error), ferry.to_hdf5, square, "taken.h5", "square")
 
 
+@contextlib.contextmanager
+def expect_synced(path):
+    """Each file and folder of the export, and the folder that has its name, by one rank or another."""
+    synced, fsync = set(), os.fsync
+    with mock.patch.object(os, "fsync", lambda fd: (synced.add(os.fstat(fd).st_ino), fsync(fd))):
+        yield
+    for name in sorted({pathlib.Path(), pathlib.Path(path), *pathlib.Path(path).rglob("*")}):
+        assert ferry.allreduce(int(name.stat().st_ino in synced)), name
+
+
+def sync_zarr():
+    for name, values, options in [("flat", SQUARE, {"chunks": (64, 70)}), ("scalar", 3, {}),
+                                  ("nested", SQUARE, {"chunks": (64, 70), "dimension_separator": "/"})]:
+        with expect_synced(name):
+            ferry.to_zarr(ferry.array(values), name, **options)
+
+
+def sync_hdf5_while_printing():
+    square = ferry.array(SQUARE)
+    get = square.get
+    square.get = lambda index: (os.write(0, b"still working" * 1000), get(index))[1]
+    os.close(0)
+    with expect_synced("square.h5"):
+        ferry.to_hdf5(square, "square.h5", "square")
+    assert b"still working" not in pathlib.Path("square.h5").read_bytes()
+
+
 def read_hdf5():
     import h5py
 
@@ -339,6 +367,27 @@ class Saves(unittest.TestCase):
     def test_hdf5_replaces_no_file(self):
         run(2, write_hdf5_while_the_name_is_taken)
         self.assertEqual(pathlib.Path("taken.h5").read_text(), "the user's")
+
+    @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
+    def test_zarr_is_synced(self):
+        run(2, sync_zarr)
+
+    @unittest.skipUnless(importlib.util.find_spec("h5py"), "needs h5py")
+    def test_hdf5_is_synced_and_takes_nothing_that_is_printed(self):
+        run(2, sync_hdf5_while_printing)
+
+    def test_an_export_without_links_replaces_no_file_that_comes_after_its_last_look(self):
+        draft, taken = pathlib.Path("draft"), pathlib.Path("taken")
+        draft.write_text("ours")
+        taken.write_text("the user's")
+        with mock.patch.object(os, "link", side_effect=PermissionError), \
+                mock.patch.object(os.path, "lexists", return_value=False):
+            self.assertRaises(FileExistsError, datasets._publish, "draft", "taken")
+            with mock.patch.object(datasets.files.libc, "renameat2", lambda *_: (ctypes.set_errno(errno.EINVAL), -1)[1]):
+                self.assertRaises(FileExistsError, datasets._publish, "draft", "taken")
+                datasets._publish("draft", "free")
+        self.assertEqual({file.name: file.read_text() for file in pathlib.Path().iterdir()},
+                         {"taken": "the user's", "free": "ours"})
 
     def test_an_export_replaces_no_file_that_comes_after_its_last_look(self):
         draft, taken = pathlib.Path("draft"), pathlib.Path("taken")

@@ -10,7 +10,7 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from . import job, survival
+from . import files, job, survival
 from .errors import DiskError
 from .global_array import GlobalArray, zeros
 from .tiling import Tiling
@@ -41,7 +41,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     such as `chunks` and `compressor`, go to Zarr. Each chunk is written by one rank, and again if that rank fails.
 
     Zarr takes a missing chunk for zeros, so the folder is called PATH.partial-... until it is complete. An error leaves
-    that behind. Zarr does not sync its files: a checkpoint belongs in save().
+    that behind. Once this returns, the array is synced to disk.
     """
     import zarr
 
@@ -52,19 +52,29 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
         return secrets.randbits(63)
 
     def create(_: int) -> None:
+        files.fill_closed_standard_streams()
         with contextlib.suppress(zarr.errors.ContainsArrayError):  # A rank did it, and then failed.
             zarr.create(a.shape, dtype=a.dtype, store=draft, **options)
+        for name in os.listdir(draft):
+            files.sync(os.path.join(draft, name))
 
     def write(share: int) -> None:
+        files.fill_closed_standard_streams()
         target = zarr.open_array(draft, mode="r+")
         chunks = Tiling(a.shape, getattr(target, "shards", None) or target.chunks, job.size())
         for region in map(chunks.region_of, chunks.tiles_of(share)):
             target[region] = a.get(region)
+            _sync_chunk(draft, [str(side.start // edge) for side, edge in zip(region, chunks.tile)])
+
+    def sync_names(_: int) -> None:
+        for folder, _folders, _names in os.walk(draft):
+            files.sync(folder)
 
     token, = survival.share_out(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
     draft = _draft(path, token)
     survival.share_out(1, create)
     survival.share_out(job.size(), write)
+    survival.share_out(1, sync_names)
     survival.share_out(1, lambda _: _publish(draft, path))
 
 
@@ -73,19 +83,21 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
     as `chunks` and `compression`, go to h5py.
 
     An HDF5 file has one writer, so one rank fetches the array a piece at a time. If it fails, another begins a file of
-    its own. Each is called PATH.partial-... until it is complete, and a failure leaves that behind. HDF5 does not sync
-    its files: a checkpoint belongs in save().
+    its own. Each is called PATH.partial-... until it is complete, and a failure leaves that behind. Once this returns,
+    the file is synced to disk.
     """
     import h5py
 
     path = os.path.abspath(path)
 
     def write(_: int) -> int:
+        files.fill_closed_standard_streams()
         token = secrets.randbits(63)
         with h5py.File(_draft(path, token), "x") as file:
             target = file.create_dataset(name, a.shape, a.dtype, **options)
             for piece in _pieces(tuple(slice(0, length) for length in a.shape), a.dtype.itemsize):
                 target[piece] = a.get(piece)
+        files.sync(_draft(path, token))
         return token
 
     survival.share_out(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
@@ -97,6 +109,15 @@ def _draft(path: str, token: int) -> str:
     return f"{path}.partial-{token:016x}"
 
 
+def _sync_chunk(draft: str, position: list[str]) -> None:
+    """Only the machine that wrote a file can sync it. Its name is one of these, by Zarr's version and options, and a
+    chunk of nothing but the fill value may have none."""
+    for parts in position or ["0"], ["c", *position]:
+        for name in {".".join(parts), "/".join(parts)}:
+            with contextlib.suppress(FileNotFoundError):
+                files.sync(os.path.join(draft, name))
+
+
 def _publish(draft: str, path: str) -> None:
     """A link, unlike a rename, replaces nothing. Another rank may have done any part of this and then failed, or may
     wake later and do it again: all have agreed on the draft."""
@@ -106,13 +127,14 @@ def _publish(draft: str, path: str) -> None:
         except FileExistsError:
             if not os.path.samestat(os.lstat(draft), os.lstat(path)):
                 raise
-        except OSError:  # A file system without links, or a folder, whose rename can replace only an empty one.
+        except OSError:  # A file system without links, or a folder.
             os.lstat(draft)
             _require_absent(path)
-            os.rename(draft, path)
+            files.rename_without_replacing(draft, path)
         os.unlink(draft)
     except FileNotFoundError:  # The draft has gone.
         os.lstat(path)
+    files.sync_folders_above(path)
 
 
 def _require_absent(path: str) -> None:

@@ -1,0 +1,46 @@
+"""Care for the files that other libraries write for us."""
+
+from __future__ import annotations
+
+import ctypes
+import errno
+import os
+import pathlib
+
+AT_FDCWD, RENAME_NOREPLACE = -100, 1
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def fill_closed_standard_streams() -> None:
+    """Otherwise the next file takes the number of one, and gets whatever another thread prints."""
+    while (null := os.open(os.devnull, os.O_RDWR)) <= 2:
+        pass
+    os.close(null)
+
+
+def sync(path: str | os.PathLike) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def sync_folders_above(path: str) -> None:
+    """Any of them may be new. Other file systems, and folders that we may not read, are not ours."""
+    device = os.stat(path).st_dev
+    for folder in pathlib.Path(path).resolve().parents:
+        if os.access(folder, os.R_OK) and folder.stat().st_dev == device:
+            sync(folder)
+
+
+def rename_without_replacing(old: str, new: str) -> None:
+    """Where the file system cannot do that in one step, a file claims its name first. A folder need not, since its
+    rename can replace only an empty one."""
+    if libc.renameat2(AT_FDCWD, os.fsencode(old), AT_FDCWD, os.fsencode(new), RENAME_NOREPLACE) == 0:
+        return
+    if (error := ctypes.get_errno()) not in (errno.EINVAL, errno.ENOSYS, errno.EOPNOTSUPP):
+        raise OSError(error, os.strerror(error), new)
+    if not os.path.isdir(old):
+        open(new, "x").close()
+    os.rename(old, new)
