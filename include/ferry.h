@@ -317,10 +317,10 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
  * Like other collectives this waits for ranks that have not failed, and for their disks. It is refused during an
  * accumulate-only phase, and while a FERRY_WRITE access to the segment is open.
  * Work that may be half done never replaces a save. If ranks have failed since the previous collective, every rank gets
- * FERRY_ERR_NOT_SAVED in place of FERRY_ERR_RANKS_FAILED, or FERRY_ERR_LOST if the opening fence finds a loss. Either
- * is reported once, so the next call saves. FERRY_ERR_RANKS_FAILED means that ranks failed later, and it is saved.
- * It is also refused once if another call has found failed ranks, and no collective has given FERRY_ERR_RANKS_FAILED
- * since; for instance because FERRY_ERR_LOST or FERRY_ERR_TASK outranked it. */
+ * FERRY_ERR_NOT_SAVED in place of FERRY_ERR_RANKS_FAILED. That is reported once, so the next call saves. It is also
+ * refused once if no collective of the same ranks has told of a failure among them, for instance because FERRY_ERR_LOST
+ * or FERRY_ERR_TASK outranked it. A save whose opening fence finds a loss gives FERRY_ERR_LOST, and neither saves nor
+ * counts as that refusal. FERRY_ERR_RANKS_FAILED means that ranks failed later, and it is saved. */
 ferry_status ferry_save(ferry_segment segment, const char* path);
 /* The same for `count` segments of one group and some of the program's own state, such as the number of the iteration,
  * as one save: a crash leaves all of the old or all of the new. Either may be empty. The state must be the same on
@@ -328,7 +328,8 @@ ferry_status ferry_save(ferry_segment segment, const char* path);
 ferry_status ferry_save_all(const ferry_segment* segments, int count, const void* state, size_t state_bytes,
                             const char* path);
 /* Not collective. For a binding or a library that keeps FERRY_ERR_RANKS_FAILED from its caller: the next save in which
- * this rank takes part gives FERRY_ERR_NOT_SAVED on every rank, so that the program hears of the failure first. */
+ * this rank takes part gives FERRY_ERR_NOT_SAVED on every rank, so that the program hears of the failure first.
+ * A group's refusal counts only for that group; the whole job's counts for all. */
 ferry_status ferry_refuse_next_save(void);
 /* Collective, in this job or a later one with as many ranks, on any number of nodes. Allocates a segment with the
  * sizes, options and bytes of the one that was saved, for failed ranks too. It belongs to the whole job, and is not

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <span>
 #include <thread>
 #include <utility>
@@ -23,18 +24,23 @@ static void take_step() {
 }
 
 static std::set<ino_t> synced;
+// This rank's syncs fail, this many times, once that file exists.
+static int failing_syncs;
+static std::string syncs_fail_after;
 
 extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
   take_step();
+  if (failing_syncs > 0 && access(syncs_fail_after.c_str(), F_OK) == 0) return --failing_syncs, errno = EIO, -1;
   if (struct stat status; fstat(fd, &status) == 0) synced.insert(status.st_ino);
   return syscall(SYS_fsync, fd);
 }
 
 // What this rank's disk does once a save has written its first bytes. libferry finds this function before libc's.
-static enum class Disk { works, stops_process, full, forgets_large_writes } disk;
+static enum class Disk { works, stops_process, full, forgets_large_writes, prints } disk;
 
 extern "C" [[gnu::visibility("default")]] int sync_file_range(int fd, off64_t offset, off64_t bytes, unsigned flags) {
   if (disk == Disk::stops_process) std::raise(SIGSTOP);
+  if (disk == Disk::prints) dprintf(STDIN_FILENO, "still working\n");  // The other two streams are the test's.
   if (disk == Disk::forgets_large_writes && bytes >= 1 << 20)
     fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
   if (disk != Disk::full) return syscall(SYS_sync_file_range, fd, offset, bytes, flags);
@@ -75,6 +81,14 @@ static int listings_before_stopping = -1;
 extern "C" [[gnu::visibility("default")]] int closedir(DIR* folder) {
   if (listings_before_stopping >= 0 && listings_before_stopping-- == 0) std::raise(SIGSTOP);
   return reinterpret_cast<int (*)(DIR*)>(dlsym(RTLD_NEXT, "closedir"))(folder);
+}
+
+// What this rank does just before it next reads a large piece of a file.
+static std::function<void()> before_reading;
+
+extern "C" [[gnu::visibility("default")]] ssize_t pread(int fd, void* into, size_t bytes, off_t offset) {
+  if (bytes >= 1 << 16 && before_reading) std::exchange(before_reading, nullptr)();
+  return syscall(SYS_pread64, fd, into, bytes, offset);
 }
 
 namespace ferry::test {
@@ -268,7 +282,41 @@ TEST_F(Saves, AreNotReplacedWhenALossOutranksTheFailedRanks) {
   job.on(0, [=] { EXPECT_OK(ferry_put({scratch, 2, 0}, "lost", 4, nullptr)); });
   job.crash_node(2);
   EXPECT_EQ(save(job, segment), FERRY_ERR_LOST);
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
   EXPECT_THAT(names_in(""), testing::ElementsAre("save-1"));
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+}
+
+TEST_F(Saves, AreNotReplacedBecauseAGroupHasHeardOfItsOwnFailure) {
+  Job job({.nodes = 1, .ranks_per_node = 4});
+  const ferry_segment segment = allocate(job);
+  static ferry_tasks pool;  // Each rank has its own.
+  job.on_all([] { EXPECT_OK(ferry_tasks_begin(10, nullptr, 0, &pool)); });
+  job.crash_rank(2);
+  job.crash_rank(3);
+  job.on_all([] {
+    const int members[] = {0, 1, 2};
+    ferry_segment ours;
+    EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_TASK);
+    EXPECT_STATUS(ferry_alloc_group(members, 3, 64, nullptr, &ours), FERRY_ERR_RANKS_FAILED);
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+}
+
+TEST_F(Saves, OfAGroupDoNotUseUpARefusalThatWasAskedFor) {
+  Job job({.nodes = 1, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  job.on_all([path = path] {
+    const int me = ferry_rank();
+    const std::string folder = path.text + std::string("/") + std::to_string(me);
+    ferry_segment mine;
+    EXPECT_OK(ferry_alloc_group(&me, 1, 64, nullptr, &mine));
+    EXPECT_OK(ferry_refuse_next_save());
+    EXPECT_STATUS(ferry_save(mine, folder.c_str()), FERRY_ERR_NOT_SAVED);
+    EXPECT_OK(ferry_save(mine, folder.c_str()));
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_NOT_SAVED);
   EXPECT_EQ(save(job, segment), FERRY_OK);
 }
 
@@ -397,6 +445,73 @@ TEST_F(Saves, LeaveTheEarlierOneWhenAFileCannotBeWritten) {
   expect_restored(job, 10);
 }
 
+// The second sync would succeed, but that does not show that the manifest's name is on the disk.
+TEST_F(Saves, LeaveTheEarlierOneWhenTheManifestCannotBeSynced) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  write(job, segment, 20);
+  job.on(0, [path = path] {
+    failing_syncs = 1;
+    syncs_fail_after = path.text + std::string("/save-2/ferry-2.saved");
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  job.on(3, [] { disk = Disk::full; });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  expect_restored(job, 10);
+}
+
+TEST_F(Saves, GiveTheirRoomBackWhenTheDiskFillsAtTheManifest) {
+  Job job({.nodes = 1, .ranks_per_node = 2});
+  job.on(0, [] { disk = Disk::full; });  // This rank writes only the manifest.
+  job.on_all([path = path] {
+    ferry_segment segment;
+    EXPECT_OK(ferry_alloc(ferry_rank() * 4096, nullptr, &segment));
+    EXPECT_STATUS(ferry_save(segment, path.text), FERRY_ERR_DISK);
+  });
+  EXPECT_THAT(names_in("save-1"), testing::ElementsAre("ferry-1.begun"));
+  EXPECT_EQ(fs::file_size(file("save-1/ferry-1.begun")), 0u);
+}
+
+// Each rank's working folder stands for the disk of a machine. The first save leaves save-1 on one of them.
+TEST_F(Saves, AreRefusedUnlessAllRanksShareTheFolder) {
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  for (const char* name : {"0", "1"}) fs::create_directory(file(name));
+  job.on_all([path = path] {
+    ferry_segment segment;
+    EXPECT_OK(ferry_alloc(4096, nullptr, &segment));
+    for (const int turn : {0, 1}) {
+      fs::current_path(fs::path(path.text) / std::to_string(ferry_rank() ^ turn));
+      EXPECT_STATUS(ferry_save(segment, "parts"), FERRY_ERR_DISK);
+      EXPECT_STATUS(ferry_save_all(nullptr, 0, "state", 5, "state"), FERRY_ERR_DISK);
+    }
+  });
+}
+
+TEST_F(Saves, TakeNothingThatIsPrintedToAStreamThatWasClosed) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  job.on(0, [] {
+    disk = Disk::prints;
+    close(STDIN_FILENO);
+  });
+  EXPECT_PRED1(is_done, save(job, segment));
+  expect_restored(job, 10);
+}
+
+TEST(ClosedStream, DoesNotBecomeARanksOwnSocket) {
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  const ferry_segment segment = job.allocate(8);
+  job.on(0, [=] {
+    struct stat status {};
+    close(STDIN_FILENO);
+    for (int i = 0; i < 10'000 && fstat(STDIN_FILENO, &status) != 0; ++i) get({segment, 1, 0});
+    EXPECT_FALSE(S_ISSOCK(status.st_mode));
+  });
+}
+
 TEST_F(Saves, AreSafeFromARankThatWakesWhileItRemovesAFailedAttempt) {
   Job job({3, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=2s"}});
   const ferry_segment segment = allocate(job);
@@ -523,6 +638,7 @@ TEST_F(Saves, ThatAreMissingCutShortOrAlteredAreRefused) {
   with_damage("rank-2", [&](const fs::path& victim) { fs::rename(file("older"), victim); }, {"rank-2 is altered"});
   with_damage("ferry-2.saved", flip, {".saved is cut short or altered"});
   with_damage("ferry-2.saved", cut, {".saved is cut short or altered"});
+  with_damage("ferry-2.identity", flip, {"belongs to another save"});
   with_damage("ferry-2.saved", remove, {"no finished save"});
   expect_restored(job, 10);
 }
@@ -581,6 +697,7 @@ TEST_F(Checkpoints, AreWholeAfterACrashAtEachStep) {
       job.crash_node(victim);
       EXPECT_EQ(finish_alike(job), FERRY_ERR_RANKS_FAILED);
       EXPECT_EQ(generation_on_disk(), 20u);
+      EXPECT_FALSE(fs::exists(file("save-1/ferry-1.saved")));
 
       // The next save clears away what the crash has left.
       job.on_all([path = path] { EXPECT_PRED1(is_done, ferry_save_all(nullptr, 0, nullptr, 0, path.text)); });
@@ -654,6 +771,44 @@ TEST_F(Checkpoints, RefuseStateThatDiffersAndTellAMissingSaveFromADamagedOne) {
   job.on_all([path = path] {
     const ferry_saved* saved;
     EXPECT_STATUS(ferry_saved_open(path.text, FERRY_SAVED_OPTIONAL, &saved), FERRY_ERR_DISK);
+  });
+}
+
+TEST_F(Checkpoints, WhoseManifestIsDeletedOrExchangedAreDamaged) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  job.on(0, [path = path] {
+    const auto expect_opened = [](ferry_status expected) {
+      for (const int alone : {0, int{FERRY_SAVED_ALONE}}) {
+        const ferry_saved* saved;
+        EXPECT_STATUS(ferry_saved_open("ours", FERRY_SAVED_OPTIONAL | alone, &saved), expected);
+        EXPECT_EQ(saved != nullptr, expected == FERRY_OK);
+        ferry_saved_close(saved);
+      }
+    };
+    fs::current_path(path.text);
+    for (const char* name : {"ours", "theirs"}) EXPECT_OK(ferry_save_all(nullptr, 0, name, 4, name));
+    fs::rename("ours/save-1/ferry-1.saved", "spare");
+    expect_opened(FERRY_ERR_DISK);
+    fs::rename("theirs/save-1/ferry-1.saved", "ours/save-1/ferry-1.saved");
+    expect_opened(FERRY_ERR_DISK);
+    fs::rename("spare", "ours/save-1/ferry-1.saved");
+    fs::remove("ours/save-1/ferry-1.identity");  // As an earlier version would have saved it.
+    expect_opened(FERRY_OK);
+  });
+}
+
+TEST_F(Checkpoints, StayOpenWhenTheProgramChangesItsFolder) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  job.on(0, [=, path = path] {
+    const ferry_saved* saved;
+    int64_t word;
+    fs::current_path(path.text);
+    EXPECT_OK(ferry_save(segment, "relative"));
+    EXPECT_OK(ferry_saved_open("relative", 0, &saved));
+    fs::current_path("/");
+    EXPECT_OK(ferry_saved_read(saved, 0, 0, 0, &word, 8));
+    ferry_saved_close(saved);
   });
 }
 
@@ -742,6 +897,51 @@ TEST_F(Saves, AreRestoredAfterAWriteToOtherMemoryWasLost) {
     for (const int rank : {0, 2}) EXPECT_TRUE(holds_pattern({restored, rank, 0}, size_of_part(rank), 10 + rank));
     EXPECT_PRED1(is_done, ferry_barrier());
   });
+}
+
+TEST_F(Saves, AreRestoredWhileAnotherThreadLosesAWrite) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job), scratch = allocate(job, {.unmirrored = 1});
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.on(2, [=] {
+    before_reading = [=] {
+      std::raise(SIGSTOP);
+      std::thread([=] { EXPECT_OK(ferry_put({scratch, 0, 0}, "lost", 4, nullptr)); }).join();
+      std::raise(SIGSTOP);
+    };
+  });
+  job.start_all([path = path] {
+    ferry_segment restored{};
+    EXPECT_STATUS(ferry_restore(path.text, &restored), FERRY_ERR_LOST);  // Of that write.
+    ASSERT_NE(restored.id, 0u);
+    for (const int rank : {0, 2}) EXPECT_TRUE(holds_pattern({restored, rank, 0}, size_of_part(rank), 10 + rank));
+  });
+  job.await_paused(2);
+  job.pause_agent(0);
+  job.resume(2);
+  job.await_paused(2);
+  job.crash_node(0);
+  job.resume(2);
+  job.finish_all();
+}
+
+// Each node holds 64 MiB, so there is no room for a second copy of the part of rank 1.
+TEST_F(Saves, AreRestoredOnFullNodesWhenOneRankHasFailedAndAnotherFails) {
+  Job job({2, 2, {"FERRY_MEMORY=72MiB"}});
+  const ferry_segment segment = job.allocate(16 * MiB);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.on_all([=] { EXPECT_OK(ferry_free(segment)); });
+  job.crash_rank(1);
+  job.expect_failures_reported();
+  job.on(3, [] { before_reading = [] { std::raise(SIGSTOP); }; });
+  job.start_all([path = path] {
+    ferry_segment restored;
+    return ferry_restore(path.text, &restored);
+  });
+  job.await_paused(3);
+  job.crash_rank(3);
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_RANKS_FAILED);
 }
 
 TEST_F(Saves, OfLostMemoryReportTheFailedRanksOnce) {

@@ -21,7 +21,7 @@ Status collective(Client& client, const Team& team, std::uint64_t signature, Bod
   if (const Status status = rounds.begin()) return status;
   const Status status = rounds.conclude(rounds.guard([&] { return body(rounds); }));
   if (status == FERRY_ERR_RANKS_FAILED || status == FERRY_ERR_NOT_SAVED)
-    client.history.failures_told = client.history.failures;
+    client.history.news.note_told(team, client.history.failures);
   return status;
 }
 

@@ -40,16 +40,6 @@ Status check_savable(Client& client, ferry_segment handle, const Team& team, Seg
   return require(segment->team.id == team.id, "the segments belong to different groups");
 }
 
-// Whether an earlier round has found a member failed, and no status has said so since. It does not matter what hid it.
-bool has_untold_failure(const Client& client, const Team& team) {
-  for (const RankRun& run : team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (client.attachment.has_failed(Rank{rank}, client.history.failures) &&
-          !client.attachment.has_failed(Rank{rank}, client.history.failures_told))
-        return true;
-  return false;
-}
-
 Status save(Client& client, const char* path, const ferry_segment* handles, int count, const void* state,
             std::size_t state_bytes) {
   const bool is_sound = count >= 0 && (handles || count == 0) && (state || state_bytes == 0);
@@ -69,17 +59,13 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       if (segment) refuse_while_writing(client, rounds, *segment);
       segments.push_back(segment);
     }
-    rounds.flags = client.history.refuses_next_save || has_untold_failure(client, team);
+    rounds.flags = client.history.news.is_refusal_due(client.attachment, team, client.world, client.history.failures);
     if (const Status status = rounds.run()) return status;
-    // Work may be half done, and the program has not been told yet. A loss is reported as the call's warning.
-    if (rounds.warning() == FERRY_ERR_LOST) {
-      // It stands in for the refusal, if one was due.
-      if (has_untold_failure(client, team)) client.history.failures_told = client.history.failures;
-      return FERRY_OK;
-    }
+    // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
+    if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
     if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
       return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
-    client.history.refuses_next_save = false;  // Only a refusal clears it: another thread may have set it meanwhile.
+    client.history.news.note_refused(team);
     return FERRY_ERR_NOT_SAVED;
   });
 }
@@ -138,7 +124,7 @@ ferry_status ferry_save_all(const ferry_segment* segments, int count, const void
 
 ferry_status ferry_refuse_next_save(void) {
   return in_job(__func__, [](Client& client) {
-    client.history.refuses_next_save = true;
+    client.history.news.ask_for_refusal();
     return FERRY_OK;
   });
 }
@@ -170,7 +156,7 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
     const Status status = alone([&] {
       while ((saved->attempt = saved->folder.newest_save()) != 0) {
         try {
-          saved->manifest = Manifest::read(saved->folder.manifest(saved->attempt));
+          saved->read_manifest();
           return;
         } catch (const std::system_error&) {
           if (saved->folder.newest_save() == saved->attempt) throw;  // Or else a job has just replaced it.

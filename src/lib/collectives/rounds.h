@@ -4,6 +4,7 @@
 // a round in which it can be refused, before anything has been changed.
 #pragma once
 
+#include "lib/collectives/failure_news.h"
 #include "lib/rma/rma.h"
 
 namespace ferry {
@@ -11,11 +12,10 @@ namespace ferry {
 // What a rank remembers from one collective to the next.
 struct CollectiveHistory {
   std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
-  std::uint32_t failures_told = 0;          // As of the last one whose status said that ranks have failed.
   std::uint64_t world_round = 0;
   // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
-  std::atomic<bool> refuses_next_save = false;
+  FailureNews news;
 };
 
 class Rounds {

@@ -6,6 +6,7 @@
 
 #include "base/debug/check.h"
 #include "base/sys/descriptors.h"
+#include "base/sys/standard_streams.h"
 
 namespace ferry {
 namespace {
@@ -45,6 +46,7 @@ bool Attachment::ask_to_dial(DialRequest request) const {
 }
 
 std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
+  fill_closed_standard_streams();
   std::vector<Fd> descriptors;
   descriptors.reserve(1);  // An answer that has been taken must not be dropped.
   const auto request = receive_with_descriptors<DialRequest>(socket_.get(), descriptors, MSG_DONTWAIT);

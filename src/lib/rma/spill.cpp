@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/debug/check.h"
+#include "base/sys/standard_streams.h"
 
 namespace ferry {
 namespace {
@@ -37,6 +38,7 @@ std::byte* map_untouched(std::uint64_t bytes) {
 Spill::Spill(std::uint64_t capacity, std::size_t longest_read) : capacity_(capacity) {
   memory_ = map_untouched(capacity);
   if (memory_ != nullptr) return;
+  fill_closed_standard_streams();
   if (can_fill_file(capacity)) file_ = Fd(memfd_create("ferry-spill", MFD_CLOEXEC));
   if (!file_) throw std::bad_alloc();
   window_ = std::make_unique_for_overwrite<std::byte[]>(longest_read);

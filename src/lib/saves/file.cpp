@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "base/sys/standard_streams.h"
+
 namespace ferry {
 namespace {
 
@@ -13,8 +15,10 @@ constexpr std::uint64_t kMostUnwritten =
 }  // namespace
 
 File::File(std::filesystem::path path, int flags, const char* verb) : path_(std::move(path)) {
+  fill_closed_standard_streams();
   fd_ = Fd(
       or_throw(::open(path_.c_str(), flags | O_CLOEXEC, 0666), std::string("cannot ") + verb + ' ' + path_.string()));
+  if (fd_.get() <= STDERR_FILENO && flags != O_RDONLY) reject("took the place of a stream that was closed just now");
 }
 
 File File::write(std::filesystem::path path, std::uint64_t bytes, int flags) {
@@ -26,12 +30,17 @@ File File::write(std::filesystem::path path, std::uint64_t bytes, int flags) {
 
 File File::open(std::filesystem::path path) { return File(std::move(path), O_RDONLY, "read"); }
 
-void File::append(Bytes bytes) {
+void File::append_lazily(Bytes bytes) {
   const std::string complaint = "cannot write " + path_.string();
-  const std::uint64_t start = written_;
   for (Bytes rest = bytes; !rest.empty();)
     rest = rest.subspan(or_throw(TEMP_FAILURE_RETRY(::write(fd_.get(), rest.data(), rest.size())), complaint));
   written_ += bytes.size();
+}
+
+void File::append(Bytes bytes) {
+  const std::string complaint = "cannot write " + path_.string();
+  const std::uint64_t start = written_;
+  append_lazily(bytes);
 
   // Not every file system can do this, and it is only for speed. But an error that it takes, fsync no longer reports.
   const auto write_out = [&](std::uint64_t from, std::uint64_t to, unsigned flags) {

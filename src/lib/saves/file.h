@@ -15,6 +15,7 @@ class File {
 
   // The disk starts on these bytes at once, so that it works while the caller prepares the next.
   void append(Bytes bytes);
+  void append_lazily(Bytes bytes);  // The disk need not start before sync().
   void sync();
 
   std::uint64_t size() const;

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <optional>
 
 #include "lib/saves/file.h"
 
@@ -43,6 +42,12 @@ std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& 
 
 }  // namespace
 
+// The working folder may have no name that leads to it, as below one that this user may not search.
+SaveFolder::SaveFolder(const char* path) : path_(path) {
+  std::error_code error;
+  if (const fs::path here = fs::current_path(error); !error && access(here.c_str(), X_OK) == 0) path_ = here / path_;
+}
+
 fs::path SaveFolder::folder_of(std::uint64_t attempt) const { return path_ / ("save-" + std::to_string(attempt)); }
 
 fs::path SaveFolder::file_of(std::uint64_t attempt, Rank rank) const {
@@ -70,8 +75,28 @@ std::uint64_t SaveFolder::newest_save() const {
     std::uint64_t newest = 0;
     for (const std::uint64_t number : listed)
       if (std::error_code error; fs::exists(manifest(number), error) || error) newest = number;
-    if (numbers() == listed) return newest;
+    if (numbers() != listed) continue;
+    // A program that is told that there is none begins from nothing.
+    for (const std::uint64_t number : listed)
+      if (newest == 0 && has_lost_manifest(number))
+        throw std::runtime_error("there is no finished save, since " + manifest(number).string() + " is missing");
+    return newest;
   }
+}
+
+// The identity comes after the first state and goes before the last, and the states are looked for in their order.
+bool SaveFolder::has_lost_manifest(std::uint64_t attempt) const {
+  const auto has = [&](const char* name) { return fs::exists(proof(attempt, name)); };
+  return has("identity") && !has("begun") && !has("saved") && !has("discarded") && has("identity");
+}
+
+std::optional<std::uint64_t> SaveFolder::identity_of(std::uint64_t attempt) const try {
+  std::uint64_t identity;
+  File::open(proof(attempt, "identity")).read(0, std::as_writable_bytes(std::span(&identity, 1)));
+  return identity;
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory) throw;
+  return std::nullopt;
 }
 
 std::uint64_t SaveFolder::highest_number() const {
@@ -88,9 +113,20 @@ std::uint64_t SaveFolder::begin_attempt() const {
   std::uint64_t attempt = 0;
   do attempt = std::max(attempt, highest_number()) + 1;
   while (!make_folder(folder_of(attempt)) || highest_number() > attempt);
-  File::write(proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
+  try {
+    File::write(proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
+  } catch (const std::exception&) {
+    rmdir(folder_of(attempt).c_str());  // Without a proof no later save may remove it, and nobody has its number yet.
+    throw;
+  }
   sync_upwards(folder_of(attempt));  // Now, or a power cut could leave parts that nobody may remove.
   return attempt;
+}
+
+void SaveFolder::write_identity(std::uint64_t attempt, std::uint64_t identity) const {
+  File file = File::write(proof(attempt, "identity"), sizeof identity, O_CREAT | O_EXCL);
+  file.append_lazily(bytes_of(identity));
+  file.sync();
 }
 
 void SaveFolder::commit(std::uint64_t attempt, Bytes bytes) const {
@@ -118,11 +154,24 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
   // What is left takes room until the next save, and does no other harm.
 }
 
-void SaveFolder::remove_parts(std::uint64_t attempt) const noexcept try {
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(attempt)))
-    if (number_in(entry, "rank-") && fs::is_regular_file(entry.symlink_status())) fs::remove(entry);
+// After a sync has failed, a second one may succeed and write nothing. So a manifest whose sync failed must not stay,
+// or the next attempt would discard the earlier save for it. Its parts stay until no power cut can bring it back.
+// The room is given back now, since the next attempt needs some before it can tidy up.
+void SaveFolder::withdraw(std::uint64_t attempt) const noexcept try {
+  if (fs::exists(manifest(attempt))) fs::rename(manifest(attempt), proof(attempt, "discarded"));
+  const bool was_in_place = fs::exists(proof(attempt, "discarded"));
+  if (was_in_place) sync_folder(folder_of(attempt));
+  remove_parts(attempt);
+  fs::resize_file(proof(attempt, was_in_place ? "discarded" : "begun"), 0);
 } catch (const std::exception&) {
   // The next save removes the rest.
+}
+
+void SaveFolder::remove_parts(std::uint64_t attempt) const {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(attempt), ignored))
+    if (number_in(entry, "rank-") && fs::is_regular_file(entry.symlink_status(ignored))) fs::remove(entry, ignored);
+  fs::remove(proof(attempt, "identity"), ignored);
 }
 
 // The state changes first, so that nobody can commit the attempt, or take it for a save, while it is half removed.
@@ -138,6 +187,7 @@ void SaveFolder::discard(std::uint64_t attempt, bool is_outranked) const {
   remove_parts(attempt);
   const auto is_part = [](const fs::path& file) { return number_in(file, "rank-").has_value(); };
   if (std::ranges::any_of(fs::directory_iterator(folder_of(attempt)), is_part)) return;  // Keep the proof for them.
+  if (fs::exists(proof(attempt, "identity"))) return;
   fs::remove(discarded, ignored);
   fs::remove(folder_of(attempt), ignored);  // Only if nobody else has put anything there.
 }

@@ -1,7 +1,8 @@
 // The folder that a program saves to.
 //
-//   PATH/save-7/ferry-7.saved   the manifest
-//   PATH/save-7/rank-0 ...      one rank's parts
+//   PATH/save-7/ferry-7.saved      the manifest
+//   PATH/save-7/ferry-7.identity   a random number, which the manifest repeats
+//   PATH/save-7/rank-0 ...         one rank's parts
 //
 // Every attempt to save has a new folder with a higher number. The name of one file in it is the attempt's state:
 //
@@ -14,10 +15,14 @@
 // That file is also the proof that ferry made the folder. One without it is neither read nor touched, whatever its
 // name, and from one with it ferry removes only the files that are named above.
 //
+// The identity shows each rank that its folder is the first rank's, and a reader that a manifest is missing or belongs
+// to another save. Saves of earlier versions have none, and are read without it.
+//
 // Whatever goes wrong here throws a std::runtime_error with a message for the user.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -28,26 +33,30 @@ namespace ferry {
 
 class SaveFolder {
  public:
-  explicit SaveFolder(const char* path) : path_(path) {}
+  explicit SaveFolder(const char* path);  // It stays the same folder if the program changes its own.
 
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path file_of(std::uint64_t attempt, Rank rank) const;
   std::filesystem::path manifest(std::uint64_t attempt) const { return proof(attempt, "saved"); }
-  std::uint64_t newest_save() const;  // 0 if there is none.
+  std::uint64_t newest_save() const;  // 0 if there is none. Throws if the only one has lost its manifest.
+  std::optional<std::uint64_t> identity_of(std::uint64_t attempt) const;
 
   std::uint64_t begin_attempt() const;
+  void write_identity(std::uint64_t attempt, std::uint64_t identity) const;
   // Every part must have been synced. Once this returns, the attempt is the save, whatever happens.
   void commit(std::uint64_t attempt, Bytes manifest) const;
   // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
   // two at any later time, so a round of the collective must have shown that `attempt` was the job's current one.
   void remove_obsolete(std::uint64_t attempt) const noexcept;
-  void remove_parts(std::uint64_t attempt) const noexcept;  // Of one that will never be committed.
+  void withdraw(std::uint64_t attempt) const noexcept;  // One that has failed, even if its manifest is in place.
 
  private:
   std::filesystem::path folder_of(std::uint64_t attempt) const;
   std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
   std::set<std::uint64_t> numbers() const;  // Of everything called save-N, with a proof or without.
   std::uint64_t highest_number() const;
+  bool has_lost_manifest(std::uint64_t attempt) const;
+  void remove_parts(std::uint64_t attempt) const;  // And the identity.
   void discard(std::uint64_t attempt, bool is_outranked) const;
 
   std::filesystem::path path_;

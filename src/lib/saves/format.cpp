@@ -66,6 +66,12 @@ void Manifest::add_checksums(Bytes blocks, Rank rank, std::uint64_t position,
                         scramble(scramble(header.identity + raw(rank)) + position + at));
 }
 
+void Saved::read_manifest() {
+  manifest = Manifest::read(folder.manifest(attempt));
+  if (folder.identity_of(attempt).value_or(manifest.header.identity) != manifest.header.identity)
+    throw std::runtime_error(folder.manifest(attempt).string() + " belongs to another save than its folder does");
+}
+
 SavedPart::SavedPart(const Saved& saved, std::size_t segment, Rank rank)
     : manifest_(saved.manifest),
       rank_(rank),

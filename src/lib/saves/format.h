@@ -45,6 +45,8 @@ struct Saved {
   SaveFolder folder;
   std::uint64_t attempt = 0;
   Manifest manifest{};
+
+  void read_manifest();  // That of `attempt`.
 };
 
 // One part of it, which must not be empty.

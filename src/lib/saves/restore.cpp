@@ -26,6 +26,13 @@ void copy_part(Rma& rma, const SavedPart& from, const Target& to, const std::str
   }
 }
 
+bool is_lost(Rma& rma, const Target& part) {
+  std::byte first;
+  Status status = FERRY_ERR_UNREACHABLE;
+  while (part.size > 0 && status == FERRY_ERR_UNREACHABLE) status = rma.reader.get(part, Patch(&first, 0, 1), nullptr);
+  return status == FERRY_ERR_LOST;
+}
+
 }  // namespace
 
 Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
@@ -34,7 +41,7 @@ Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&saved.attempt, 1))))
     return status;
   if (saved.attempt == 0) return FERRY_OK;
-  const Status status = steps.together([&] { saved.manifest = Manifest::read(saved.folder.manifest(saved.attempt)); });
+  const Status status = steps.together([&] { saved.read_manifest(); });
   if (status != FERRY_OK) return status;
 
   // Machines that do not share the folder may each have a whole save of their own there.
@@ -50,21 +57,27 @@ Status restore_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, c
                        Segment& segment) {
   const std::uint32_t ranks = attachment.ranks();
   Steps steps(attachment, rounds, segment.team);
+  const auto part_of = [&](Rank rank) {
+    return Target{&segment, shard_of(rank, segment.unmirrored), saved.manifest.size(index, rank)};
+  };
   const auto restore_parts = [&] {
     for (const Rank rank : steps.parts()) {
-      const Target part{&segment, shard_of(rank, segment.unmirrored), saved.manifest.size(index, rank)};
+      const Target part = part_of(rank);
       if (part.size == 0) continue;
       const std::string whose = "the part of rank " + std::to_string(raw(rank));
-      if (segment.sizes.of(rank) == 0)
+      if (segment.sizes.of(rank) == 0) {
+        // An earlier deal may have given it room already, and there may be none for a second copy.
+        rma.routes.via_agent.send_control(part.shard, {.segment = segment.id, .verb = Verb::drop}, {});
         if (const Status status =
                 Allocation(attachment, rma, rounds).reserve(segment.id, segment, part.shard, part.size, part.size))
           throw StepFailure{status, "there is no room for " + whose};
+      }
       copy_part(rma, SavedPart(saved, index, rank), part, whose);
     }
-    // The collective's opening fence has taken the news of earlier writes, so this one speaks of these.
-    Status found = FERRY_OK;
-    rounds.fence(&found);
-    if (found == FERRY_ERR_LOST) throw StepFailure{FERRY_ERR_LOST, "memory that was being restored is gone"};
+    // A fence speaks of the writes of all threads, and another thread's may take the news of these. So ask the memory.
+    rounds.fence();
+    for (const Rank rank : steps.parts())
+      if (is_lost(rma, part_of(rank))) throw StepFailure{FERRY_ERR_LOST, "memory that was being restored is gone"};
   };
   do {
     steps.deal();

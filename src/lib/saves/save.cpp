@@ -57,15 +57,26 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     if (status != FERRY_OK) return status;
     if (steps.must_deal_again()) continue;
 
-    // What a crash left behind may be all that keeps this attempt from fitting on the disk.
-    const auto tidy = [&] {
-      if (steps.is_first()) folder.remove_obsolete(attempt.number);
+    // Every survivor waits for this, so that a rank which sleeps through it finds nothing left to withdraw.
+    const auto give_up = [&](Status reason) {
+      if (reason == FERRY_ERR_EXPELLED) return reason;
+      return steps.by_first([&] { folder.withdraw(attempt.number); }) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED
+                                                                                            : reason;
     };
-    status = steps.together(tidy);
-    if (status != FERRY_OK) return status;
+
+    status = steps.together([&] {
+      if (!steps.is_first()) return;
+      folder.remove_obsolete(attempt.number);  // What a crash left behind may keep this attempt from fitting.
+      folder.write_identity(attempt.number, attempt.identity);
+    });
+    if (status != FERRY_OK) return give_up(status);
+    if (steps.must_deal_again()) continue;
 
     Manifest manifest{};
     status = steps.together([&] {
+      if (folder.identity_of(attempt.number) != attempt.identity)
+        throw std::runtime_error(folder.path().string() +
+                                 " is another folder than on the first rank; all must share it");
       manifest = describe(segments, state, attachment.ranks(), attempt.identity);
       for (const Rank rank : steps.parts()) {
         if (manifest.file_bytes(rank) == 0) continue;
@@ -74,18 +85,14 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
         file.sync();
       }
     });
-    if (status == FERRY_ERR_EXPELLED) return status;
-    if (status != FERRY_OK) {
-      if (steps.is_first()) folder.remove_parts(attempt.number);
-      return status;
-    }
+    if (status != FERRY_OK) return give_up(status);
     if (steps.must_deal_again()) continue;
 
     status = steps.together([&] {
       if (steps.is_first()) folder.commit(attempt.number, manifest.encode());
     });
-    if (status != FERRY_OK) return status;
-    if (!steps.must_deal_again()) return steps.together(tidy);
+    if (status != FERRY_OK) return give_up(status);
+    if (!steps.must_deal_again()) return steps.by_first([&] { folder.remove_obsolete(attempt.number); });
   }
 }
 

@@ -31,6 +31,14 @@ Status Steps::together(const std::function<void()>& step) {
   return explain(Status(std::uint32_t(least)), "on rank " + std::to_string(least >> 32) + ", " + reason);
 }
 
+Status Steps::by_first(const std::function<void()>& step) {
+  do {
+    deal();
+    if (const Status status = together([&] { is_first() ? step() : void(); })) return status;
+  } while (must_deal_again());
+  return FERRY_OK;
+}
+
 void Steps::deal() {
   survivors_.clear();
   std::vector<Rank> failed;

@@ -22,6 +22,8 @@ class Steps {
   // Collective. Takes the step here, fences, and waits for the other ranks. If it threw on any of them, every rank gets
   // the status and the message of the lowest.
   Status together(const std::function<void()>& step);
+  // Collective. The first survivor takes the step, and if it fails meanwhile the next one does.
+  Status by_first(const std::function<void()>& step);
   // Collective. Gives every rank the values of the first survivor, where the others pass zeros.
   Status spread(MutableBytes values) { return rounds_.run(Combine::bitwise_or, values); }
 

@@ -1,0 +1,14 @@
+# A save whose last sync had failed replaced the earlier one
+
+**How it showed.** The sync after the manifest's rename failed. The call gave `FERRY_ERR_DISK`, but the new save was visible,
+and the next attempt discarded the old one. A power cut could then have left neither.
+
+**Cause.** The next attempt trusted a second `fsync`, which may succeed without writing anything.
+
+**Fix.** A failed attempt is withdrawn before the call returns: its manifest is renamed to `discarded`. That is a step of the
+collective, and is dealt again if its rank dies, so a rank that wakes late cannot withdraw a save that others rely on. If the
+sync fails and its rank also dies before it can say so, the survivors still trust their own sync.
+
+**Test.** `Saves.LeaveTheEarlierOneWhenTheManifestCannotBeSynced`.
+
+**Cost.** One more round in a save that fails.
