@@ -46,11 +46,6 @@ PLANTS = {
     "no_direct_lease_check": [],
     "repair_without_filter": [],
     "repair_without_receipts": ["moves_under_task"],
-    "write_before_copy": ["crash_other_holder"],
-    "join_without_tail": ["crash_other_holder"],
-    "takeover_without_merge": ["crash_other_holder"],
-    "merge_without_tail": ["crash_other_holder"],
-    "merge_overwrites_newer_bytes": ["crash_other_holder"],
     "stale_bytes_kept": ["trouble_in_return"],
     "move_without_draining": ["trouble_in_drain"],
 }

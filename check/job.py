@@ -70,7 +70,6 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         fullness=dice.choice([0.8, 0.9, 0.95]) if tight else 0,
         bulk_mib=48 if bulky and not tight else 0,
         pack=("auto", "on", "auto", "off", "on")[seed % 5],
-        waits_for_repairs=seed % 8 == 6,
         own_log=own_log,
         ignores_warnings=warned and not own_log and not wrapped and seed % 2 == 0,
     )

@@ -12,11 +12,11 @@ mtype newest = alone, seen = alone; /* The second is P's view. */
 bool in_p, in_d;                    /* The copy has the write. */
 bool p_tail, d_tail;                /* It has not been acknowledged. */
 bool shown;                         /* Somebody has been told of the write, or has seen it. */
-bool is_in_job, asked_to_forget, sent_entry;
+bool is_in_job, sent_entry;
 
 #define IS_DORMANT (newest == alone || newest == rejoining)
 
-#ifdef WITHOUT_FORGETTING_BEFORE_A_WRITE
+#ifdef WITHOUT_HOLDING_WRITES
 #define MAY_WRITE (seen == forgotten || seen == alone)
 #else
 #define MAY_WRITE (seen == forgotten)
@@ -65,14 +65,13 @@ end:
   do
   /* The log. */
   :: d_step { newest == alone -> newest = rejoining }
-  :: d_step { IS_DORMANT && asked_to_forget -> newest = forgotten }
+  :: d_step { IS_DORMANT -> newest = forgotten } /* D has failed. Nothing else does this. */
   :: d_step { IS_DORMANT || newest == turned -> newest = orphaned }
   :: d_step { newest != seen && newest != orphaned && newest != taken_over -> seen = newest }
   :: d_step { !is_in_job && IS_DORMANT -> is_in_job = 1 }
   :: d_step { is_in_job -> is_in_job = 0 }
 
   /* P. */
-  :: d_step { seen == alone -> asked_to_forget = 1 } /* The write has come. No get does this. */
   :: d_step { seen == rejoining -> sent_entry = 1 }
   :: d_step { MAY_WRITE -> in_p = 1; shown = 1 }
   :: d_step { seen == alone && !WITHHOLDS && LEASED -> assert(in_p || !shown); shown = in_p }

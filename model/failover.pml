@@ -4,7 +4,7 @@
  * its conductor. Any node may be suspected at any time.
  * A failed node carries on with its old view until it is restarted, empty.
  *
- * A repair is one step here, during which nothing is served. filling.pml shows that serving meanwhile keeps that picture.
+ * A repair is one step here, during which nothing is served.
  * A move is one step too, taken when the copies are equal. handover.pml has the steps that it really takes.
  * A primary that goes on alone forgets the previous holder at once. dormant.pml has the time in between.
  *

@@ -25,7 +25,8 @@ def check_statuses(history: History):
             if call.status != "ARGUMENT" and len(history.ranks) - len(call.failed) > 1:
                 yield Violation("status", "the ranks' calls differed, and were not refused", (call,))
         elif call.status == "UNPROTECTED":
-            if history.knows_faults and has_room(history, maybe_gone(history, call)):
+            # A node that is only silent is waited for.
+            if history.knows_faults and has_room(history, maybe_gone(history, call, or_silent=False)):
                 yield Violation("unprotected", "there were nodes left to mirror on", (call,))
         elif call.status == "NO_MEMORY" and call.name in ("alloc", "accumulate_begin", "tasks_begin") and history.tight:
             # The job fits as long as every node holds its own share.
@@ -51,7 +52,7 @@ def saved_without(history, read) -> bool:
     return history.doomed(read.rank, read.end) and any(c.end == NEVER or read.rank in (c.failed or ()) for c in later)
 
 
-def maybe_gone(history, call) -> set[int]:
+def maybe_gone(history, call, or_silent: bool = True) -> set[int]:
     """A warning may be about any write since the faults last ended in a repair, so it looks back that far."""
     since = max(
         (note["t"] for note in history.notes["repaired"] if note["t"] < call.start - history.settings.timeout),
@@ -63,7 +64,7 @@ def maybe_gone(history, call) -> set[int]:
             break
         if fault.effect == "restart" and fault.healed < since:
             gone -= set(fault.nodes)
-        elif history.destroys(fault) or (fault.effect in UNHEARD and fault.healed > since):
+        elif history.destroys(fault) or (or_silent and fault.effect in UNHEARD and fault.healed > since):
             gone |= set(fault.nodes)
     return gone
 

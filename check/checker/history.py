@@ -122,7 +122,6 @@ class History:
         kept = any(note.get("records_kept") for note in self.notes["settings"])
         self.whole = self.recorded if kept else set(self.ends)
         self.tight = any(note.get("little_memory") for note in self.notes["settings"])
-        self.waits_for_repairs = any(note.get("waits_for_repairs") for note in self.notes["settings"])
 
     def _add_record(self, rank, lines):
         pending = {}

@@ -23,11 +23,9 @@ def repair_due(history: History, crash: Fault, allowed: float, before: float = N
 
 
 def maybe_unrepaired(history: History, crash: Fault, until: float) -> list[int]:
-    """The targets whose repair is not known to have ended. A confirmed write proves that only if the job waits."""
+    """The targets whose repair is not known to have ended. A confirmed write proves that it has."""
     if any(crash.struck < note["t"] < until for note in history.notes["repaired"]) or _seen_safe(history, crash, until):
         return []
-    if not history.waits_for_repairs:
-        return list(history.ranks)
     proofs = flushes(history)
 
     def mirrored(target):

@@ -2,8 +2,8 @@
 
 from .cells import flushes
 from .collectives import first_reports
-from .history import DONE, HARMLESS, NEVER, SLACK, Fault, History, Violation, group
-from .repairs import maybe_unrepaired, mirrored_writes, repair_due
+from .history import DONE, HARMLESS, NEVER, SLACK, UNHEARD, Fault, History, Violation, group
+from .repairs import has_room, maybe_unrepaired, mirrored_writes, repair_due
 
 HELD_BLOCKS = ("held", "held-int64")  # A rank that stops inside a write does so in one of these, on itself.
 
@@ -29,7 +29,8 @@ def check(history: History):
         for target in history.ranks if others else ():
             served = [get for get in gets[target] if get.rank in others and fault.struck < get.end < fault.healed]
             what = _unread(history, fault, target, served)
-            if not what and proofs is not None and not any(get.status == "LOST" for get in served):
+            must_write = proofs is not None and not _may_hold_writes(history, fault)
+            if not what and must_write and not any(get.status == "LOST" for get in served):
                 what = _unwritten(history, fault, target, others, proofs)
             if what and not _may_silence_only_copy(history, fault, target, gets[target]):
                 yield Violation("carry-on", f"nobody else could {what} rank {target}'s mirrored memory", (fault,))
@@ -44,6 +45,11 @@ def check_expulsions(history: History):
             ranks = [rank for rank in history.ranks if history.node_of[rank] in fault.nodes]
             if any(rank not in reports or reports[rank].end > due for rank in ranks):
                 yield Violation("carry-on", "its ranks were not reported in time", (fault,))
+
+
+def _may_hold_writes(history, fault) -> bool:
+    """Where no other node has room for a mirror, writes wait for the silent one."""
+    return fault.effect in UNHEARD and not has_room(history, history.down_at(fault.start) | set(fault.nodes))
 
 
 def _unread(history, fault, target, gets) -> str | None:
@@ -79,9 +85,8 @@ def _may_silence_only_copy(history, fault, target, gets) -> bool:
         return False  # Its home has a copy.
     if not _holds_it(history, fault, target):
         return False
-    # A get shows that there is another whole copy if the silent node cannot have served it. In a job that waits for
-    # repairs, so does one that came after the crashed node's leases.
-    since = crash.struck + lease if history.waits_for_repairs else fault.struck + lease
+    # A get shows that there is another whole copy if it came after the crashed node's leases.
+    since = crash.struck + lease
     if any(history.before(since, get) and get.end < fault.healed - SLACK for get in gets):
         return False
     return target in maybe_unrepaired(history, crash, fault.start)

@@ -41,7 +41,6 @@ class Shape:
     fullness: float = 0  # The share of FERRY_MEMORY that segments and mirrors take; 0 sets no limit.
     bulk_mib: int = 0  # Of data on each rank, so that repairs last.
     pack: str = "auto"
-    waits_for_repairs: bool = False
     own_log: bool = False  # The machines meet in a folder, and run etcd themselves.
     ignores_warnings: bool = False  # Ranks work on after SIGTERM.
 
@@ -115,7 +114,7 @@ class Cluster(ExitStack):
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
-        settings |= {"FERRY_PACK": shape.pack} | ({"FERRY_REPAIR": "wait"} if shape.waits_for_repairs else {})
+        settings |= {"FERRY_PACK": shape.pack}
         if not shape.fullness:
             command += ["--saves", self._saves]
         else:

@@ -28,7 +28,6 @@ class Nemesis:
         self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
         times = {name: getattr(self.times, name) for name in ("lease", "timeout", "expel")}
         facts = {"records_kept": True, "little_memory": self.shape.fullness > 0}
-        facts["waits_for_repairs"] = self.shape.waits_for_repairs
         self.log(note="settings", seed=cluster.seed, shape=vars(self.shape), **facts, **times)
 
     def log(self, **fields) -> None:

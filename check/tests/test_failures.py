@@ -27,8 +27,6 @@ class Failures(Story):
         self.breaks()
         self.write(0, 2, version=1)
         self.call(0, "flush", 3, 4, target=3)
-        self.breaks()
-        self.faults[0]["waits_for_repairs"] = True
         self.breaks("needless-loss")
 
     def test_a_second_crash_after_the_repair_loses_nothing(self):
@@ -133,15 +131,11 @@ class Waiting(Story):
         self.silence_after_a_crash()
         self.write(0, 2, version=1)
         self.call(0, "flush", 3, 4, target=3)
-        self.breaks()
-        self.faults[0]["waits_for_repairs"] = True
         self.breaks("carry-on")
 
-    def test_a_get_before_the_silence_proves_a_repair_only_if_the_job_waits_for_them(self):
+    def test_a_get_before_the_silence_proves_a_repair(self):
         self.silence_after_a_crash()
         self.read(0, 4, 0)
-        self.breaks()
-        self.faults[0]["waits_for_repairs"] = True
         self.breaks("carry-on")
 
     def test_a_reset_does_not_renew_the_time_for_an_old_repair(self):

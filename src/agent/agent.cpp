@@ -68,15 +68,15 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
 Agent::~Agent() { file_.memory().header().expelled = true; }
 
 Event Agent::join_event() const {
-  return {.kind = EventKind::join,
-          .author = name_.node,
-          .incarnation = name_.incarnation,
-          .endpoint = acceptor_.endpoint(),
-          .machine = config_.machine,
-          .kernel = kernel_id(),
-          .cores = usable_cores(),
-          .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel,
-                    settings_.repair == "wait", !settings_.lease_was_given}};
+  return {
+      .kind = EventKind::join,
+      .author = name_.node,
+      .incarnation = name_.incarnation,
+      .endpoint = acceptor_.endpoint(),
+      .machine = config_.machine,
+      .kernel = kernel_id(),
+      .cores = usable_cores(),
+      .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel, !settings_.lease_was_given}};
 }
 
 int Agent::run() {

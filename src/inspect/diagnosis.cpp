@@ -98,7 +98,7 @@ class Detective {
       blame(waiter.mirror, "the mirror on ");
     } else if (waiter.state == PlacementState::repairing) {
       holdup.reason = fmt::format("for node {} to finish a repair", waiter.primary);
-    } else if (waiter.state != PlacementState::serving && waiter.state != PlacementState::copying) {
+    } else if (waiter.state != PlacementState::serving) {
       holdup.reason = "for the mirror to take over";
     } else {
       holdup.reason = fmt::format("for an answer from node {}", waiter.primary);
@@ -161,7 +161,7 @@ std::string ailment_of(const NodeReport& node) {
 ShardState state_of(const ShardReport& shard) {
   if (shard.state == PlacementState::serving)
     return shard.mirror == kNobody ? ShardState::unprotected : ShardState::moved;
-  if (shard.state == PlacementState::repairing || shard.state == PlacementState::copying) return ShardState::repairing;
+  if (shard.state == PlacementState::repairing) return ShardState::repairing;
   return shard.state == PlacementState::orphaned ? ShardState::orphaned : ShardState::lost;
 }
 

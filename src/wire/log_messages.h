@@ -79,11 +79,11 @@ struct LogFilter {
   bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
 };
 
-// In a repair: a write of the sender's tail, which its filter and its blocks already have. The payload is the action's.
+// To a dormant copy: a write of the sender's tail. The payload is the action's.
 struct LogTail : LogWrite {};
 
-// In a repair: the receiver has all that it needs to follow the log. To a whole third copy: from here on, the sender
-// waits for it as for the mirror.
+// To a dormant copy: it has the whole tail. To a whole third copy: from here on, the sender waits for it as for the
+// mirror.
 struct LogJoin {
   LogPosition at;
 
@@ -100,8 +100,6 @@ struct LogChunk {
   LogPosition at;
   ByteRange range;
   ImageFormat format;
-  Flag is_early;              // It goes ahead of a write, and its neighbours may not follow for long.
-  std::uint32_t skipped = 0;  // Otherwise, the bytes between the last such chunk and this one, up to a huge page.
 
   Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const {
@@ -127,8 +125,6 @@ struct LogDigest {
 // The repair is complete.
 struct LogEnd {
   LogPosition at;
-  Flag has_stores;  // In a merge: the blocks may hold what ranks stored in an access, and no log has.
-  std::uint32_t unused = 0;
 
   Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

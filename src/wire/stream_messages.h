@@ -116,6 +116,24 @@ struct Retry {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
+// An origin whose requests wait for a repair asks its primary how far that has come.
+struct AskRepair {
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+
+  Handling handling() const { return {.passes_bulk = true}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+struct RepairSteps {
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  std::uint64_t steps = 0;  // The entries that the new mirror has acknowledged.
+
+  Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
 inline Retry retry_of(const Write& write) {
   return {.shard = write.shard, .epoch = write.epoch, .attempt = write.attempt};
 }

@@ -247,7 +247,7 @@ TEST(Pause, AGetOfSealedMemoryThatOutlastsARepairLeavesNoLock) {
   job.on(0, [=] { put_pattern(memory, MiB, 1); });
   job.on_all([=] { EXPECT_OK(patiently([&] { return ferry_seal(memory.segment); })); });
   job.pause_node(1);
-  await("a warning", [&] { return job.on(0, [] { return ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
   job.start(0, [=] {
     alignas(4096) static uint64_t words[MiB / 8];
     get(memory);
@@ -268,28 +268,65 @@ TEST(Pause, AGetOfSealedMemoryThatOutlastsARepairLeavesNoLock) {
   });
 }
 
-// Rank 0 has so much memory that the store is stopped during its copy to the returning node. So that repair cannot end.
-TEST(Pause, FlushesWarnUntilTheNewMirrorIsWhole) {
-  Job job(ring(2, 2));
-  const ferry_address memory = {job.allocate(32 * KiB), 0, 0};
-  job.on_all([] {
-    ferry_segment ballast;
-    EXPECT_OK(ferry_alloc(ferry_rank() == 0 ? 512 * MiB : 0, nullptr, &ballast));
-  });
+TEST(Pause, OfOneOfTwoNodesHoldsWritesBackSoThatTheOthersCrashLosesNothing) {
+  Shape shape = ring(2, 1);
+  shape.settings.push_back("FERRY_TIMEOUT=1s");
+  Job job(shape);
+  const ferry_address fenced = {job.allocate(8), 0, 0}, late = {job.allocate(8), 0, 0};
+  job.on(0, [=] { put(fenced, 42), flush(0); });
   job.pause_node(1);
-  await("a warning",
-        [&] { return job.on(0, [=] { return put(memory, 1), ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
-  job.on(1, [=] { add_pattern(memory, 32 * KiB, 1); });
-  job.resume(1);
-  await("a repair", [&] { return job.counter(0, &ferry_counters::shards_at_risk) > 0; });
-  job.pause_store();
-  job.on(0, [] {
-    for (int i = 0; i < 100; ++i, std::this_thread::sleep_for(5ms))
-      ASSERT_EQ(ferry_flush(0), FERRY_ERR_UNPROTECTED) << "FERRY_OK would say that the put is on two nodes";
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  job.on(0, [=] {
+    EXPECT_EQ(get(fenced), 42u);
+    put(late, 1);
+    expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
   });
-  EXPECT_GT(job.counter(0, &ferry_counters::shards_at_risk), 0u);
-  job.resume_store();
-  for (int rank : {0, 1}) await("no warning", [&] { return job.on(rank, [] { return ferry_fence(); }) == FERRY_OK; });
+  job.crash_node(0);
+  job.resume(1);
+  job.on(1, [=] { EXPECT_EQ(get(fenced), 42u); });
+}
+
+// The pause outlasts the timeout several times, and so the loop would end early if it saw that.
+TEST(Pause, OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd) {
+  Shape shape = ring(2, 1);
+  shape.settings.push_back("FERRY_TIMEOUT=1s");
+  Job job(shape);
+  const ferry_address sum = {job.allocate(8), 0, 0};
+  static ferry_tasks pool;
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(100, &sum.segment, 1, &pool); })); });
+  job.pause_node(1);
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  job.start_all([=] {
+    int64_t task;
+    ferry_status status;
+    while ((status = ferry_tasks_next(pool, &task)) == FERRY_OK && task >= 0)
+      EXPECT_OK(ferry_accumulate(sum, &task, sizeof task, FERRY_INT64, nullptr, nullptr));
+    if (ferry_rank() == 0) {
+      EXPECT_OK(status);
+    }
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), 4950u);
+  });
+  std::this_thread::sleep_for(3s);
+  job.resume(1);
+  job.finish_all();
+}
+
+// The new mirror of rank 4 can only be on node 1, which is paused. One put is confirmed before the crash.
+TEST(Repair, NoFenceSucceedsOrWarnsWhileASecondCopyIsToCome) {
+  Shape shape = ring(3, 2);
+  shape.settings.push_back("FERRY_TIMEOUT=1s");
+  Job job(shape);
+  const ferry_address word = {job.allocate(8), 4, 0};
+  job.on(4, [=] { put(word, 1), flush(4); });
+  job.pause_node(1);
+  job.crash_node(0);
+  await("a fence that waits", [&] { return job.on(4, [] { return ferry_fence(); }) == FERRY_ERR_TIMEOUT; });
+  job.on(5, [=] { put(word, 2), expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence); });
+  job.resume(1);
+  for (const int rank : {4, 5}) job.on(rank, [] { EXPECT_OK(patiently(ferry_fence)); });
+  job.crash_node(2);
+  job.on(2, [=] { EXPECT_EQ(get(word), 2u); });
 }
 
 TEST(Restart, AnEmptyAgentEndsTheLackOfProtection) {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "faults/job.h"
 #include "faults/steps.h"
@@ -43,11 +44,10 @@ ferry_segment allocate_and_fill(Job& job, size_t bytes = kPart) {
   return segment;
 }
 
-// Returns once the others have gone on without the node.
-void add_to_all(Job& job, int rank, ferry_segment segment) {
-  job.on(rank, [=] {
+void start_adding_to_all(Job& job, int rank, ferry_segment segment) {
+  job.start(rank, [=] {
     for (int target = 0; target < ferry_size(); ++target) add_pattern({segment, target, 0}, kPart, 1);
-    EXPECT_PRED1(is_done, patiently(ferry_fence));
+    EXPECT_OK(patiently(ferry_fence));
   });
 }
 
@@ -75,10 +75,16 @@ TEST_P(TightMemory, EachPauseEndsWithFullProtectionAndACrashThenLosesNothing) {
   Job job(filled_to(percent, nodes, ranks_per_node));
   const ferry_segment segment = allocate_and_fill(job);
   for (int node : {0, 1}) {
+    const int writer = (node + 1) % nodes * ranks_per_node;
+    const uint64_t failovers = job.counter(writer, &ferry_counters::failovers);
     job.pause_node(node);
-    add_to_all(job, (node + 1) % nodes * ranks_per_node, segment);
+    await("the others to go on without the node",
+          [&] { return job.counter(writer, &ferry_counters::failovers) >= failovers + 2 * ranks_per_node; });
+    start_adding_to_all(job, writer, segment);
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));  // For the writes to do what harm they can.
     job.resume(node);
     const auto returned = std::chrono::steady_clock::now();
+    job.finish(writer);
     await_rest(job);
     EXPECT_LT(std::chrono::steady_clock::now() - returned, std::chrono::seconds(10));
   }
@@ -107,18 +113,16 @@ TEST(Room, ADeathInAnAccessCostsOnlyItsBytes) {
 }
 
 TEST(Room, GoingHomeCopiesAShardOnce) {
-  Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
+  Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}, true});
   const ferry_segment segment = allocate_and_fill(job);
-  job.pause_node(0);
-  // No write waits for node 0, which would pass it on to its old mirror when it wakes.
-  await("a warning", [&] { return job.on(1, [] { return ferry_flush(0); }) == FERRY_ERR_UNPROTECTED; });
-  add_to_all(job, 1, segment);
   const uint64_t before = bytes_sent(job, {1});
-  job.resume(0);
+  const pid_t old_agent = job.agent(0);
+  job.crash_node(0);
+  job.await_restart(0, old_agent);
+  await("a failover", [&] { return job.counter(1, &ferry_counters::failovers) > 0; });
   await_rest(job);
   EXPECT_LT(bytes_sent(job, {1}) - before, 2 * kPart + MiB) << "one copy of each of the two shards";
-  EXPECT_LT(bytes_sent(job, {0}), kPart + MiB) << "only what was put before the pause";
-  expect_everywhere(job, segment, 2);
+  expect_everywhere(job, segment, 1);
 }
 
 TEST(Room, BarriersWarnAfterACrashUntilThereIsRoomAgain) {

@@ -101,17 +101,26 @@ TEST(StoppedHolder, TwoCrashesOneAfterTheOtherLoseNothing) {
   job.on(6, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 9)); });
 }
 
+// Node 2 has no room for a new mirror until its ranks free their ballast.
 TEST(StoppedHolder, WithNoMirrorLeftItsBytesAreServedAndProtectedAgain) {
-  Job job(ring(2));
+  Shape shape = ring(3);
+  shape.settings.push_back("FERRY_MEMORY=8MiB");
+  Job job(shape);
   const ferry_address memory = {job.allocate(MiB), 0, 0};
-  job.pause_node(1);
+  static ferry_segment ballast;
+  job.on(4, [] {
+    const int rank = 4;
+    const ferry_alloc_options unmirrored{.size = sizeof unmirrored, .unmirrored = true};
+    EXPECT_OK(ferry_alloc_group(&rank, 1, 7 * MiB / 2, &unmirrored, &ballast));
+  });
+  job.crash_node(1);
   await("a warning", [&] {
     return job.on(0, [=] { return put(beyond(memory, kBytes), 1), ferry_flush(0); }) == FERRY_ERR_UNPROTECTED;
   });
   stop_inside_a_write(job, memory);
   job.on(0, [=] { add_pattern(memory, kBytes, 2); });
   job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 3)); });
-  job.resume(1);
+  job.on(4, [] { EXPECT_PRED1(is_done, patiently([] { return ferry_free(ballast); })); });
   await("no warning", [&] { return job.on(0, [] { return ferry_flush(0); }) == FERRY_OK; });
   job.resume(0);
   job.finish(1);

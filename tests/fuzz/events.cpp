@@ -14,7 +14,7 @@ void check(const View& view) {
     const Placement shard = view.placement(shard_of(Rank{rank}, false));
     if (shard.state == PlacementState::lost) continue;
     FERRY_CHECK(shard.state == PlacementState::orphaned ? shard.previous != kNoNode : view.is_live(shard.primary));
-    for (NodeId node : {shard.mirror, shard.previous, shard.partial, shard.invited})
+    for (NodeId node : {shard.mirror, shard.previous, shard.invited})
       FERRY_CHECK(node == kNoNode || (view.is_live(node) && node != shard.primary));
   }
 }

@@ -40,35 +40,25 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     if (event.kind == EventKind::move)
       world.require(view().are_apart(placement.primary, placement.mirror) || !view().are_apart(was.primary, was.mirror),
                     "a move put both copies of s{} on one machine", rank);
-    const bool is_given_up = placement.previous == kNoNode && placement.mirror == kNoNode;
-    const bool is_each_ahead = was.apart && !was.dormant && event.kind == EventKind::turn;
-    world.require(!was.rejoining || is_each_ahead || !is_given_up || !view().is_live(was.primary) ||
-                      !view().is_live(was.mirror) || event.kind == EventKind::join,
-                  "a rejoin gave up a copy of s{}, though no merge had put each ahead of the other", rank);
-    if ((was.dormant || was.rejoining) && placement.led_by(placement.primary) && placement.previous == kNoNode)
-      holders_[rank] = {{{placement.primary, view().node(placement.primary).incarnation}}};  // Only that is left.
-    check_holders(Rank{rank}, placement, event.kind == EventKind::merged);
+    world.require(was.previous == kNoNode || placement.needs(was.previous) || !view().is_live(was.previous) ||
+                      event.kind == EventKind::join || (placement.serves() && placement.mirror != kNoNode),
+                  "s{} gave up the copy on n{}, and has no new mirror", rank, raw(was.previous));
+    check_holders(Rank{rank}, placement);
     if (before.started()) last_copies_.on_change(shard, before);
     on_placement(placement);
   }
 }
 
-// A mirror that is being repaired is a holder only together with the previous one, until those two have been merged.
-void Cluster::check_holders(Rank rank, const Placement& placement, bool has_merged) {
-  std::vector<Agents>& holders = holders_[raw(rank)];
+void Cluster::check_holders(Rank rank, const Placement& placement) {
+  Agents& holders = holders_[raw(rank)];
   const auto agent_of = [this](NodeId node) { return std::pair(node, view().node(node).incarnation); };
-  if (placement.serves()) holders = {{agent_of(placement.primary)}};
+  if (placement.serves()) holders = {agent_of(placement.primary)};
   if (placement.state == PlacementState::serving && placement.mirror != kNoNode)
-    holders.push_back({agent_of(placement.mirror)});
-  if (placement.state == PlacementState::copying && placement.previous != kNoNode)
-    holders.push_back({agent_of(placement.mirror), agent_of(placement.previous)});
-  if (placement.serves() && placement.dormant && placement.partial == kNoNode)
-    holders.push_back({agent_of(placement.previous)});
-  if (has_merged) holders.push_back({agent_of(placement.previous)});
+    holders.push_back(agent_of(placement.mirror));
+  if (placement.serves() && placement.dormant) holders.push_back(agent_of(placement.previous));
   if (placement.state != PlacementState::lost) return;
-  for (const Agents& agents : holders)
-    world.require(std::ranges::any_of(agents, [this](auto one) { return !view().is_live(one.first, one.second); }),
-                  "s{} is lost, though n{} had a copy", raw(rank), raw(agents.front().first));
+  for (const auto& [node, incarnation] : holders)
+    world.require(!view().is_live(node, incarnation), "s{} is lost, though n{} had a copy", raw(rank), raw(node));
 }
 
 void Cluster::check_outcome(const Process& process, RankSet team, const Outcome& outcome) {
@@ -116,7 +106,7 @@ bool Cluster::is_at_rest(Rank rank) {
   if (shard.state != PlacementState::serving) return false;
   for (std::uint32_t node = 0; node < nodes(); ++node)
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
-  if (shard.giver != kNoNode) return false;
+  if (shard.giver != kNoNode || shard.holds_writes) return false;
   if (is_kept_in_place(rank)) return true;
   if (view().should_swap(rank) || shard.invited != kNoNode) return false;
   if (shard.mirror == kNoNode) return true;

@@ -1,4 +1,4 @@
-// Repairs and moves that go on while the shard serves.
+// Repairs, for which a shard waits, and moves, during which it serves.
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -10,52 +10,59 @@ constexpr NodeId n3{3};
 // The shard of r0 begins on n0 with its mirror on n1. A repair takes a round trip for every word.
 class Background : public Scenario {
  protected:
-  void start_slowly(bool waits = false) {
+  void start_slowly() {
     start({.node_of = {0, 1, 2, 3, 4},
-           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease, .waits_for_repairs = waits},
+           .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
            .limits = {.repair_window = 1, .image_bytes = 8},
            .latency = 1ms});
   }
   void await_copying() {
-    await([&] { return placement(r0).state == PlacementState::copying; });
+    await([&] { return placement(r0).is_being_repaired() && placement(r0).mirror != kNoNode; });
+    pass(kLease / 8);
   }
   // It goes on taking requests, but reaches nobody.
   void mute(NodeId node, Duration duration) {
     for (NodeId other{0}; raw(other) < job->nodes(); other = NodeId{raw(other) + 1})
       if (other != node) job->cut(node, other, duration);
   }
-  void complete_while_copying(Rank rank, Order::What what) {
-    complete(rank, what);
-    EXPECT_EQ(placement(r0).state, PlacementState::copying);
+  void issue_while_copying(Rank rank, Order::What what) {
+    issue(rank, what);
+    pass(kLease / 8);
+    EXPECT_TRUE(placement(r0).is_being_repaired());
+    EXPECT_FALSE(is_idle(rank));
   }
   bool holds_nothing(NodeId node) {
     return std::ranges::none_of(job->processes, [&](const Process& process) {
       return placement(process.rank).primary == node || placement(process.rank).mirror == node;
     });
   }
-  std::uint64_t gaps_on(NodeId node) {
-    return job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false))->absent().bytes();
-  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Background, testing::Combine(kSeeds, testing::Bool()));
 
-TEST_P(Background, AShardServesWhileItIsCopied) {
+TEST_P(Background, ARepairThatAdvancesIsNewsForThoseWhoWait) {
   start_slowly();
   job->crash(n0, true);
   await_copying();
-  for (const Order::What what : {put, get, fetch_add}) complete_while_copying(r4, what);
+  issue_while_copying(r4, put);
+  const std::atomic<std::uint32_t>& news = job->agent(NodeId{4}).memory.entry(r0).repair_news;
+  await([&, before = news.load()] { return news >= before + 2; });
+  job->pause(placement(r0).primary, 4 * kLease);
+  pass(kLease / 4);
+  const std::uint32_t last = news;
+  pass(2 * kLease);
+  EXPECT_EQ(news, last);
 }
 
-TEST_P(Background, AJobThatWaitsForRepairsConfirmsNothingUntilThereAreTwoWholeCopies) {
-  start_slowly(true);
+TEST_P(Background, NothingIsConfirmedUntilThereAreTwoWholeCopies) {
+  start_slowly();
   job->crash(n0, true);
   complete(r4, put);
   EXPECT_EQ(placement(r0).state, PlacementState::serving);
 }
 
 // Until it is expelled, a node that has lost power looks like one that is paused.
-TEST_P(Background, AJobThatWaitsForRepairsAlsoWaitsAfterACrashThatNobodyReports) {
-  start_slowly(true);
+TEST_P(Background, AWriteAlsoWaitsAfterACrashThatNobodyReports) {
+  start_slowly();
   job->crash(seed() % 2 == 0 ? n0 : n1, false);
   complete(r4, put);
   job->crash(placement(r0).primary, true);
@@ -68,9 +75,8 @@ TEST_P(Background, APauseAndThenACrashOfTheOtherHolderLoseNothing) {
   complete(r4, accumulate);
   job->pause(seed() % 2 == 0 ? n0 : n1, 4 * kLease);
   await_copying();
-  complete_while_copying(r4, put);
+  issue_while_copying(r4, put);
   job->crash(placement(r0).primary, true);
-  await([&] { return placement(r0).partial != kNoNode; });
   complete(r4, get);
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
@@ -82,33 +88,19 @@ TEST_P(Background, TheTailOfADeposedPrimaryCountsOnce) {
   issue(r0, fetch_add);
   issue(r4, put);
   await_copying();
-  await([&] { return is_idle(r4); });
   job->crash(n1, true);
   await([&] { return is_idle(r0); });
   complete(r4, get);
 }
 
-TEST_P(Background, WhatTheSilentMirrorMissedGoesToTheNewOneFirst) {
+TEST_P(Background, WhatTheSilentMirrorMissedIsNotConfirmedWithoutANewOne) {
   start_slowly();
   job->isolate(n1, 4 * kLease);
   issue(r4, put);
   await([&] { return is_idle(r4); });
-  EXPECT_GT(gaps_on(placement(r0).mirror), 0u);
+  EXPECT_TRUE(placement(r0).serves() && placement(r0).mirror != kNoNode);
   job->crash(n0, true);
   complete(r4, get);
-}
-
-// The accumulate needs sixteen round trips for its blocks, and the put one.
-TEST_P(Background, OnlyItsOwnStreamWaitsForTheBlocksOfAWrite) {
-  start_slowly();
-  job->pause(n0, 4 * kLease);
-  await_copying();
-  complete(r3, get);
-  complete(r4, get);
-  job->process(r4).give({.what = accumulate, .segment = segment, .target = r0, .which = 1});
-  pass(2ms);
-  complete_while_copying(r3, put);
-  EXPECT_FALSE(is_idle(r4));
 }
 
 TEST_P(Background, AReportedRanksWriteDoesNotComeBackWithTheOldCopy) {
@@ -125,22 +117,13 @@ TEST_P(Background, AReportedRanksWriteDoesNotComeBackWithTheOldCopy) {
   complete(r3, get);
 }
 
-TEST_P(Background, AnEarlierFailureHoldsUpNoLaterRepair) {
-  start_slowly();
-  job->kill(r3);
-  pass(kLease);
-  job->pause(n0, 4 * kLease);
-  await_copying();
-  complete_while_copying(r4, put);
-}
-
-TEST_P(Background, ThePartialCopyOutlastsItsMirrorsPause) {
+TEST_P(Background, TheOldCopyOutlastsTheNewMirrorsPause) {
   start_slowly();
   job->pause(n0, 6 * kLease);
   await_copying();
-  complete_while_copying(r4, put);
+  issue_while_copying(r4, put);
   job->pause(placement(r0).mirror, 3 * kLease);
-  await([&] { return placement(r0).frozen; });
+  await([&, epoch = placement(r0).epoch] { return placement(r0).epoch > epoch; });
   job->crash(n1, true);
   complete(r4, get);
   EXPECT_NE(placement(r0).state, PlacementState::lost);

@@ -112,7 +112,7 @@ TEST_P(Blame, OnlyTheLargestRepliesAreDamaged) {
   expect_only_failure_of(r0);
 }
 
-// It answers pings and echoes probes, but never hears of the failure, and so never joins the new tree.
+// It answers pings and echoes probes, but hears of the failure only once its roles have been repaired away.
 TEST_P(Blame, ANodeThatAloneCannotReachTheStoreIsExpelledInTheEnd) {
   start({.node_of = {0, 0, 1, 2, 3}});
   job->store.cut_off(n2, Cluster::kForGood);
@@ -121,6 +121,7 @@ TEST_P(Blame, ANodeThatAloneCannotReachTheStoreIsExpelledInTheEnd) {
   pass(2 * job->config.rules.expel);
   EXPECT_EQ(job->view().failovers(), 0);
   job->require_no_hang();
+  job->run_until([&] { return job->view().failures() == 2; }, 2 * job->config.rules.expel);
   EXPECT_NE(job->view().failed_at(r3), 0);
   EXPECT_EQ(job->view().failures(), 2);
 }

@@ -33,9 +33,6 @@ Request add(std::uint64_t offset, std::int64_t term) { return request(on_word(Ve
 Request fetch_add(std::uint64_t offset, std::int64_t term, ferry_type type = FERRY_INT64) {
   return request(on_word(Verb::fetch_add, offset, type), AtomicOperands{.value = term});
 }
-Request claim(std::uint32_t cell) {
-  return request({.segment = kSegment, .bytes = cell + 8, .verb = Verb::claim, .type = FERRY_INT64}, AtomicOperands{});
-}
 // Adds a number to the first word of each row.
 Request column(std::uint64_t stride, std::uint32_t rows) {
   const Action sum{.segment = kSegment, .bytes = 4 * rows, .runs = 1, .verb = Verb::accumulate, .type = FERRY_INT32};
@@ -93,43 +90,39 @@ class Holder : public Outbox {
 
 class Copying {
  public:
-  Copying(Holder& from, Holder& to, Repair::To kind, const Tail& tail = {})
+  Copying(Holder& from, Holder& to)
       : from_(from),
         to_(to),
-        transfer_(from.context, kShard, 1, to.context.self, *from.copy, kind, tail),
-        mirror_(to.context, to.old_copies, kShard, from.context.self, 1,
-                kind == Repair::To::partial_copy ? Mirror::Role::merger : Mirror::Role::mirror, *to.copy, to.tail) {}
-
-  // Delivers nothing after the join. Returns the bytes that have arrived until then.
-  std::size_t join() {
-    while (!has_joined_) round_trip(true);
-    return delivered_;
+        transfer_(from.context, kShard, 1, to.context.self, *from.copy),
+        mirror_(to.context, to.old_copies, kShard, from.context.self, 1, Mirror::Role::third_copy, *to.copy, to.tail) {
+    transfer_.repair.advance();
   }
+
   // The write follows all that has been sent, which is a little of the segment's start.
   void write(const Request& request) {
     TailWrite write = from_.write(request);
     transfer_.log.append(write.entry, std::move(write.payload));
-    deliver(false);
+    deliver();
   }
   std::size_t finish() {
-    for (int trip = 0; trip < 1000 && !transfer_.repair.is_complete(); ++trip) round_trip(false);
+    for (int trip = 0; trip < 1000 && !transfer_.repair.is_complete(); ++trip) round_trip();
     EXPECT_TRUE(transfer_.repair.is_complete());
     return delivered_;
   }
 
  private:
-  void deliver(bool until_joined) {
-    for (; !from_.sent.empty() && !(until_joined && has_joined_); from_.sent.pop_front()) {
+  void deliver() {
+    for (; !from_.sent.empty(); from_.sent.pop_front()) {
       const Bytes payload = from_.sent.front().payload.bytes();
       delivered_ += payload.size();
       from_.sent.front().message.visit([&]<class Body>(const Body& body) {
-        if constexpr (wire::IsLogEntry<Body>) has_joined_ |= mirror_.on_entry(body, payload) == Mirror::Step::joined;
+        if constexpr (wire::IsLogEntry<Body>) (void)mirror_.on_entry(body, payload);
       });
     }
   }
-  void round_trip(bool until_joined) {
+  void round_trip() {
     transfer_.repair.advance();
-    deliver(until_joined);
+    deliver();
     mirror_.acknowledge();
     for (const Envelope& reply : std::exchange(to_.sent, {})) {
       if (const auto logged = reply.message.as<wire::Logged>()) transfer_.on_logged(*logged, reply.payload.bytes());
@@ -142,7 +135,6 @@ class Copying {
   Transfer transfer_;
   Mirror mirror_;
   std::size_t delivered_ = 0;
-  bool has_joined_ = false;
 };
 
 class Blocks : public Scenario {
@@ -163,8 +155,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Blocks, testing::Values(std::tuple(1, true)));
 
 TEST_P(Blocks, ANarrowAtomicAndThenAWideSumLeaveTheWordRight) {
   primary().write(add(MiB, (std::int64_t{7} << 32) + 1000));
-  Copying copying(primary(), mirror(), Repair::To::new_copy);
-  copying.join();
+  Copying copying(primary(), mirror());
   copying.write(fetch_add(MiB + 4, 0, FERRY_INT32));
   copying.write(add(MiB, -1));
   copying.finish();
@@ -172,8 +163,7 @@ TEST_P(Blocks, ANarrowAtomicAndThenAWideSumLeaveTheWordRight) {
 }
 
 TEST_P(Blocks, AFillThatBeginsInAWholeBlockKeepsItsPhase) {
-  Copying copying(primary(), mirror(), Repair::To::new_copy);
-  copying.join();
+  Copying copying(primary(), mirror());
   copying.write(request({.segment = kSegment, .offset = 3, .bytes = MiB, .verb = Verb::put, .flags = Action::fill},
                         std::uint64_t{0x0123456789abcdef}, std::uint64_t{0x1122334455667788}));
   copying.finish();
@@ -193,13 +183,12 @@ TEST_P(Blocks, ChosenDataDoesNotPassForUnchanged) {
     for (std::uint64_t at = MiB; at < kBytes; at += kPageBytes) holder->write(add(at, 1));
   mirror().old_copies.give_up(kShard, std::move(mirror().copy), true);
   mirror().begin_afresh();
-  EXPECT_LT(Copying(primary(), mirror(), Repair::To::new_copy).finish(), 128 * KiB);
+  EXPECT_LT(Copying(primary(), mirror()).finish(), 128 * KiB);
   expect_equal_copies();
 }
 
 TEST_P(Blocks, ScatteredAtomicsDoNotSlowTheMirrorDown) {
-  Copying copying(primary(), mirror(), Repair::To::new_copy);
-  copying.join();
+  Copying copying(primary(), mirror());
   const double start = cpu_seconds();
   for (int i = 0; i < 10'000; ++i) copying.write(fetch_add(96 * i, 1, FERRY_INT32));
   copying.write(column(32, 20'000));
@@ -209,59 +198,13 @@ TEST_P(Blocks, ScatteredAtomicsDoNotSlowTheMirrorDown) {
 }
 
 TEST_P(Blocks, AWideWritePopulatesNothing) {
-  Copying copying(primary(), mirror(), Repair::To::new_copy);
-  copying.join();
+  Copying copying(primary(), mirror());
   copying.write(add(0, 1));
   const std::uint64_t before = bytes_reserved;
   copying.write(column(MiB, 3));
   EXPECT_EQ(bytes_reserved, before);
   copying.finish();
   expect_equal_copies();
-}
-
-TEST_P(Blocks, AColumnInTheTailCostsTheJoinOnlyItsOwnBytes) {
-  Tail tail;
-  tail.push_back(primary().write(column(kPageBytes, kBytes / kPageBytes)));
-  EXPECT_LT(Copying(primary(), mirror(), Repair::To::partner_of_previous, tail).join(), 8 * KiB);
-}
-
-// It has the first write of the tail. The others are more than one turn can make up for.
-TEST_P(Blocks, AMergeMakesUpForWhatThePreviousHolderMissed) {
-  previous().allocate();
-  const Request first = column(kPageBytes, kBytes / kPageBytes);
-  const Request fill =
-      request({.segment = kSegment, .offset = 8, .bytes = 2 * MiB, .verb = Verb::put, .flags = Action::fill},
-              std::int64_t{5}, std::int64_t{6});
-  previous().write(first);
-  Tail tail;
-  for (const Request& write : {first, fill, fill, fill, first, claim(MiB), fetch_add(MiB, 3)})
-    tail.push_back(primary().write(write));
-  {
-    Copying copying(primary(), mirror(), Repair::To::partner_of_previous, tail);
-    copying.join();
-    copying.write(add(0, 1));
-  }
-  const Tail none;
-  Copying(previous(), mirror(), Repair::To::partial_copy, none).finish();
-  expect_equal_copies();
-}
-
-// The previous holder gave task 1 to a claim that comes after the new primary's five.
-TEST_P(Blocks, AClaimInAMergeGivesItsAbsentCellTheTrueTask) {
-  previous().allocate();
-  Tail tail;
-  for (const Request& write : {claim(MiB), fetch_add(MiB + 4, 1, FERRY_INT32), add(MiB + 8, 9)})
-    tail.push_back(previous().write(write, n1));
-  {
-    const Tail none;
-    Copying copying(primary(), mirror(), Repair::To::partner_of_previous, none);
-    copying.join();
-    for (int i = 0; i < 5; ++i) copying.write(claim(8));
-  }
-  Copying(previous(), mirror(), Repair::To::partial_copy, tail).finish();
-  EXPECT_EQ(mirror().word(0), 6);
-  EXPECT_EQ(mirror().word(MiB), (std::int64_t{1} << 32) + 6);
-  EXPECT_EQ(mirror().word(MiB + 8), 9);
 }
 
 // After a swap, a rank of the new primary's node may have read the old primary together with the new epoch.
@@ -274,53 +217,6 @@ TEST_P(Blocks, ARanksOwnGetIsNotTakenForARefetch) {
   EXPECT_TRUE(holding.answer_refetch(n0, get, {}));
   get.rank_connection = 1;
   EXPECT_FALSE(holding.answer_refetch(n0, get, {}));
-}
-
-// Their origin sends them again in the next epoch, so here they would count twice.
-TEST_P(Blocks, WritesThatWaitedForARepairAreLeftOnceThePrimaryHandsOver) {
-  Holder holder(*job, n0, {.repair_window = KiB});
-  Stream own(holder.context, kShard);
-  Holding holding(holder.context, holder.old_copies, kShard);
-  View view = job->view();
-  const auto show = [&] {
-    holder.context.view = std::make_shared<View>(view);
-    holding.on_view(view.placement(kShard), true, [&]() -> Stream& { return own; });
-  };
-  const auto apply = [&](EventKind kind, NodeId author, NodeId subject = kNoNode, std::int32_t status = 0) {
-    EXPECT_TRUE(view.apply({.kind = kind,
-                            .author = author,
-                            .incarnation = view.node(author).incarnation,
-                            .subject = subject,
-                            .epoch = view.placement(kShard).epoch,
-                            .status = status}));
-    show();
-  };
-  const auto round_trip = [&] {
-    holding.poll();
-    holding.on_logged(n2, {.shard = kShard, .epoch = 2, .index = UINT64_MAX}, {});
-  };
-  show();
-  Replica& copy = *holding.replica();
-  ASSERT_EQ(copy.execute({.segment = kSegment, .offset = MiB, .verb = Verb::define}, {}), Result{});
-  ASSERT_EQ(copy.execute({.segment = kSegment, .bytes = MiB, .verb = Verb::reserve}, {}), Result{});
-  apply(EventKind::remirror, n0, n2);
-  holding.poll();
-  apply(EventKind::joined, n2);
-  constexpr std::uint64_t kWrites = 64;
-  for (std::uint64_t sequence = 1; sequence <= kWrites; ++sequence) {
-    const Request sum = add(MiB - 8, 1);
-    const wire::Write write{.shard = kShard, .epoch = 2, .sequence = sequence, .action = sum.action};
-    holding.primary()->on_request({n1, write, Payload(sum.payload).keep()});
-  }
-  apply(EventKind::repaired, n2);
-  apply(EventKind::vacate, n0, n0, raw(Vacancy::drained));
-  for (int trip = 0; trip < 4; ++trip) round_trip();
-  apply(EventKind::move, n0);
-  const std::uint64_t applied = copy.filter()[n1].applied;
-  ASSERT_LT(applied, kWrites);
-  for (int turn = 0; turn < 4; ++turn) holding.poll();
-  EXPECT_TRUE(holder.sent.back().message.is<wire::LogHandOver>());
-  EXPECT_EQ(copy.filter()[n1].applied, applied);
 }
 
 // Each of 32 ranks has a blocked write, with a thousand more behind it.

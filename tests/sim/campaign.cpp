@@ -167,7 +167,6 @@ void add_up(Cluster& cluster, Coverage& total) {
   for (const Process& process : cluster.processes) {
     total.mixed_in_repairs += process.mixed_in_repairs;
     total.mixed_in_moves += process.mixed_in_moves;
-    total.mixed_in_merges += process.mixed_in_merges;
     total.direct_writes += process.direct_writes;
     total.direct_reads += process.direct_reads;
     total.cache_hits += process.cache_hits;
@@ -210,7 +209,7 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
   Random repairs(scramble(~seed));
   drawn.limits.third_copy_backlog = repairs.one_of<std::size_t>({1000, MiB, MiB});
   drawn.limits.keeps_leftovers = !repairs.one_in(4);
-  drawn.rules.waits_for_repairs = repairs.one_in(8);
+  (void)repairs.one_in(8);  // So that seeds keep their stories.
   const bool aims_at_repairs = repairs.one_in(4);
   if (aims_at_repairs) RepairFaults::slow_down_repairs(drawn, repairs);
   if (pools) PoolLoad::adapt(drawn, seed);
@@ -252,7 +251,7 @@ std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Cov
   if (faults != anything) RepairFaults::slow_down_repairs(drawn, random);
   drawn.limits.third_copy_backlog = random.one_of<std::size_t>({32 * KiB, MiB, MiB});
   drawn.limits.keeps_leftovers = !random.one_in(4);
-  drawn.rules.waits_for_repairs = random.one_in(8);
+  (void)random.one_in(8);  // So that seeds keep their stories.
   MixedJob job(drawn, random);
   Cluster cluster(drawn, seed, tracing);
   cluster.world.trace("ranks on nodes {}; memory {}; chunks of {}", fmt::join(drawn.node_of, " "),

@@ -11,7 +11,7 @@ struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
   std::uint64_t failovers, failures, lost_shards;
   std::uint64_t pools_checked, tasks_repeated, tasks_given_back;
-  std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, mixed_in_merges, words_judged, words_undecided;
+  std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, words_judged, words_undecided;
   std::uint64_t longest_turn;  // The most, and not a sum.
 };
 

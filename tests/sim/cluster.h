@@ -63,7 +63,7 @@ class Cluster : public Surroundings {
   void announce(const Agent& agent, EventKind kind);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);
-  void check_holders(Rank rank, const Placement& placement, bool has_merged);
+  void check_holders(Rank rank, const Placement& placement);
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();
   void end_stalls();
@@ -81,7 +81,7 @@ class Cluster : public Surroundings {
   std::deque<Store::Client> launchers_;
   // By rank: the sets of agents of which each had all of its shard when that last served.
   using Agents = std::vector<std::pair<NodeId, Incarnation>>;
-  std::vector<std::vector<Agents>> holders_;
+  std::vector<Agents> holders_;
 };
 
 }  // namespace ferry::sim

@@ -12,15 +12,12 @@ std::string describe(ShardId shard) {
 }
 
 std::string describe(const Placement& placement) {
-  constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost", "copying"};
-  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}{}", placement.epoch,
+  constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost"};
+  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}", placement.epoch,
                      kStates[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
                      describe(placement.previous), placement.dormant ? " (dormant)" : "",
-                     placement.partial == kNoNode ? "" : ", partial " + describe(placement.partial),
                      placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
-                     placement.apart    ? ", apart"
-                     : placement.frozen ? ", frozen"
-                                        : "");
+                     placement.holds_writes ? ", holds writes" : "");
 }
 
 static std::string name_of(const std::type_info& type) {
@@ -63,11 +60,10 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",     "expel",  "rank_failed",  "node_done",   "promote",
-                                    "remirror", "move",   "invite",       "handed_over", "repaired",
-                                    "decline",  "offer",  "agent_exited", "node_gone",   "abort",
-                                    "deserted", "joined", "merged",       "forget",      "rejoin",
-                                    "turn",     "vacate", "reoccupy",     "launcher",    "log_moves"};
+  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
+                                    "move",         "invite",    "handed_over", "repaired",  "decline", "offer",
+                                    "agent_exited", "node_gone", "abort",       "deserted",  "rejoin",  "turn",
+                                    "vacate",       "reoccupy",  "launcher",    "log_moves"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

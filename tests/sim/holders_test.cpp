@@ -11,8 +11,8 @@ using enum Order::What;
 class Holders : public Scenario {
  protected:
   // The shard of r0 is on n0 and n1, and no node has room for a third copy of anything.
-  void start_full(bool waits = false) {
-    start({.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease, .waits_for_repairs = waits},
+  void start_full() {
+    start({.rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
            .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
     complete(r2, accumulate);
     pass(kLease / 4);
@@ -55,23 +55,11 @@ class Holders : public Scenario {
     pass(kLease / 4);
     just_before();
     job->pause(n0, pause);
-    await([&] { return placement(r0).state == PlacementState::copying; });
+    await([&] { return placement(r0).is_being_repaired() && placement(r0).mirror == n2; });
+    pass(kLease / 8);
   }
-  // The merge frees the room on n0, and this keeps anybody from using it.
-  void pause_n0_after_the_merge() {
-    when([&](const Event& event) { return event.kind == EventKind::merged && event.rank == r0; },
-         [&] { job->pause(n0, 8 * kLease); });
-  }
-  void let_the_merged_copy_serve_alone() {
-    job->pause(n1, 12 * kLease);
-    pause_n0_after_the_merge();
-    await([&] { return placement(r0).primary == n2 && placement(r0).dormant; });
-  }
-  // Beside the merged copy, n2 has no room for a new one.
   void let_n1_serve_alone() {
-    job->agent(n2).memory.header().allowance.set(0);
     job->pause(n2, 7 * kLease);
-    pause_n0_after_the_merge();
     await([&] { return placement(r0).dormant; });
   }
   // The primary of r0's shard gets a write that nobody will send again. Its origin has sent it no other.
@@ -82,7 +70,7 @@ class Holders : public Scenario {
     job->agent(shard.primary).lanes[0].lane->on_message(origin, write, Payload(payload).keep());
     pass(kLease / 16);
   }
-  // Before the Words, where a repair begins, so that it waits for no block.
+  // Before the Words.
   void put_once(NodeId origin = NodeId{4}) {
     const std::uint64_t value = raw(origin);
     write_once(origin, {.segment = segment.id, .bytes = sizeof value, .verb = Verb::put}, bytes_of(value));
@@ -91,11 +79,11 @@ class Holders : public Scenario {
     const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
     return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
   }
+  bool is_mirrored() { return placement(r0).serves() && placement(r0).mirror != kNoNode; }
   // The audit at the end compares the two.
   void expect_both_copies_to_stay(NodeId one, NodeId other) {
-    when([=, this](const Event&) { return !placement(r0).needs(one) || !placement(r0).needs(other); },
-         [this] { EXPECT_FALSE(placement(r0).is_unprotected()) << "a whole copy was given up"; });
-    EXPECT_TRUE(job->run_until([&] { return !placement(r0).is_unprotected(); }));
+    EXPECT_TRUE(job->run_until([&] { return is_mirrored() || placement(r0).is_unprotected(); }));
+    EXPECT_TRUE(is_mirrored() && placement(r0).needs(one) && placement(r0).needs(other));
   }
   void expect_service_for(Duration duration) {
     for (const Time end = job->world.now() + duration; job->world.now() < end;) {
@@ -108,7 +96,7 @@ class Holders : public Scenario {
 INSTANTIATE_TEST_SUITE_P(Seeds, Holders, testing::Combine(kSeeds, testing::Bool()));
 
 TEST_P(Holders, APausedNodesCopyServesAgainIfTheOtherWasOnlyReadBeforeItCrashed) {
-  start_full(seed() > 5);
+  start_full();
   const NodeId alone = pause_a_holder(5 * kLease);
   complete(r2, get);
   job->crash(alone, true);
@@ -136,7 +124,8 @@ TEST_P(Holders, ARepeatOfAWriteThatBothCopiesHaveCostsNoCopy) {
   issue(r2, put);
   pass(kLease / 16);
   job->pause(n0, 8 * kLease);
-  await([&] { return is_idle(r2); });
+  await([&] { return placement(r0).dormant; });
+  pass(kLease);
   ASSERT_EQ(placement(r0).primary, n1);
   job->crash(n1, true);
   complete(r2, get);
@@ -158,13 +147,13 @@ TEST_P(Holders, AWriteOfTheNodeThatReturnsDoesNotCostItsCopy) {
 }
 
 // Its writes come through, but it answers no ping.
-TEST_P(Holders, AWriteWaitsForOnlyALeaseIfItsNodeDoesNotRejoin) {
+TEST_P(Holders, AWriteOfTheSilentNodeItselfCostsNoCopy) {
   start_full();
   job->pause(n1, kLong);
   await([&] { return placement(r0).dormant; });
-  for (const Time end = job->world.now() + 3 * kLease / 2; job->world.now() < end && placement(r0).dormant;)
+  for (const Time end = job->world.now() + 3 * kLease; job->world.now() < end;)
     write_once(n1, {.segment = SegmentId{1}, .verb = Verb::drop});
-  EXPECT_FALSE(placement(r0).dormant);
+  EXPECT_TRUE(placement(r0).dormant);
 }
 
 // n1 has once declined a copy, and so says how much room it has. That would have held the shard of r0 before it grew.
@@ -178,49 +167,70 @@ TEST_P(Holders, AShardThatHasGrownWithoutAMirrorHoldsUpNoMove) {
   job->pause(NodeId{3}, 5 * kLease);
   pass(8 * kLease);
   allowance.set(room);
-  job->pause(n1, 8 * kLease);
-  await([&] { return placement(r0).dormant && placement(r1).mirror == n0; });
+  job->crash(n1, true);
+  await([&] { return placement(r0).serves() && placement(r0).is_unprotected() && placement(r1).mirror == n0; });
   const Action growth{.segment = SegmentId{kSegmentSlots + 2}, .offset = 3 * kPageBytes, .verb = Verb::define};
   write_once(n2, growth);
-  await([&] { return !placement(r0).dormant; });
-  write_once(n2, growth);
+  job->restart(n1);
   ASSERT_LT(placement(r0).lacks_room, job->agent(n0).lanes[0].lane->copy_of(shard_of(r0, false))->bytes());
   EXPECT_TRUE(job->run_until([&] { return placement(r1).primary == n1; }));
 }
 
-TEST_P(Holders, APausedNodesCopyNeverServesAgainOnceAWriteWasConfirmedWithoutIt) {
+TEST_P(Holders, AWriteWaitsForThePausedNodeSoThatOneCrashLosesNothing) {
   start_full();
   const NodeId alone = pause_a_holder(5 * kLease);
-  complete(r2, put);
+  issue(r2, put);
+  pass(2 * kLease);
+  EXPECT_FALSE(is_idle(r2));
   job->crash(alone, true);
   complete(r2, get);
-  EXPECT_EQ(placement(r0).state, PlacementState::lost);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
-// n3 sleeps through the time in which n1 serves alone, and wakes while the copy on n0 is being made anew.
-TEST_P(Holders, ANodeThatMissedTheLossOfACopyStillWarnsUntilThereIsAMirror) {
-  const NodeId n3{3};
-  start({.node_of = {0, 1, 2, 3, 4, 5},
+TEST_P(Holders, ANodeThatIsPausedAgainAsItWakesKeepsItsCopy) {
+  start_full();
+  job->pause(n1, 4 * kLease);
+  await([&] { return placement(r0).dormant; });
+  issue(r1, put);
+  issue(r2, put);
+  when([&](const Event&) { return placement(r0).rejoining; }, [&] { job->pause(n1, 7 * kLease); });
+  pass(7 * kLease);
+  job->crash(n0, true);
+  complete(r2, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+TEST_P(Holders, AfterACrashAWriteWaitsForASilentNodeThatHasRoom) {
+  start({.node_of = {0, 1, 2}});
+  job->pause(n2, 8 * kLease);
+  pass(3 * kLease);
+  job->crash(n1, true);
+  issue(r0, put);
+  pass(3 * kLease);
+  EXPECT_FALSE(is_idle(r0));
+  await([&] { return is_idle(r0); });
+  EXPECT_TRUE(is_mirrored());
+}
+
+// n1 serves alone until there is room on n2, and r3 writes while the copy is being made there.
+TEST_P(Holders, FlushesWarnUntilThereIsAMirrorAndAWriteWaitsForIt) {
+  start({.node_of = {0, 1, 2, 3},
          .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
          .limits = {.repair_window = 1, .image_bytes = 8},
          .latency = 1ms,
-         .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 4 * kPageBytes}});
-  job->pause(n3, kLong);
-  pass(6 * kLease);  // Its copies are replaced, which takes all spare room.
-  job->pause(n0, 5 * kLease);
-  complete(r1, put);
-  await([&] { return placement(r0).state == PlacementState::copying; });
-  job->store.heal();
-  for (AgentThread* thread : job->agent(n3).threads()) thread->resume();
-  job->process(r3).resume();
+         .memory = std::vector<std::uint64_t>(4, 2 * kPageBytes)});
+  job->crash(n0, true);
   complete(r3, put);
-  ASSERT_EQ(placement(r0).state, PlacementState::copying);
-  ASSERT_EQ(placement(r0).previous, kNoNode);
-  // A flush goes by both. Only the put's own status outlasts a crash of n1.
-  const NodeMemory& memory = job->agent(n3).memory;
-  EXPECT_TRUE(memory.entry(r0).unprotected);
+  const NodeMemory& memory = job->agent(NodeId{3}).memory;
   EXPECT_TRUE(std::ranges::any_of(std::span(memory.ops(0), kOpsPerRank),
                                   [](const Op& op) { return op.result.status == FERRY_ERR_UNPROTECTED; }));
+  job->restart(n0);
+  await([&] { return placement(r0).mirror != kNoNode; });
+  issue(r3, put);
+  pass(kLease / 4);
+  ASSERT_TRUE(placement(r0).is_being_repaired());
+  EXPECT_TRUE(memory.entry(r0).unprotected);
+  EXPECT_FALSE(is_idle(r3));
 }
 
 TEST_P(Holders, AnUnchangedCopyStaysWholeWhileItBecomesTheMirrorAgain) {
@@ -260,7 +270,7 @@ TEST_P(Holders, AnAccessThatIsOpenThroughAPauseCostsNoCopy) {
   job->pause(n0, 5 * kLease);
   await([&] { return placement(r0).dormant; });
   job->on_placement = [&](const Placement&) { EXPECT_TRUE(placement(r0).needs(n0) && placement(r0).needs(n1)); };
-  await([&] { return !placement(r0).is_unprotected(); });
+  await([&] { return is_mirrored(); });
   EXPECT_FALSE(is_idle(r0));
   if (seed() % 2 == 0) job->kill(r0);
 }
@@ -296,76 +306,24 @@ TEST_P(Holders, TwoNodesDoNotEachGoOnAloneAfterTheyHaveChangedPlaces) {
   EXPECT_FALSE(view->holds_only_copy(n0));
 }
 
-// The put is in the copy of n1 alone. Either that or the merged copy on n2 serves when the other comes back.
-TEST_P(Holders, AWriteThatANewMirrorMissedCostsNoCopy) {
+// Each holder gets a put to the same word that nobody sends again: n0 before its pause, and n1 in its broken-off
+// repair.
+TEST_P(Holders, TwoCopiesNeverEachHaveAWriteOfTheirOwn) {
   segment.start = 8;
-  begin_slow_repair(4 * kLease);
-  job->cut(n1, n2, kLease);
-  put_once();
-  seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
-  expect_both_copies_to_stay(n1, n2);
-}
-
-// The put is in the copy of n0 alone, and from there it gets into the merged one.
-TEST_P(Holders, AWriteThatAMergeBroughtCostsNoCopy) {
-  segment.start = 8;
-  begin_slow_repair(4 * kLease, [&] {
+  begin_slow_repair(8 * kLease, [&] {
     job->cut(n0, n1, 2 * kLease);
     put_once();
   });
-  seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
-  expect_both_copies_to_stay(n1, n2);
-}
-
-// As above, and n2 has a later put whose acknowledgement n1 has missed. So each has a tail, but only n2 is ahead.
-TEST_P(Holders, ALostAcknowledgementBesideAMergeCostsNoCopy) {
-  segment.start = 8;
-  begin_slow_repair(4 * kLease, [&] {
-    job->cut(n0, n1, 2 * kLease);
-    put_once();
-  });
-  pass(kLease / 8);
-  job->cut(n2, n1, 3 * kLease);
-  put_once(n2);
-  seed() % 2 == 0 ? let_the_merged_copy_serve_alone() : let_n1_serve_alone();
-  expect_both_copies_to_stay(n1, n2);
-}
-
-// Both at once, to the same word. Neither tail can bring the two copies level.
-TEST_P(Holders, CopiesThatEachHaveAWriteOfTheirOwnAreNotRejoined) {
-  segment.start = 8;
-  begin_slow_repair(4 * kLease, [&] {
-    job->cut(n0, n1, 2 * kLease);
-    put_once();
-  });
-  job->cut(n1, n2, 8 * kLease);  // Or n2 would get the put when it wakes.
+  job->cut(n1, n2, 12 * kLease);
   put_once(n2);
   let_n1_serve_alone();
-  when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
-       [] { ADD_FAILURE() << "unequal copies were rejoined"; });
-  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
-  EXPECT_EQ(placement(r0).primary, n1);
-}
-
-TEST_P(Holders, CopiesThatHaveTheSameWritesInDifferentOrdersAreNotRejoined) {
-  segment.start = 8;
-  begin_slow_repair(4 * kLease, [&] {
-    job->cut(n0, n1, 2 * kLease);
-    for (const NodeId origin : {NodeId{4}, n2}) put_once(origin);
-  });
-  job->cut(n1, n2, 8 * kLease);
-  for (const NodeId origin : {n2, NodeId{4}}) put_once(origin);
-  let_n1_serve_alone();
-  when([&](const Event& event) { return event.kind == EventKind::rejoin && event.rank == r0; },
-       [] { ADD_FAILURE() << "unequal copies were rejoined"; });
-  EXPECT_TRUE(job->run_until([&] { return placement(r0).previous == kNoNode; }));
+  expect_both_copies_to_stay(n0, n1);
 }
 
 TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
   begin_slow_repair(12 * kLease);
   job->pause(n2, 10 * kLease);
   await([&] { return placement(r0).dormant; });
-  ASSERT_TRUE(placement(r0).apart);
   complete(r3, get);
   job->crash(n1, true);
   pass(10 * kLease);
@@ -373,69 +331,8 @@ TEST_P(Holders, AGetCostsNoCopyAfterARepairHasBrokenOff) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
-// The merge brings a sum that n1 has never had, and its origin cannot send it again.
-TEST_P(Holders, AMergedCopyShowsNoWriteThatTheOldPrimarysCopyLacks) {
-  begin_slow_repair(4 * kLease, [&] {
-    job->cut(n0, n1, 2 * kLease);
-    issue(r0, accumulate);
-    pass(kLease / 16);
-  });
-  let_the_merged_copy_serve_alone();
-  EXPECT_EQ(placement(r0).previous, n1);
-  issue(r3, get);
-  pass(kLease);
-  EXPECT_FALSE(is_idle(r3));
-  EXPECT_EQ(placement(r0).previous, n1);
-}
-
-TEST_P(Holders, AGetFromAMergedCopyCostsNoCopyIfNoWriteWasUnderWay) {
-  begin_slow_repair(4 * kLease);
-  let_the_merged_copy_serve_alone();
-  complete(r3, get);
-  job->crash(n2, true);
-  pass(10 * kLease);
-  complete(r3, get);
-  EXPECT_NE(placement(r0).state, PlacementState::lost);
-}
-
-// Its node has no room for a new copy beside it. The crash comes as soon as it no longer counts.
-TEST_P(Holders, AMergedCopyIsNotGivenUpForRoom) {
-  begin_slow_repair(12 * kLease);
-  job->pause(n2, 7 * kLease);
-  await([&] { return placement(r0).dormant; });
-  pause_n0_after_the_merge();
-  when([&](const Event&) { return placement(r0).previous == kNoNode; }, [&] { job->crash(n1, true); });
-  EXPECT_TRUE(job->run_until([&] { return !job->view().is_live(n1); }));
-  EXPECT_NE(placement(r0).state, PlacementState::lost);
-}
-
-// The merge brings a store of r0 that n1 lacks. Its access is still open, or the put that ends it cannot reach n1.
-TEST_P(Holders, AMergedCopyWithAStoreOfAnAccessIsNotTakenForEqual) {
-  begin_slow_repair(kLease, [&] {
-    issue(r0, Order::access);
-    run_to(r0, Point::stored);
-    job->cut(n0, n1, kLong);
-  });
-  auto& allowance = job->agent(n2).memory.header().allowance;
-  const std::uint64_t room = allowance.get();
-  allowance.set(0);  // So n2 cannot make a new copy beside the merged one.
-  pass(kLease / 4);
-  if (seed() % 2 == 0) job->process(r0).resume();
-  job->pause(n2, 7 * kLease);
-  pause_n0_after_the_merge();
-  await([&] { return placement(r0).dormant; });
-  bool differed = false;
-  when([&](const Event&) { return placement(r0).previous == n2; }, [&] { differed = note_on(n2) != note_on(n1); });
-  expect_both_copies_to_stay(n1, n2);
-  EXPECT_TRUE(differed);
-  complete(r3, get);
-  EXPECT_EQ(note_on(n2), note_on(n1));
-  allowance.set(allowance.get() + room);
-  job->process(r0).resume();
-}
-
 // The two silent nodes return in either order. The crash comes as soon as their copies no longer count.
-TEST_P(Holders, CopiesThatCanBeMergedAreKeptUntilThereIsANewMirror) {
+TEST_P(Holders, AnOldCopyIsKeptUntilThereIsANewMirror) {
   begin_slow_repair(12 * kLease);
   job->pause(n2, (seed() % 2 == 0 ? 7 : 14) * kLease);
   await([&] { return placement(r0).dormant; });
@@ -444,9 +341,9 @@ TEST_P(Holders, CopiesThatCanBeMergedAreKeptUntilThereIsANewMirror) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
-// Nodes are paused at random, often just as they get a role, while ranks read. The one crash comes as soon as a shard
-// has no other copy on record, or else at the end.
-TEST_P(Holders, NoPausesLetOneCrashLoseMemoryThatIsOnlyRead) {
+// Nodes are paused at random, often just as they get a role, while ranks read and write. The one crash comes as soon as
+// a shard has no other copy on record, or else at the end.
+TEST_P(Holders, NoPausesLetOneCrashLoseMemory) {
   Random random(seed());
   std::vector<std::uint64_t> memory(3 + random.below(3));
   std::vector<std::uint32_t> node_of(memory.size());
@@ -467,7 +364,7 @@ TEST_P(Holders, NoPausesLetOneCrashLoseMemoryThatIsOnlyRead) {
   std::vector<NodeId> aimed_at;
   job->on_placement = [&](const Placement& shard) {
     if (shard.mirror == kNoNode && shard.previous == kNoNode) exposed = shard.primary;
-    if (shard.state == PlacementState::copying) aimed_at = {shard.primary, shard.mirror};
+    if (shard.is_being_repaired() && shard.mirror != kNoNode) aimed_at = {shard.primary, shard.mirror};
   };
   pause(NodeId{any()});
   for (int step = 0; step < 400 && exposed == kNoNode; ++step) {
@@ -475,7 +372,8 @@ TEST_P(Holders, NoPausesLetOneCrashLoseMemoryThatIsOnlyRead) {
     if (!aimed_at.empty() && random.one_in(2)) pause(aimed_at[random.below(2)]);
     aimed_at.clear();
     if (random.one_in(30)) pause(NodeId{any()});
-    if (const Rank reader{any()}; random.one_in(4) && is_idle(reader)) issue(reader, get, Rank{any()});
+    if (const Rank reader{any()}; random.one_in(4) && is_idle(reader))
+      issue(reader, random.one_of({get, accumulate}), Rank{any()});
   }
   job->on_placement = [](const Placement&) {};
   job->crash(exposed != kNoNode ? exposed : NodeId{any()}, true);

@@ -83,9 +83,9 @@ void print_totals(const Board& board, Duration elapsed) {
   for (const Board::Worker& worker : board.workers) longest_turn = std::max(longest_turn, worker.coverage.longest_turn);
   fmt::print("the longest turn of a lane took {} units of work\n", longest_turn);
   if (total(&Coverage::mixed) != 0)
-    fmt::print("{} mixed operations ({} in repairs, {} in moves, {} in merges) met in {} words, {} of them undecided\n",
+    fmt::print("{} mixed operations ({} in repairs, {} in moves) met in {} words, {} of them undecided\n",
                total(&Coverage::mixed), total(&Coverage::mixed_in_repairs), total(&Coverage::mixed_in_moves),
-               total(&Coverage::mixed_in_merges), total(&Coverage::words_judged), total(&Coverage::words_undecided));
+               total(&Coverage::words_judged), total(&Coverage::words_undecided));
   if (total(&Coverage::pools_checked) == 0) return;
   fmt::print("{} checks of a pool's sums, {} tasks run again, {} given back\n", total(&Coverage::pools_checked),
              total(&Coverage::tasks_repeated), total(&Coverage::tasks_given_back));

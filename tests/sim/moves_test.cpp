@@ -307,12 +307,12 @@ TEST_P(Moves, AWayHomeThatKeepsFailingIsTriedEverMoreRarely) {
 }
 
 // Its rank dies before it drops the segment, so the copies differ by that until one of them is made anew.
-TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeoverOrMerge) {
+TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeover) {
   constexpr NodeId n4{4};
   config_.memory = {16 * MiB, 16 * MiB, 16 * MiB, 16 * MiB, 1 * MiB, 16 * MiB};
   config_.limits = {.repair_window = 4 * KiB, .image_bytes = 4 * KiB};
   segment.extra = 32 * KiB;
-  int merges = 0;
+  int broken = 0;
   for (int story = 0; story < 8; ++story) {
     SCOPED_TRACE(story);
     const bool swaps = story & 1, pauses_n0 = story & 2, breaks_repair = story & 4;
@@ -332,9 +332,8 @@ TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeoverOrMerge) {
     }
     bool is_breaking = breaks_repair;
     job->on_placement = [&](const Placement&) {
-      merges += placement(r0).partial != kNoNode;
-      if (placement(r0).state == PlacementState::copying && std::exchange(is_breaking, false))
-        job->pause(placement(r0).primary, 6 * kLease);
+      if (placement(r0).is_being_repaired() && std::exchange(is_breaking, false))
+        ++broken, job->pause(placement(r0).primary, 6 * kLease);
     };
     job->pause(pauses_n0 ? n0 : n4, 3 * kLease);
     for (int round = 0; round < 24; ++round, pass(kLease / 2))
@@ -343,7 +342,7 @@ TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeoverOrMerge) {
     await([&] { return placement(r0).state == PlacementState::serving && placement(r0).mirror != kNoNode; });
     job->crash(placement(r0).mirror, true);  // The audit demands equal copies.
   }
-  EXPECT_GT(merges, 0);
+  EXPECT_GT(broken, 0);
 }
 
 // The store tells one node of a swap, and stops. Until a node hears of it, its ranks cannot reach that shard.

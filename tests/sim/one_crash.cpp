@@ -4,14 +4,14 @@ namespace ferry::sim {
 
 OneCrash::OneCrash(Cluster& cluster, Duration length)
     : cluster_(cluster), world_(cluster.world), random_(world_.random), end_(length) {
-  const bool aims_at_merge = random_.one_in(2);
-  for (std::uint32_t troubles = random_.below(3) + !aims_at_merge; troubles > 0; --troubles)
+  const bool aims_at_repair = random_.one_in(2);
+  for (std::uint32_t troubles = random_.below(3) + !aims_at_repair; troubles > 0; --troubles)
     world_.after(kLease / 2 + random_.up_to(length / 2), [this] { trouble(); });
-  if (aims_at_merge) {
+  if (aims_at_repair) {
     world_.after(kLease / 2 + random_.up_to(length / 4), [this] { silence(); });
     cluster.on_placement = [this](const Placement& shard) { crash_in_repair(shard); };
   }
-  world_.after(length - random_.up_to(aims_at_merge ? kLease : length - kLease / 2), [this] { crash(any_node()); });
+  world_.after(length - random_.up_to(aims_at_repair ? kLease : length - kLease / 2), [this] { crash(any_node()); });
   for (Process& process : cluster.processes)
     process.on_point = [this, &process](Point point) {
       if (deaths_due_ == 0 || point != random_.one_of({Point::holding, Point::stored, Point::stored})) return;
@@ -48,7 +48,7 @@ void OneCrash::silence() {
 }
 
 void OneCrash::crash_in_repair(const Placement& shard) {
-  if (shard.state != PlacementState::copying || shard.previous == kNoNode) return;
+  if (!shard.is_being_repaired() || shard.mirror == kNoNode || shard.previous == kNoNode) return;
   world_.after(random_.up_to(16 * cluster_.config.latency), [=, this] { crash(shard.primary); });
 }
 
@@ -58,9 +58,8 @@ void OneCrash::crash(NodeId node) {
 
 void OneCrash::require_nothing_lost() {
   for (const Process& process : cluster_.processes)
-    world_.require(
-        was_silent_ || cluster_.view().placement(shard_of(process.rank, false)).state != PlacementState::lost,
-        "one crash lost the memory of rank {}, though no node had been silent", raw(process.rank));
+    world_.require(cluster_.view().placement(shard_of(process.rank, false)).state != PlacementState::lost,
+                   "one crash lost the memory of rank {}", raw(process.rank));
 }
 
 }  // namespace ferry::sim

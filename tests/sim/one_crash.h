@@ -1,6 +1,5 @@
 // Random stories of one crash, before and after troubles that should cost nothing: ranks die, often inside a write
-// access; nodes are drained; and one is silent for a while. Often the crash waits until that has begun a repair, so
-// that two copies must be merged.
+// access; nodes are drained; and one is silent for a while. Often the crash waits until that has begun a repair.
 #pragma once
 
 #include "sim/cluster.h"
@@ -10,7 +9,7 @@ namespace ferry::sim {
 class OneCrash {
  public:
   OneCrash(Cluster& cluster, Duration length);
-  // After the job has finished. However full the nodes are, only a silence can have left a shard with one copy.
+  // After the job has finished. However full the nodes are.
   void require_nothing_lost();
 
  private:

@@ -15,8 +15,8 @@ constexpr ShardId kShard = shard_of(Rank{0}, false);
 // Epochs and transfers are only compared with those in events, so their numbers are left out.
 auto essence_of(const View& view) {
   const Placement shard = view.placement(kShard);
-  return std::tuple(shard.state, shard.primary, shard.mirror, shard.previous, shard.partial, shard.invited, shard.giver,
-                    shard.apart, shard.frozen, shard.dormant, shard.rejoining, shard.was_alone,
+  return std::tuple(shard.state, shard.primary, shard.mirror, shard.previous, shard.invited, shard.giver,
+                    shard.holds_writes, shard.dormant, shard.rejoining, shard.was_alone,
                     shard.handed_log >= Placement::kTransferBit);
 }
 
@@ -32,8 +32,7 @@ std::vector<Event> possible_events(const View& view) {
   std::vector<Event> events;
   for (const NodeId author : kNodes) {
     events.push_back(join_of(view, author));
-    for (const EventKind kind :
-         {promote, remirror, move, invite, handed_over, repaired, decline, joined, merged, forget, rejoin, turn})
+    for (const EventKind kind : {promote, remirror, move, invite, handed_over, repaired, decline, rejoin, turn})
       for (const NodeId subject : {kNodes[0], kNodes[1], kNodes[2], kNodes[3], kNoNode})
         for (const std::uint32_t epoch : std::set{shard.epoch, shard.transfer(), shard.handed_log})
           for (const std::int32_t status : std::set{0, kOutOfTouch, std::int32_t(shard.transfer())}) {
@@ -50,26 +49,20 @@ std::vector<Event> possible_events(const View& view) {
 }
 
 TEST(Placements, NoLogBreaksTheirInvariants) {
-  for (const bool waits_for_repairs : {false, true}) {
-    View first(std::array{0u, 1u, 2u, 3u});
-    for (const NodeId node : kNodes) {
-      Event join = join_of(first, node);
-      join.rules.waits_for_repairs = waits_for_repairs;
-      first.apply(join);
+  View first(std::array{0u, 1u, 2u, 3u});
+  for (const NodeId node : kNodes) first.apply(join_of(first, node));
+  std::set seen{essence_of(first)};
+  for (std::deque views{first}; !views.empty(); views.pop_front()) {
+    View next = views.front();
+    for (const Event& event : possible_events(next)) {
+      if (!next.apply(event)) continue;
+      next.placement(kShard).check();
+      ASSERT_GE(next.placement(kShard).epoch, views.front().placement(kShard).epoch);
+      if (seen.insert(essence_of(next)).second) views.push_back(next);
+      next = views.front();
     }
-    std::set seen{essence_of(first)};
-    for (std::deque views{first}; !views.empty(); views.pop_front()) {
-      View next = views.front();
-      for (const Event& event : possible_events(next)) {
-        if (!next.apply(event)) continue;
-        next.placement(kShard).check();
-        ASSERT_GE(next.placement(kShard).epoch, views.front().placement(kShard).epoch);
-        if (seen.insert(essence_of(next)).second) views.push_back(next);
-        next = views.front();
-      }
-    }
-    EXPECT_GT(seen.size(), 500u);
   }
+  EXPECT_GT(seen.size(), 100u);
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ class Process : public Actor {
   std::function<void(RankSet team, const Outcome&)> on_outcome;
   std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
   std::uint64_t pools_checked = 0, tasks_repeated = 0, tasks_given_back = 0;
-  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0, mixed_in_merges = 0;
+  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0;
 
   struct Allocation {
     Segment segment;

@@ -23,7 +23,6 @@ Task Process::mix(Order order) {
     const Placement placement = agent_.around.store.view().placement(part.shard);
     mixed_in_repairs += placement.is_being_repaired();
     mixed_in_moves += placement.invited != kNoNode;
-    mixed_in_merges += placement.partial != kNoNode;
     const bool relayed = world_.random.one_in(8);
     bool done = false;
     if (action.verb == Verb::get && !relayed) co_await get_mixed_directly(operation, drawn.payload, done);

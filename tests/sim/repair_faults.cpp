@@ -48,10 +48,9 @@ void RepairFaults::begin() {
 }
 
 void RepairFaults::on_placement(const Placement& shard) {
-  went_alone_ |= shard.state == PlacementState::serving && shard.mirror == kNoNode;
   const bool is_under_way = shard.is_being_repaired() || shard.transfer() != 0;
   if (!is_under_way || !is_armed_ || strikes_left_ == 0) return;
-  if (!random_.one_in(shard.state == PlacementState::repairing ? 8 : 2)) return;
+  if (!random_.one_in(shard.mirror == kNoNode ? 8 : 2)) return;
   is_armed_ = false;
   --strikes_left_;
   world_.after(random_.up_to(random_.one_of({kLease / 16, kLease / 4, kLease})), [=, this] {
@@ -61,8 +60,8 @@ void RepairFaults::on_placement(const Placement& shard) {
 }
 
 void RepairFaults::strike(const Placement& shard) {
-  if (shard.state == PlacementState::copying && random_.one_in(2)) return crash(shard.primary);
-  NodeId node = random_.one_of({shard.primary, shard.mirror, shard.previous, shard.partial, shard.invited});
+  if (shard.is_being_repaired() && shard.mirror != kNoNode && random_.one_in(2)) return crash(shard.primary);
+  NodeId node = random_.one_of({shard.primary, shard.mirror, shard.previous, shard.invited});
   if (node == kNoNode) node = shard.primary;
   const Duration silence = any_silence();
   switch (random_.below(8)) {
@@ -96,7 +95,7 @@ void RepairFaults::crash(NodeId node) {
 }
 
 void RepairFaults::require_nothing_lost() {
-  if (crashes_ > 1 || went_alone_) return;
+  if (crashes_ > 1 || cluster_.nodes() == 1) return;
   for (const Process& process : cluster_.processes)
     world_.require(cluster_.view().placement(shard_of(process.rank, false)).state != PlacementState::lost,
                    "one crash lost the mirrored memory of rank {}", raw(process.rank));

@@ -28,7 +28,7 @@ class RepairFaults {
   const Time end_;
   const NodeId first_victim_;
   std::uint32_t strikes_left_, crashes_ = 0;
-  bool is_armed_ = true, went_alone_ = false;
+  bool is_armed_ = true;
 };
 
 }  // namespace ferry::sim

@@ -134,9 +134,10 @@ TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
   start_with_pages({4, 4, 4}, false);
   segment.id = SegmentId{kSegmentSlots + 2};
   all(Order::alloc);
-  job->pause(n0, 3 * kLease);
-  job->machines[0].full_until = job->world.now() + 4 * kLease;
-  for (Rank target : {r0, r2}) issue(r1, put, target);  // Unchanged copies would need no room.
+  job->crash(n0, true);  // A paused node's copies would need no room.
+  pass(3 * kLease);
+  job->machines[0].full_until = job->world.now() + kLease;
+  job->restart(n0);
   await([&] { return job->view().node(n0).too_large == 0; });
   pass(3 * kLease);
   EXPECT_TRUE(all_are_mirrored());

@@ -1,13 +1,11 @@
 """The end of a job without restarts: it is cut down to two nodes, which lose touch, and then to one."""
 
-import json
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 from ..nemesis import PATIENCE, Nemesis
 from ..processes import wait_until
 from . import passing
-from .aimed import following
 from .deaths import await_end_of, crash
 from .passing import between, cut_off, paused
 
@@ -21,7 +19,7 @@ def leave_one_node(n: Nemesis):
         _crash(n, "leave_two_nodes", node)
         n.await_recovery()
     n.log(note="last_two")
-    troubles, endings = [passing.pause_node, passing.pause_nodes_in_turn], [_crash_one, _expel_one, _crash_once_safe]
+    troubles, endings = [passing.pause_node, passing.pause_nodes_in_turn], [_crash_one, _expel_one, _crash_in_pause]
     if n.shape.machines:
         troubles += [passing.isolate_machine, passing.cut_from_peers, passing.cut_one_way]
         endings += [_part_for_good]
@@ -31,7 +29,7 @@ def leave_one_node(n: Nemesis):
     if n.cluster.seed % 3 == 0:
         _silence_the_only_copy(n, a, b)
         n.await_recovery()
-    n.random.choice([*endings, _crash_once_safe])(n, a, b)
+    n.random.choice([*endings, _crash_in_pause])(n, a, b)
     n.await_rounds("the last node to go on alone")
     n.log(note="alone")
     n.await_rounds("the last node to go on alone")
@@ -81,38 +79,10 @@ def _part_for_good(n: Nemesis, a: int, b: int) -> None:
         n.failed.update(n.cluster.ranks_on(gone()[:1]))
 
 
-def _crash_once_safe(n: Nemesis, a: int, b: int) -> None:
-    """Node a goes on alone, b returns, and a crashes the moment that its flushes say that everything has a mirror."""
+def _crash_in_pause(n: Nemesis, a: int, b: int) -> None:
+    """Node a goes on alone while ranks write, and crashes before b returns. The copies on b must still count."""
     old = n.cluster.processes_on([a])
-    targets, warned, safe = {}, set(), set()
-    with following(n, n.cluster.ranks_on([a])) as news:
-
-        def catch_up():
-            for rank, line in news():
-                if b'"op":"flush"' in line or b'"op":"fence"' in line:
-                    call = json.loads(line)
-                    # Only a call that begins after the warning can withdraw it.
-                    covered = [call["target"]] if "target" in call else n.cluster.ranks
-                    targets[rank, call["call"]] = call.get("target"), {t for t in covered if (rank, t) in warned}
-                elif b'"return"' in line:
-                    with suppress(KeyError, ValueError):
-                        result = json.loads(line)
-                        target, withdrawn = targets.pop((rank, result["return"]))
-                        if result["status"] == "UNPROTECTED":
-                            warned.add((rank, target))
-                        elif result["status"] == "OK":
-                            safe.update(withdrawn)
-
-        with paused(n, "pause_node", "silence", n.cluster.processes_on([b]), nodes=[b]):
-            time.sleep(0.4 * n.shape.expel)
-            catch_up()
-        deadline = time.monotonic() + 5
-        while safe != set(n.cluster.ranks) and time.monotonic() < deadline:
-            time.sleep(0.0005)
-            catch_up()
-    if safe == set(n.cluster.ranks):
-        crash(n, "crash_once_safe", [a], old)
-        await_end_of(n, [a], old, restarted=False)
-    else:  # Some target drew no warning.
-        n.await_recovery()
-        _crash_one(n, b, a)
+    with paused(n, "pause_node", "silence", n.cluster.processes_on([b]), nodes=[b]):
+        time.sleep(0.4 * n.shape.expel)
+        crash(n, "crash_in_pause", [a], old)
+    await_end_of(n, [a], old, restarted=False)

@@ -23,8 +23,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
-    {"FERRY_REPAIR", &Settings::repair, "background", "background|wait",
-     "Whether memory is served while it gets a new mirror. With wait, a fence always means two whole copies."},
+    {"FERRY_REPAIR", &Settings::repair, "wait", "background|wait",
+     "Has no effect any more: operations always wait while their memory gets a new mirror."},
     {"FERRY_SHED", &Settings::shed, "on", "",
      "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",

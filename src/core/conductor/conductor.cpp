@@ -28,16 +28,17 @@ void Conductor::apply(std::span<const Event> events) {
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
     const std::uint64_t moves_decided = view_.moves_decided();
     const bool is_effective = view_.apply(event);
-    gossip_.record(event, view_.moves_decided() != moves_decided);
+    const bool ends_repair = is_effective && (event.kind == EventKind::repaired || event.kind == EventKind::rejoin);
+    gossip_.record(event, ends_repair || view_.moves_decided() != moves_decided);
     if (!is_effective) continue;
-    if (event.kind == EventKind::move && published_version_ != 0) {
+    if ((event.kind == EventKind::move || ends_repair) && published_version_ != 0) {
       const Placement shard = view_.placement(shard_of(event.rank, false));
       if (shard.needs(self_)) gossip_.announce(shard.primary == self_ ? shard.mirror : shard.primary);
     }
     if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
     if (event.kind == EventKind::decline && event.status != kOutOfTouch) {
       failover_.on_lack_of_room(event.rank);
-      if (event.incarnation == join_.incarnation) room_offers_.on_own_decline(now);
+      if (event.incarnation == join_.incarnation) room_offers_.on_own_decline(event.status == kDespiteRoom, now);
     }
     joined_ |= view_.node(self_).incarnation == join_.incarnation;
   }
@@ -196,8 +197,11 @@ void Conductor::publish_view() {
     entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
     const bool unprotected = shard.is_unprotected() && view_.layout().nodes() > 1;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
+    entry.awaits_second_copy.store(shard.awaits_second_copy(), std::memory_order_relaxed);
+    entry.awaits_holder.store(shard.holds_writes || (!shard.serves() && shard.state != PlacementState::lost),
+                              std::memory_order_relaxed);
     any_unprotected |= unprotected;
-    at_risk += shard.is_being_repaired() || shard.state == PlacementState::orphaned;
+    at_risk += shard.is_being_repaired() || shard.holds_writes || shard.state == PlacementState::orphaned;
   }
   for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
     memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;

@@ -176,7 +176,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
 
   if (!shard.led_by(self_)) {
     if (shard.successor() != self_) {
-      // Only the new mirror can tell the previous holder that a repair has stopped. It also has the latest writes.
+      // Only the new mirror can tell the previous holder that a repair has stopped.
       if (shard.successor() == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
       proposed_[rank] = {shard.epoch, kNoNode};
       return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
@@ -191,7 +191,8 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     return;
   }
 
-  if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing
+  const bool waits_in_vain = shard.holds_writes && !shard.dormant && !view_.may_fit_beside(self_, shard.lacks_room);
+  if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing || waits_in_vain
                               : trusted && liveness_.is_silent(shard.mirror, now))
     return propose(EventKind::remirror, choose_mirror(rank, now));
   if (shard.invited != kNoNode) return moves_.review(rank, shard, now);
@@ -213,13 +214,12 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   const Placement shard = view_.placement(shard_of(rank, false));
-  // A dormant copy is the first choice. But a merged one is the last, since a failed rejoin would give it up.
-  const bool is_back = shard.dormant && shard.previous != self_ && !liveness_.is_silent(shard.previous, now);
-  const NodeId old = is_back && shard.partial == kNoNode ? shard.previous : kNoNode;
-  if (old != kNoNode && !shard.apart) return old;
-  // A merge frees the room for one new copy. A copy made beside it would take the room that another merge has freed.
-  if (is_back && shard.partial != kNoNode && !liveness_.is_silent(shard.partial, now)) return kNoNode;
-  const auto is_usable = [&](NodeId node) { return node != old && moves_.can_take(node, rank, now); };
+  // A shard that answers gets would stop for a node that cannot record the end of the repair.
+  const auto is_able = [&](NodeId node) { return !shard.serves() || !liveness_.lacks_store(node); };
+  // A dormant copy is the first choice, and its node gets no other.
+  const NodeId old = shard.dormant && shard.previous != self_ ? shard.previous : kNoNode;
+  if (old != kNoNode && !liveness_.is_silent(old, now) && is_able(old)) return old;
+  const auto is_usable = [&](NodeId node) { return node != old && is_able(node) && moves_.can_take(node, rank, now); };
   // A machine's nodes fall silent together, and we watch only some. Choosing another of them would cost a second lease.
   std::set<std::uint64_t> suspects;
   for (const NodeId node : liveness_.watched())
@@ -227,8 +227,7 @@ NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   NodeId any = view_.choose_mirror(
       rank, self_, [&](NodeId node) { return is_usable(node) && !suspects.contains(view_.node(node).machine); });
   if (any == kNoNode || !view_.are_apart(any, self_)) any = view_.choose_mirror(rank, self_, is_usable);
-  if (any == kNoNode) return old;
-  if (!view_.is_vacating(any)) return any;
+  if (any == kNoNode || !view_.is_vacating(any)) return any;
   const NodeId instead = moves_.choose_replacement(rank, any, now);
   return instead != kNoNode ? instead : any;
 }

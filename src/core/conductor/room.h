@@ -12,7 +12,7 @@ class RoomOffers : ConductorPart {
  public:
   RoomOffers(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {}
 
-  void on_own_decline(Instant now);  // The view has applied it.
+  void on_own_decline(bool despite_room, Instant now);  // The view has applied it.
   void poll(Instant now);
 
  private:
@@ -21,6 +21,8 @@ class RoomOffers : ConductorPart {
   Heap& heap_;
   std::uint64_t offered_ = 0;  // Since the last decline. The offer may still be on its way to the log.
   Instant measure_at_;
+  Instant offer_from_;  // After a copy has failed despite room.
+  Duration pause_{};
 };
 
 }  // namespace ferry

@@ -10,8 +10,7 @@ namespace ferry {
 namespace {
 
 bool relies_on(const Placement& placement, NodeId node) {
-  return placement.led_by(node) || placement.successor() == node || placement.previous == node ||
-         placement.partial == node;
+  return placement.led_by(node) || placement.successor() == node || placement.previous == node;
 }
 
 }  // namespace
@@ -44,13 +43,10 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
     primary_.reset();
     mirror_.reset();
   }
-  if (new_transfer) {
-    merge_.reset();
-    transferee_.reset();
-  }
+  if (new_transfer) transferee_.reset();
   if (!mirror_ && (old.invited != self || new_transfer)) give_up(fresh_);
   if (!relies_on(placement, self) && !mirror_ && !transferee_) give_up(replica_);
-  if (!placement.led_by(self) && placement.previous != self && placement.partial != self) tail_.clear();
+  if (!placement.led_by(self) && placement.previous != self) tail_.clear();
 
   if (relies_on(placement, self) && !replica_) {
     // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
@@ -63,8 +59,9 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
     begin_epoch(own);
   else if (primary_)
     primary_->on_view();
-  if (new_transfer) begin_transfer(own);
-  FERRY_CHECK(!(primary_ && mirror_) && !(merge_ && transferee_));
+  if (new_transfer && placement.invited == self)
+    transferee_ = follow_afresh(placement.transfer(), Mirror::Role::third_copy);
+  FERRY_CHECK(!(primary_ && mirror_));
 }
 
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
@@ -99,18 +96,6 @@ void Holding::end_handover() {
   begin_epoch([this]() -> Stream& { return *own_; });
 }
 
-void Holding::begin_transfer(const std::function<Stream&()>& own) {
-  const std::uint32_t name = placement_.transfer();
-  if (placement_.invited == context_.self) transferee_ = follow_afresh(name, Mirror::Role::third_copy);
-  if (placement_.partial == context_.self)
-    transferee_ = follow(placement_.previous, name, Mirror::Role::merger, *replica_);
-  if (placement_.partial == kNoNode || placement_.previous != context_.self) return;
-  merge_ = std::make_unique<Transfer>(context_, shard_, name, placement_.partial, *replica_, Repair::To::partial_copy,
-                                      tail_);
-  if (replica_->has_stores()) merge_->repair.note_stores();
-  own_ = &own();
-}
-
 std::unique_ptr<Mirror> Holding::follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica) {
   return std::make_unique<Mirror>(context_, old_copies_, shard_, sender, epoch, role, replica, tail_);
 }
@@ -119,7 +104,7 @@ std::unique_ptr<Mirror> Holding::follow(NodeId sender, std::uint32_t epoch, Mirr
 std::unique_ptr<Mirror> Holding::follow_afresh(std::uint32_t epoch, Mirror::Role role) {
   begin_fresh_copy();
   if (fresh_) return follow(placement_.primary, epoch, role, *fresh_);
-  propose(EventKind::decline, epoch, 0);
+  propose(EventKind::decline, epoch, 0, kDespiteRoom);
   return nullptr;
 }
 
@@ -176,36 +161,23 @@ void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t want
   const bool as_mirror = epoch == placement_.epoch;
   if (as_mirror && placement_.rejoining) {
     // Any entry shows that the primary has stopped serving, so the two can change places without a wait.
-    if (step == Mirror::Step::ahead)
-      propose(EventKind::turn, epoch);
-    else if (step != Mirror::Step::none)
-      propose(step == Mirror::Step::joined ? EventKind::rejoin : EventKind::forget, epoch);
+    if (step == Mirror::Step::ahead) propose(EventKind::turn, epoch);
+    if (step == Mirror::Step::joined) propose(EventKind::rejoin, epoch);
+    if (step == Mirror::Step::failed) propose(EventKind::decline, epoch, 0, kOutOfTouch);
   } else if (step == Mirror::Step::failed) {
     fresh_.reset();
-    // Only room that was refused tells what would fit. After any other failure nothing is known to.
-    propose(EventKind::decline, epoch, wanted_bytes > 0 ? std::min(wanted_bytes, context_.heap.room().least() + 1) : 0);
-  } else if (step == Mirror::Step::joined && as_mirror && !placement_.frozen) {
-    install_fresh_copy();
-    propose(EventKind::joined, epoch);
-  } else if (step == Mirror::Step::whole && as_mirror) {
-    // This node may also be one end of a merge. The new copy ends that, since it has every durable write.
-    const bool was_merging = merge_ || transferee_;
-    merge_.reset();
-    transferee_.reset();
-    install_fresh_copy();
-    propose(EventKind::repaired, epoch);
-    if (was_merging) propose(EventKind::merged, placement_.transfer());
-  } else if (step == Mirror::Step::whole && placement_.invited == context_.self) {
-    install_fresh_copy();
+    // Only a refusal at the beginning tells what would fit. After any other failure nothing is known to.
+    const std::uint64_t room = context_.heap.room().least();
+    propose(EventKind::decline, epoch, std::min(wanted_bytes, room + 1), wanted_bytes > room ? 0 : kDespiteRoom);
   } else if (step == Mirror::Step::whole) {
-    propose(EventKind::merged, epoch);
+    install_fresh_copy();
+    if (as_mirror) propose(EventKind::repaired, epoch);
   }
 }
 
 void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (primary_) primary_->on_logged(from, logged, listed);
   if (primary_ && primary_->has_handed_over()) end_handover();
-  if (merge_ && merge_->log.listens_to(from, logged.epoch)) merge_->on_logged(logged, listed);
 }
 
 bool Holding::answer_refetch(NodeId from, const wire::Get& get, Bytes runs) {
@@ -217,8 +189,9 @@ bool Holding::answer_refetch(NodeId from, const wire::Get& get, Bytes runs) {
   return true;
 }
 
-void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large) {
-  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .too_large = too_large});
+void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large, std::int32_t status) {
+  context_.outbox.propose(
+      {.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .status = status, .too_large = too_large});
 }
 
 // ---- Polling ----
@@ -233,9 +206,6 @@ bool Holding::poll() {
   if (primary_) return primary_->poll();
   if (mirror_) mirror_->acknowledge();
   if (transferee_) transferee_->acknowledge();
-  // The put that ends an access is handed over before the hold goes, so it has reached the stream by now.
-  if (merge_ && own_->puts_finished() < own_->puts_begun()) merge_->repair.note_stores();
-  if (merge_) merge_->repair.advance();
   if (!replica_) return false;
   replica_->drop_finished_shadows();
   offer_sealed_segments(context_, shard_, *replica_);

@@ -39,14 +39,12 @@ class Holding {
   template <class Visit>
   void for_each_log(Visit visit) const {
     if (primary_) primary_->for_each_log(visit);
-    if (merge_) visit(merge_->log);
   }
 
  private:
   void begin_epoch(const std::function<Stream&()>& own);
   [[nodiscard]] bool on_hand_over(NodeId from, const wire::LogHandOver& last);
   void end_handover();
-  void begin_transfer(const std::function<Stream&()>& own);
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   std::unique_ptr<Mirror> follow_afresh(std::uint32_t epoch, Mirror::Role role);  // Null if it has declined.
   void begin_fresh_copy();  // Leaves `fresh_` null if there is no room.
@@ -54,7 +52,7 @@ class Holding {
   void on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t wanted_bytes);
   void install_fresh_copy();
   void give_up(std::unique_ptr<Replica>& copy);
-  void propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large = 0);
+  void propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large = 0, std::int32_t status = 0);
 
   LaneContext& context_;
   OldCopies& old_copies_;
@@ -67,11 +65,10 @@ class Holding {
 
   std::unique_ptr<Primary> primary_;  // These two last for an epoch.
   std::unique_ptr<Mirror> mirror_;
-  std::unique_ptr<Transfer> merge_;  // These two last for a transfer: as the previous holder, and as its receiver.
-  std::unique_ptr<Mirror> transferee_;
+  std::unique_ptr<Mirror> transferee_;  // For as long as this node is invited.
   // The view has moved the shard, but the roles above are still those of the epoch before, until its log has ended.
   bool is_in_handover_ = false;
-  Stream* own_ = nullptr;  // Set with merge_, and for a handover.
+  Stream* own_ = nullptr;  // Set for a handover.
 };
 
 }  // namespace ferry

@@ -114,6 +114,16 @@ void Lane::handle(NodeId from, const wire::Retry& retry, Payload&) {
   if (Stream* stream = find_stream(retry.shard)) stream->on_retry(from, retry);
 }
 
+void Lane::handle(NodeId from, const wire::AskRepair& ask, Payload&) {
+  const Holding* mine = holding(ask.shard);
+  if (mine && mine->primary() && mine->placement().epoch == ask.epoch)
+    context_.send(from, wire::RepairSteps{ask.shard, ask.epoch, mine->primary()->repair_steps()});
+}
+
+void Lane::handle(NodeId from, const wire::RepairSteps& news, Payload&) {
+  if (Stream* stream = find_stream(news.shard)) stream->on_repair_steps(from, news);
+}
+
 template <wire::IsLogEntry Entry>
 void Lane::handle(NodeId from, const Entry& entry, Payload& payload) {
   if (!context_.owns(entry.at.shard)) return;

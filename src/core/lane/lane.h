@@ -40,6 +40,8 @@ class Lane {
   void handle(NodeId from, const wire::Repay& repay, Payload& payload);
   void handle(NodeId from, const wire::Durable& durable, Payload& payload);
   void handle(NodeId from, const wire::Retry& retry, Payload& payload);
+  void handle(NodeId from, const wire::AskRepair& ask, Payload&);
+  void handle(NodeId from, const wire::RepairSteps& news, Payload&);
   template <wire::IsLogEntry Entry>
   void handle(NodeId from, const Entry& entry, Payload& payload);
   void handle(NodeId from, const wire::Logged& logged, Payload& payload);

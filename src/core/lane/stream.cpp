@@ -47,6 +47,7 @@ Stream::Stream(LaneContext& context, ShardId shard)
 void Stream::submit(const Work& work) {
   FERRY_CHECK(work.shard == shard_);
   if (placement_.state == PlacementState::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
+  follow_repair();
   if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
     // Every write to a sealed segment was confirmed long ago, so this get need not queue.
     if (!share_fetch(work)) transmit(gets_.emplace_back(Request{work}));
@@ -161,6 +162,7 @@ Message Stream::message_for(const Request& request) const {
 // Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
 void Stream::transmit_fresh(Request& write) {
   FERRY_CHECK(write.sequence == numbered_ && can_send());
+  if (placement_.holds_writes) return;
   write.round = context_.round;
   Message message = message_for(write);
   message.payload_checksum = write.work.checksum;
@@ -173,7 +175,7 @@ void Stream::transmit_fresh(Request& write) {
 // What is sent again is summed again, so that a wrong checksum, too, costs only a retry.
 void Stream::transmit(Request& request) {
   request.loan.forfeit();
-  if (!can_send()) return;
+  if (!can_send() || (placement_.holds_writes && request.work.action.verb != Verb::get)) return;
   if (request.work.action.verb == Verb::get) request.tag = ++last_tag_;
   if (request.round == 0) request.round = context_.round;
   context_.send(placement_.primary, message_for(request), payload_of(request.work));
@@ -183,6 +185,18 @@ void Stream::transmit(Request& request) {
 // so that their rank cannot change them once they have been checked.
 Payload Stream::payload_of(const Work& work) const {
   return work.action.runs == 0 ? context_.staged(work) : Payload(work.payload);
+}
+
+// A repair that advances is progress for the ranks that wait for it, so their timeouts begin again.
+void Stream::follow_repair() {
+  if (ask_at_ == kNever && placement_.is_being_repaired())
+    ask_at_ = context_.set_alarm(context_.outbox.now() + context_.view->rules().lease / 32);
+}
+
+void Stream::on_repair_steps(NodeId from, const wire::RepairSteps& news) {
+  if (!is_current(from, news.epoch) || news.steps <= repair_steps_) return;
+  repair_steps_ = news.steps;
+  ++context_.memory.entry(owner_of(shard_)).repair_news;
 }
 
 void Stream::give_up() {
@@ -210,6 +224,8 @@ void Stream::on_view() {
   FERRY_CHECK(placement_.epoch >= old.epoch);
   if (placement_.state == PlacementState::lost) return give_up();
   if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return;
+  repair_steps_ = 0;
+  if (!is_idle()) follow_repair();
   ++attempt_;
   backoff_.reset();
   resend();
@@ -222,7 +238,14 @@ void Stream::on_reset(NodeId node) {
 void Stream::on_alarm(Instant now) {
   if (now >= resume_at_) resend();
   if (now >= retry_blocked_at_) retry_blocked();
-  context_.set_alarm(std::min(resume_at_, retry_blocked_at_));
+  if (now >= ask_at_) {
+    ask_at_ = kNever;
+    if (placement_.is_being_repaired() && !is_idle()) {
+      context_.send(placement_.primary, wire::AskRepair{shard_, placement_.epoch});
+      follow_repair();
+    }
+  }
+  context_.set_alarm(std::min({resume_at_, retry_blocked_at_, ask_at_}));
 }
 
 NodeId Stream::take_silent_node() {

@@ -35,6 +35,7 @@ class Stream {
   void on_data(NodeId from, const wire::Data& data, Bytes payload);
   void on_durable(NodeId from, const wire::Durable& durable, Bytes results);
   void on_retry(NodeId from, const wire::Retry& retry);
+  void on_repair_steps(NodeId from, const wire::RepairSteps& news);
   void on_reset(NodeId node);
   void on_alarm(Instant now);
 
@@ -90,10 +91,12 @@ class Stream {
   void transmit_fresh(Request& write);
   Message message_for(const Request& request) const;
   Payload payload_of(const Work& work) const;
+  void follow_repair();
   void give_up();
   void suspend();
   void resend();
   void finish(Requests& list, Requests::iterator request, Result result);
+  bool is_idle() const { return held_.empty() && ready_.empty() && writes_.empty() && gets_.empty(); }
   bool is_returning() const { return acked_ < put_off_until_; }
   bool is_retrying() const { return !writes_.empty() && writes_.back().was_blocked; }
   bool can_send() const { return placement_.serves() && resume_at_ == kNever; }
@@ -123,6 +126,8 @@ class Stream {
   std::uint32_t attempt_ = 0;
   Instant resume_at_ = kNever;  // Otherwise, nothing is sent until then.
   Instant retry_blocked_at_ = kNever;
+  Instant ask_at_ = kNever;  // How far the repair has come.
+  std::uint64_t repair_steps_ = 0;
   Backoff blocked_backoff_ = kResendBackoff;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;

@@ -99,6 +99,7 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + lease() / 2;
   ponger.heard_at = now;
   ponger.follows_log = pong.follows_log;
+  ponger.lacks_store = pong.store_is_silent;
   const Instant until = asked + trusted_part(lease());
   if (!pong.grants_lease || until < ponger.offer_until) return;
   ponger.offer_until = until;
@@ -116,6 +117,11 @@ bool Liveness::is_steady(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched && found->second.follows_log &&
          now >= found->second.steady_from && silence(node, now) < lease() / 2;
+}
+
+bool Liveness::lacks_store(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.watched && found->second.lacks_store;
 }
 
 bool Liveness::is_connected(NodeId node, Instant now) const {

@@ -42,6 +42,7 @@ class Liveness : ConductorPart {
   Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
   bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= lease(); }
   bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
+  bool lacks_store(NodeId node) const;                // It is watched, and its last answer said so.
   bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
   std::vector<NodeId> watched() const;
   std::vector<NodeId> partners() const;  // Those of the watched that are, or were when they fell silent.
@@ -49,7 +50,7 @@ class Liveness : ConductorPart {
  private:
   struct Peer {
     Incarnation incarnation;
-    bool watched = false, partner = false, follows_log = false;
+    bool watched = false, partner = false, follows_log = false, lacks_store = false;
     std::uint32_t stalled = 0;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     Instant repeat_at;

@@ -12,15 +12,13 @@ class Mirror {
  public:
   enum class Role {
     mirror,      // Of the shard, in one epoch. The replica is whole, or else empty and about to be repaired.
-    third_copy,  // The replica is empty. Nobody waits for this log, until a second LogJoin makes this node a mirror.
-    merger,      // The replica is partial, and the previous holder sends the rest.
+    third_copy,  // The replica is empty. Nobody waits for this log, until a LogJoin makes this node a mirror.
     rejoiner,    // The replica was dormant, and may lack some of the tail.
   };
   // What an entry has brought about. After `failed` or `ahead`, nothing is applied or acknowledged any more.
   enum class Step { none, joined, whole, failed, ahead };
 
-  // `epoch` may name a transfer. A merger adds to `tail` the writes that only the previous holder had, and a
-  // rejoiner takes out those that the sender turns out to have.
+  // `epoch` may name a transfer. A rejoiner takes out of `tail` the writes that the sender turns out to have.
   Mirror(LaneContext& context, OldCopies& old_copies, ShardId shard, NodeId sender, std::uint32_t epoch, Role role,
          Replica& replica, Tail& tail);
 
@@ -43,7 +41,7 @@ class Mirror {
   };
 
   bool admit(const wire::LogPosition& at);
-  Step fail(const wire::LogPosition& at);
+  Step fail();
   // These fail if this node cannot do what the sender did. The copy then stands as it did before the entry.
   bool apply(const wire::LogWrite& write, Bytes payload);
   bool apply(const wire::LogCutOff& cut_off, Bytes);
@@ -58,10 +56,7 @@ class Mirror {
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
   bool may_be_ahead();
-  bool catch_up(const wire::LogTail& write, Bytes payload);
   bool apply(const wire::LogHandOver&, Bytes) { return false; }  // Its holding deals with that.
-  void merge(const wire::LogTail& write, Bytes payload);
-  bool finish_merge();
   bool refuse_allocation(const wire::LogWrite& write);
   bool is_node(NodeId node) const { return raw(node) < context_.view->layout().nodes(); }
 
@@ -74,7 +69,7 @@ class Mirror {
   Replica& replica_;
   Tail& tail_;
   Lender lender_{context_, replica_};
-  State state_;
+  State state_ = State::following;
   std::uint64_t applied_ = 0;
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.
   std::vector<std::uint64_t> matches_;          // These are listed once. If that is lost, the bytes are sent after all.

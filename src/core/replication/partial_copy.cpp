@@ -51,16 +51,10 @@ bool PartialCopy::lacks_bytes_of(const Action& write, Bytes payload) const {
   return lacks;
 }
 
-Result PartialCopy::apply(const Action& write, Bytes payload, std::byte* base, Result elsewhere) {
-  const auto locate = [&](std::uint64_t offset) -> std::byte* {
-    if (!absent_.contains(write.segment, offset)) return base + offset;
-    const auto cell = cells_.find({write.segment, offset - offset % 8});
-    return cell == cells_.end() ? nullptr : reinterpret_cast<std::byte*>(&cell->second) + offset % 8;
-  };
-  const Result result = apply_in_part(write, payload, elsewhere, cells_.empty() ? absent_.block_bytes() : 8, locate);
-  if (write.verb == Verb::claim && result.value != elsewhere.value && locate(cell_of(write)) == nullptr)
-    cells_[{write.segment, cell_of(write)}] = result.value + std::uint64_t{1};
-  return result;
+Result PartialCopy::apply(const Action& write, Bytes payload, std::byte* base, Result elsewhere) const {
+  return apply_in_part(write, payload, elsewhere, absent_.block_bytes(), [&](std::uint64_t offset) {
+    return absent_.contains(write.segment, offset) ? nullptr : base + offset;
+  });
 }
 
 // Pages that are zero already are left clean.
@@ -71,30 +65,7 @@ void PartialCopy::fill(const ByteRange& blocks, Bytes bytes, std::byte* base) {
     std::memcpy(target.data(), bytes.data(), bytes.size());  // In GCC 12, std::ranges::copy is a loop over bytes.
   else if (!is_all_zero(target))
     std::ranges::fill(target, std::byte{0});
-  const auto end = cells_.lower_bound({blocks.segment, blocks.end});
-  for (auto cell = cells_.lower_bound({blocks.segment, blocks.begin}); cell != end; cell = cells_.erase(cell))
-    std::memcpy(base + cell->first.second, &cell->second, sizeof cell->second);
   absent_.remove(blocks);
-}
-
-void PartialCopy::keep_for_a_merge(const wire::LogTail& write, Bytes payload) {
-  tail_.emplace_back(write, Payload(payload).keep());
-}
-
-// The previous holder was the primary's mirror, so it has the first part of the tail, and nothing that the primary
-// lacks.
-std::optional<std::size_t> PartialCopy::make_up_next(const std::function<std::byte*(SegmentId, std::uint64_t)>& find) {
-  FERRY_CHECK(absent_.empty());
-  if (tail_.empty()) return std::nullopt;
-  const wire::LogTail write = tail_.front().first;
-  const Bytes payload = tail_.front().second.bytes();
-  std::byte* const base = find(write.action.segment, reach_of(write.action, payload));
-  if (base != nullptr && write.sequence > previous_has_[write.origin])
-    apply_in_part(write.action, payload, write.result, merged_.block_bytes(), [&](std::uint64_t offset) {
-      return merged_.contains(write.action.segment, offset) ? base + offset : nullptr;
-    });
-  tail_.pop_front();
-  return is_atomic(write.action.verb) ? 0 : write.action.bytes;
 }
 
 }  // namespace ferry

@@ -41,8 +41,6 @@ bool Primary::poll() {
     if (!try_request(parked_.front())) break;
     waiting_weight_ -= weight;
   }
-  if (!waiting_for_blocks_.empty() && !must_withhold())
-    worked |= waiting_for_blocks_.advance(repair_, std::bind_front(&Primary::serve_or_park, this));
   FERRY_CHECK((waiting_weight_ == 0) == (parked_.empty() && held_.empty()));
   if (parked_.empty() && retry_lock_at_ != kNever) {
     retry_lock_at_ = bar_at_ = kNever;
@@ -54,7 +52,6 @@ bool Primary::poll() {
   poll_at_ = kNever;
   follow_invitation();
   if (replica_.is_damaged()) mend();
-  if (repair_) repair_->advance();
   if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
   if (move_.step == Move::Step::proposed) return worked;
@@ -71,14 +68,8 @@ bool Primary::poll() {
 
 void Primary::start() {
   state_ = State::waiting;
-  if (placement_.rejoining) {
-    replica_.doubt_merged_stores();
-    repair_.emplace(context_, shard_, replica_, log_, Repair::To::dormant_copy, tail_);
-  } else if (placement_.is_being_repaired() && is_logged()) {
-    const bool has_partner = placement_.previous != kNoNode && !placement_.frozen;
-    repair_.emplace(context_, shard_, replica_, log_,
-                    has_partner ? Repair::To::partner_of_previous : Repair::To::new_copy, tail_);
-  }
+  if (placement_.is_being_repaired() && is_logged())
+    repair_.emplace(context_, shard_, replica_, log_, placement_.rejoining ? &tail_ : nullptr);
   on_view();
 }
 
@@ -87,7 +78,7 @@ void Primary::on_view() {
   placement_ = context_.view->placement(shard_);
   if (placement_.state == PlacementState::serving) repair_.reset();
   if (state_ == State::waiting && placement_.serves()) serve();
-  if (state_ == State::serving && !placement_.dormant) tail_.clear(), replica_.set_merged_stores(false);
+  if (state_ == State::serving && !placement_.dormant) tail_.clear();
   if (must_withhold()) gate_.opening = 0;
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
@@ -106,7 +97,8 @@ void Primary::mark_cut_off() {
     replica_.set_cut_off(failures_marked_);
 }
 
-// Everything in this copy is durable now: it is with the mirror or the previous holder, or else there is no other copy.
+// Everything in this copy is durable now: it is with the mirror, or else there is no other copy. Only a dormant
+// copy may lack some, but then no write is confirmed.
 void Primary::serve() {
   FERRY_CHECK(state_ == State::waiting && placement_.serves());
   state_ = State::serving;
@@ -137,22 +129,8 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 // it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts. Nor is
 // anybody shown a write that a dormant copy may lack. Gets wait meanwhile: that copy may yet be the last.
 bool Primary::must_withhold() const {
-  const bool may_return = placement_.serves() && placement_.previous != kNoNode;
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  return replica_.is_damaged() || (may_return && may_reappear) || (placement_.dormant && may_be_ahead());
-}
-
-// A confirmation covers all of its origin's writes that this copy has.
-bool Primary::is_in_both_copies(NodeId origin, std::uint64_t sequence) const {
-  const auto is_its_own = [origin](const TailWrite& write) { return write.entry.origin == origin; };
-  return sequence <= replica_.filter()[origin].applied && std::ranges::none_of(tail_, is_its_own);
-}
-
-// A write from the node that has the copy shows that it is back. So it gets a lease to rejoin, while it tries again.
-void Primary::forget_dormant_copy(NodeId writer) {
-  const Instant now = context_.outbox.now();
-  forget_at_ = std::min(forget_at_, writer == placement_.previous ? now + context_.view->rules().lease : now);
-  if (now >= forget_at_ && !std::exchange(is_forgetting_, true)) propose(EventKind::forget, placement_.epoch);
+  return replica_.is_damaged() || (placement_.dormant && (may_reappear || !tail_.empty()));
 }
 
 // Requests are refused meanwhile, so the log drains. Without another copy the stores stand, as a put that was cut
@@ -173,7 +151,7 @@ void Primary::follow_invitation() {
   if (placement_.invited == kNoNode || last_transfer_ == placement_.transfer()) return;
   last_transfer_ = placement_.transfer();
   bar_gate();
-  third_copy_.emplace(context_, shard_, last_transfer_, placement_.invited, replica_, Repair::To::new_copy);
+  third_copy_.emplace(context_, shard_, last_transfer_, placement_.invited, replica_);
 }
 
 void Primary::abandon_third_copy() {
@@ -255,9 +233,9 @@ void Primary::open_to_ranks() {
   const std::uint64_t opening = gate_.opening.load(std::memory_order_relaxed);
   const bool closed = opening == 0 || (opening & Gate::kBarred) != 0;
   if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
-  if (barred_ || log_.durable() < uncounted_index_ || must_withhold() || placement_.dormant) return;
+  if (barred_ || log_.durable() < uncounted_index_ || must_withhold() || placement_.holds_writes) return;
   if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
-  if (ranks_log_writes() && !repair_ && !third_copy_ && !own_.is_full()) gate_.log.open();
+  if (ranks_log_writes() && !third_copy_ && !own_.is_full()) gate_.log.open();
   if (closed) gate_.opening = context_.heap.next_opening();
 }
 
@@ -280,12 +258,7 @@ bool Primary::admit(const Request& request) {
   if (state_ != State::serving || is_handing_over()) return false;
   const auto* write = std::get_if<wire::Write>(&request.message);
   const bool is_write = write != nullptr;
-  if (is_write && placement_.dormant) {
-    if (is_in_both_copies(request.from, write->sequence)) return true;
-    forget_dormant_copy(request.from);
-    return false;
-  }
-  if (must_withhold()) return false;
+  if ((is_write && placement_.holds_writes) || must_withhold()) return false;
   if (is_write && own_.is_full()) close_local_log();
   // An agent that is short of memory has a small quota, and beyond it one write for all other nodes together.
   const bool is_short = context_.memory.header().short_of_memory.load(std::memory_order_relaxed);
@@ -305,15 +278,6 @@ bool Primary::logs_write_of_another_node() const {
 
 void Primary::on_request(Request request) {
   if (!admit(request)) return refuse(request);
-  if (repair_ && repair_->sends_blocks_first()) {
-    const auto verdict = waiting_for_blocks_.admit(request, replica_.filter()[request.from].applied, *repair_);
-    if (verdict == WaitingStreams::Verdict::refused) refuse(request);
-    if (verdict != WaitingStreams::Verdict::passes) return;
-  }
-  serve_or_park(std::move(request));
-}
-
-void Primary::serve_or_park(Request request) {
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});

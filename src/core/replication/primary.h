@@ -1,8 +1,8 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   starting ─► waiting for a new mirror to join ─► serving ─► stopped (it has handed over, or been deposed)
+//   starting ─► waiting for a repair to end ─► serving ─► stopped (it has handed over, or been deposed)
 //
-// While it serves, it may be repairing its mirror, or making a third copy (core/replication/repair.h). Local ranks then
+// While it serves, it may be making a third copy (core/replication/repair.h). Local ranks then
 // write through the lane, like remote ones.
 //
 // It never waits. A request that meets a locked stripe is parked, with all that follow it to this shard. If the holder
@@ -15,13 +15,17 @@
 
 #include "core/lane/stream.h"
 #include "core/replication/refetch.h"
-#include "core/replication/waiting_streams.h"
+#include "core/replication/repair.h"
 
 namespace ferry {
 
 class Primary {
  public:
-  using Request = ShardRequest;
+  struct Request {
+    NodeId from;
+    std::variant<wire::Write, wire::Get> message;
+    Payload payload;
+  };
 
   // `own` is this node's stream to the shard, which numbers what local ranks write themselves. `tail` is that of the
   // replica: the primary empties it once another copy has it or none is left, and adds to it when it stops.
@@ -51,6 +55,7 @@ class Primary {
   bool poll();
   bool has_local_writes() const { return gate_.log.has_ops(); }
   Instant next_poll() const { return std::min(retry_lock_at_, poll_at_); }
+  std::uint64_t repair_steps() const { return repair_ ? log_.durable() : 0; }
   Refetch& refetch() { return refetch_; }
 
  private:
@@ -67,10 +72,7 @@ class Primary {
   void stop();
   void mark_cut_off();
   void propose(EventKind kind, std::uint32_t epoch, std::int32_t status = 0);
-  bool may_be_ahead() const { return !tail_.empty() || replica_.has_merged_stores(); }  // Of the previous holder.
   bool must_withhold() const;
-  bool is_in_both_copies(NodeId origin, std::uint64_t sequence) const;  // This and the dormant one.
-  void forget_dormant_copy(NodeId writer);
   void mend();
   void follow_invitation();
   void abandon_third_copy();
@@ -88,7 +90,6 @@ class Primary {
 
   bool admit(const Request& request);
   bool logs_write_of_another_node() const;
-  void serve_or_park(Request request);
   // These return false if a stripe is locked, and otherwise have dealt with the request.
   bool try_request(Request& request);
   bool try_write(NodeId from, const wire::Write& write, Payload& payload);
@@ -124,10 +125,7 @@ class Primary {
   std::optional<Repair> repair_;  // Through log_, until the mirror is whole.
   std::optional<Transfer> third_copy_;
   std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
-  WaitingStreams waiting_for_blocks_{context_.limits};
   Refetch refetch_{context_, shard_, placement_, replica_};
-  Instant forget_at_ = kNever;
-  bool is_forgetting_ = false;
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.

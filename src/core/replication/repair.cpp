@@ -10,29 +10,26 @@ namespace {
 constexpr std::size_t kSmallChunk = 64 * KiB;
 
 // What an entry counts against the window. Zeros and digests take no room on the wire, but as much work as bytes.
-// Skipped blocks are copied when their huge page is made.
-std::size_t cost_of(const wire::LogChunk& chunk) {
-  return weight_of(chunk.range.end - chunk.range.begin + chunk.skipped / 2);
-}
+std::size_t cost_of(const wire::LogChunk& chunk) { return weight_of(chunk.range.end - chunk.range.begin); }
 std::size_t cost_of(const wire::LogDigest& digest) { return weight_of(digest.range.end - digest.range.begin); }
 std::size_t cost_of(const wire::LogTail& write) { return weight_of(write.action.bytes); }
 std::size_t cost_of(const auto&) { return 0; }
 
 }  // namespace
 
-Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, ReplicationLog& log, To to, const Tail& tail)
+Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, ReplicationLog& log, const Tail* tail)
     : context_(context),
       limits_(context.limits),
       shard_(shard),
       replica_(replica),
       log_(log),
-      to_(to),
       progress_(context.memory.entry(owner_of(shard)).repair),
-      tail_(to == To::new_copy ? nullptr : &tail) {
-  if (to == To::dormant_copy) {
+      stage_(tail ? Stage::joining : Stage::filling),
+      tail_(tail) {
+  if (tail) {
     // If a write is in both tails, the two copies may have it in different places.
     std::map<NodeId, std::uint64_t> before_tail;
-    for (const TailWrite& write : tail) before_tail.try_emplace(write.entry.origin, write.entry.sequence - 1);
+    for (const TailWrite& write : *tail) before_tail.try_emplace(write.entry.origin, write.entry.sequence - 1);
     for (const auto& [origin, progress] : replica.filter()) before_tail.try_emplace(origin, progress.applied);
     for (const auto& [origin, applied] : before_tail) send(wire::LogFilter{.origin = origin, .applied = applied});
     return;
@@ -40,11 +37,9 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
   const std::vector<wire::TableRow> table = replica.table();
   unsent_ = BlockSet(table, limits_.block_bytes());
   progress_.total_kib = unsent_.bytes() / KiB;
-  if (to != To::partial_copy) {
-    send(wire::LogBegin{.copy_bytes = replica.bytes()}, Payload(std::as_bytes(std::span(table))));
-    replica_.receipts().for_each_image(
-        [this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
-  }
+  send(wire::LogBegin{.copy_bytes = replica.bytes()}, Payload(std::as_bytes(std::span(table))));
+  replica_.receipts().for_each_image(
+      [this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
   if (!planted(Bug::repair_without_filter))
     for (const auto& [origin, progress] : replica.filter())
       send(wire::LogFilter{.origin = origin, .applied = progress.applied},
@@ -63,19 +58,18 @@ void Repair::advance() {
 }
 
 void Repair::send_tail() {
-  const bool omits = planted(to_ == To::partial_copy ? Bug::merge_without_tail : Bug::join_without_tail);
-  for (; tail_ != nullptr && tail_sent_ < tail_->size() && !omits; ++tail_sent_) {
+  for (; tail_sent_ < tail_->size() && !planted(Bug::join_without_tail); ++tail_sent_) {
     if (!has_room()) return;
     const auto& [write, payload] = (*tail_)[tail_sent_];
     wire::LogTail entry{write};
-    // A local rank's sum has no result here, and a receiver that lacks its block cannot compute one.
+    // A local rank's sum has no result here.
     if (!write.action.receipt.is_empty() && replica_.receipts().is_inexact()) entry.action.receipt.inexact = true;
     send(entry, Payload(payload.bytes()));
   }
   // Only then are the allocations undone here that the receiver has refused.
-  if (to_ == To::dormant_copy && tail_sent_ > 0 && log_.durable() < log_.end()) return;
-  if (to_ != To::partial_copy) send(wire::LogJoin{});
-  stage_ = to_ == To::dormant_copy ? Stage::sent : Stage::filling;
+  if (tail_sent_ > 0 && log_.durable() < log_.end()) return;
+  send(wire::LogJoin{});
+  stage_ = Stage::sent;
 }
 
 // A shard that waits for its repair has nothing to gain from a rest.
@@ -87,14 +81,14 @@ void Repair::sweep() {
   if (allowance == 0) context_.set_alarm(pace.next_step());
   while (has_room() && in_flight_ - before < allowance) {
     if (const auto blocks = take_unsent(differing_)) {
-      send_chunk(*blocks, false);
+      send_chunk(*blocks);
       continue;
     }
     const std::size_t most = compares_ || log_.durable() == 0 ? kSmallChunk : kMaxPayload;
     const auto blocks = unsent_.next_after(swept_, std::min(most, limits_.image_bytes));
     if (!blocks) break;
     swept_ = *blocks;
-    compares_ ? send_digest(swept_) : send_chunk(swept_, false);
+    compares_ ? send_digest(swept_) : send_chunk(swept_);
   }
   if (in_flight_ > before) {
     pace.on_step(now);
@@ -102,7 +96,7 @@ void Repair::sweep() {
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
   if (!unsent_.empty()) return;
-  send(end_);
+  send(wire::LogEnd{});
   stage_ = Stage::sent;
 }
 
@@ -116,35 +110,6 @@ void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
   if (std::holds_alternative<wire::LogEnd>(entry)) stage_ = Stage::whole;
   if (const auto* digest = std::get_if<wire::LogDigest>(&entry))
     listed ? unsent_.remove(digest->range) : differing_.push_back(digest->range);
-}
-
-// ---- Ahead of a write ----
-
-bool Repair::sends_blocks_first() const { return to_ == To::partner_of_previous && !planted(Bug::write_before_copy); }
-
-Repair::Ranges Repair::unsent_blocks(const Action& write, Bytes payload) const {
-  Ranges ranges;
-  if (!touches_bytes(write.verb)) return ranges;
-  const auto add = [&](std::uint64_t offset, std::size_t, std::size_t size) {
-    const auto first = unsent_.first_in({write.segment, offset, offset + size});
-    if (!first) return;
-    if (ranges.empty() || first->begin < ranges.back().begin || first->begin > ranges.back().end)
-      ranges.push_back(*first);
-    ranges.back().end = std::max({ranges.back().end, first->end, offset + size});
-  };
-  if (write.verb == Verb::claim)
-    for (const std::uint64_t word : {write.offset, cell_of(write)}) add(word, 0, sizeof word);
-  else
-    for_each_row(write, payload, add);
-  return ranges;
-}
-
-void Repair::send_early(Ranges& ranges) {
-  for (const std::size_t before = in_flight_; has_room_for_early_blocks() && in_flight_ - before < 2 * kMaxPayload;) {
-    const auto blocks = take_unsent(ranges);
-    if (!blocks) return;
-    send_chunk(*blocks, true);
-  }
 }
 
 // ---- Chunks ----
@@ -168,13 +133,9 @@ void Repair::send(const Entry& entry, Payload payload) {
 }
 
 // The bytes are copied, since they may have changed by the time that the entry is sent again.
-void Repair::send_chunk(const ByteRange& blocks, bool is_early) {
+void Repair::send_chunk(const ByteRange& blocks) {
   if (!still_exists(blocks)) return;
-  wire::LogChunk chunk{.range = blocks, .is_early = is_early};
-  if (!is_early) {
-    chunk.skipped = std::min<std::uint64_t>(blocks.begin - std::min(blocks.begin, last_chunk_end_), kHugePageBytes);
-    last_chunk_end_ = blocks.end;
-  }
+  wire::LogChunk chunk{.range = blocks};
   Payload bytes = read(blocks);
   if (is_all_zero(bytes.bytes())) bytes = {};
   if (bytes.bytes().size() >= limits_.pack_images_from)

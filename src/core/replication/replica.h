@@ -65,17 +65,12 @@ class Replica {
   // Gives an empty replica those segments, with all their blocks absent. It takes what it can from the leftovers, if
   // any, and earmarks room for all the rest. After a failure it is of no use.
   [[nodiscard]] bool lay_out(std::span<const wire::TableRow> table, std::uint64_t block_bytes, Leftovers* leftovers);
-  PartialCopy& partial() { return partial_; }
   const BlockSet& absent() const { return partial_.absent(); }
   bool has_old_bytes() const { return has_old_bytes_; }  // In its absent blocks, from leftovers.
   // These two make the absent blocks of a range whole, and leave all others alone. No bytes stand for zeros.
   [[nodiscard]] bool fill(const wire::LogChunk& chunk, Bytes bytes);
   [[nodiscard]] bool keep_if_equal(const ByteRange& range, const wire::Digest& digest);
   void finish_filling();
-  // A merge may have brought stores of a write access that the old primary lacks. Nothing here says where they are.
-  bool has_merged_stores() const { return has_merged_stores_; }
-  void set_merged_stores(bool has) { has_merged_stores_ = has; }
-  void doubt_merged_stores();  // If there may be any, the whole copy is damaged instead.
   // For a copy that has been given up, and that no rank is inside.
   std::unique_ptr<Leftovers> dismantle();
 
@@ -96,7 +91,7 @@ class Replica {
   bool is_occupied() const;
   // Through a pointer. No log describes its stores yet.
   bool has_writer() const { return !accessed_ranges(true).empty(); }
-  bool has_stores() const { return has_writer() || is_damaged() || has_merged_stores_; }  // That another copy may lack.
+  bool has_stores() const { return has_writer() || is_damaged(); }  // That another copy may lack.
   // For a copy that has been given up: frees all memory that no local rank can still touch.
   void shrink();
   // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
@@ -144,7 +139,7 @@ class Replica {
   Room earmarked_;
   PartialCopy partial_;
   BlockSet unpopulated_;  // The huge pages whose backed ranges may have no memory yet, since they have absent blocks.
-  bool has_old_bytes_ = false, has_merged_stores_ = false;
+  bool has_old_bytes_ = false;
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_{gate_};

@@ -79,16 +79,13 @@ bool Replica::populate_huge_pages(const ByteRange& range) {
   return true;
 }
 
-// Early blocks may lie far apart, so they get small pages. Those become part of a huge one when the others arrive.
 bool Replica::fill(const wire::LogChunk& chunk, Bytes bytes) {
   const ByteRange& range = chunk.range;
   std::byte* const base = find(range.segment, range.end);
-  if (planted(Bug::merge_overwrites_newer_bytes) && base != nullptr) std::ranges::copy(bytes, base + range.begin);
   while (const auto blocks = absent().first_in(range)) {
     if (base == nullptr || !range.contains(*blocks)) return false;
     const ByteRange ahead{range.segment, blocks->begin, blocks->end + kPopulateAhead};
-    if (unpopulated_.first_in(*blocks) && !(chunk.is_early ? populate(*blocks) : populate_huge_pages(ahead)))
-      return false;
+    if (unpopulated_.first_in(*blocks) && !populate_huge_pages(ahead)) return false;
     partial_.fill(
         *blocks, bytes.empty() ? bytes : bytes.subspan(blocks->begin - range.begin, blocks->end - blocks->begin), base);
   }

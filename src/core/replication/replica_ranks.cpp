@@ -145,12 +145,6 @@ void Replica::undo_write(UnloggedTasks& tasks) {
   for (; !saved.empty(); saved.pop_back()) std::ranges::copy(saved.back().second, base + saved.back().first);
 }
 
-void Replica::doubt_merged_stores() {
-  if (!std::exchange(has_merged_stores_, false)) return;
-  for (const auto& [segment, ranges] : backed_)
-    for (const auto& [begin, end] : ranges) doubts_.push_back({segment, begin, end});
-}
-
 void Replica::evict(std::uint32_t local_rank) {
   if (memory_.shape().nodes == 1) undo_write(memory_.local_rank(local_rank).unlogged_tasks);
   drop_shadows([local_rank](const StalledWrite& write) { return write.local_rank == local_rank; });

@@ -35,9 +35,6 @@ enum class EventKind : std::uint32_t {
   // Appended by agents that have no launcher.
   deserted,  // Every rank of the author has exited, though it may still be delivering their writes.
   // Appended by agents.
-  joined,    // The author, its mirror, has the shard's table of segments and its filter, and can follow the log.
-  merged,    // The author's copy alone has every durable write, so it becomes the previous holder.
-  forget,    // The author, its primary or the dormant holder, gives up the dormant copy.
   rejoin,    // The author's dormant copy equals the primary's, so it is the mirror again.
   turn,      // It may have more than the primary's instead, so the two change places and try again.
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
@@ -59,8 +56,8 @@ struct JobRules {
   std::uint32_t lanes = 1;  // 0 leaves the choice to the view.
   std::uint32_t mirror_width = 16;
   Duration lease = 1s, expel = 30s;
-  std::uint32_t waits_for_repairs = 0;  // Unless 0, a shard serves nothing while it is copied to a new mirror.
-  std::uint32_t lease_is_default = 0;   // Unless 0, the view may lengthen it before the job starts.
+  std::uint32_t lease_is_default = 0;  // Unless 0, the view may lengthen it before the job starts.
+  std::uint32_t unused = 0;
 };
 
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
@@ -68,6 +65,8 @@ struct JobRules {
 inline constexpr std::int32_t kOutOfTouch = 1;
 // As its epoch, marks an abort that is void if the job has started by then.
 inline constexpr std::uint32_t kUnlessStarted = 1;
+// Marks a decline that the node's room does not explain.
+inline constexpr std::int32_t kDespiteRoom = 3;
 // Marks an expel that is void if its subject holds the only copy of a shard by then.
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 

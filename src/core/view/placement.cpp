@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/debug/check.h"
-#include "base/debug/plant.h"
 
 namespace ferry {
 
@@ -15,12 +14,12 @@ Placement Placement::seen_by(NodeId node) const {
 
 void Placement::check() const {
   if (state == PlacementState::lost) return;
-  FERRY_CHECK(primary != mirror && primary != previous && primary != partial && primary != invited);
-  FERRY_CHECK(state != PlacementState::copying || mirror != kNoNode);
+  FERRY_CHECK(primary != mirror && primary != previous && primary != invited);
   FERRY_CHECK(state != PlacementState::orphaned || (previous != kNoNode && mirror == kNoNode));
   FERRY_CHECK(!dormant || previous != kNoNode);
-  FERRY_CHECK(partial == kNoNode || (previous != kNoNode && previous != partial));
-  FERRY_CHECK(invited == kNoNode || (state == PlacementState::serving && invited != mirror && partial == kNoNode));
+  FERRY_CHECK(!holds_writes || (serves() && mirror == kNoNode));
+  FERRY_CHECK(!serves() || previous == kNoNode || (dormant && holds_writes));
+  FERRY_CHECK(invited == kNoNode || (state == PlacementState::serving && invited != mirror));
   FERRY_CHECK(giver == kNoNode || (state == PlacementState::serving && (giver == primary || giver == mirror)));
 }
 
@@ -33,14 +32,9 @@ void Placement::serve_on(NodeId new_primary, NodeId new_mirror) {
 }
 
 void Placement::lose_mirror() {
-  if (state == PlacementState::copying && previous != kNoNode && !planted(Bug::takeover_without_merge)) {
-    partial = mirror;
-    ++transfers;
-    apart = true;
-  }
   if (!dormant) previous = successor();
   was_alone = is_unprotected();
-  frozen = rejoining = false;
+  holds_writes = rejoining = false;
   mirror = invited = giver = kNoNode;
   lacks_room = 0;
   state = PlacementState::repairing;
@@ -53,21 +47,10 @@ void Placement::promote_successor() {
   primary = previous;
   previous = deposed;
   dormant = false;
-  apart = apart && previous != kNoNode;
-}
-
-void Placement::forget_dormant_copy() {
-  *this = {.epoch = epoch + 1,
-           .state = state,
-           .primary = primary,
-           .was_alone = true,
-           .lacks_room = lacks_room,
-           .transfers = transfers};
 }
 
 void Placement::turn_round() {
   std::swap(primary, mirror);
-  if (!dormant) return forget_dormant_copy();
   previous = mirror;
   dormant = false;  // The new primary has answered no get.
   ++epoch;
@@ -75,11 +58,14 @@ void Placement::turn_round() {
 
 void Placement::set_mirror(NodeId node) {
   mirror = node;
-  frozen = node != kNoNode && (apart || node == previous);
-  rejoining = dormant && node == previous && partial == kNoNode;
-  if (node != kNoNode) return;
+  rejoining = dormant && node == previous;
+}
+
+void Placement::go_on_alone(std::uint64_t copy_bytes, bool may_fit_elsewhere) {
   state = PlacementState::serving;
+  lacks_room = copy_bytes;
   dormant = previous != kNoNode;
+  holds_writes = dormant || may_fit_elsewhere;
 }
 
 bool Placement::lose_holder(NodeId node) {
@@ -88,8 +74,7 @@ bool Placement::lose_holder(NodeId node) {
   if (was_primary || was_mirror) lose_mirror();
   if (was_primary) state = PlacementState::orphaned, was_alone = false;
   if (invited == node) invited = kNoNode;
-  // Neither is of any use without the other.
-  if (previous == node || partial == node) previous = partial = kNoNode, dormant = apart = false;
+  if (previous == node) previous = kNoNode, dormant = false;
   if (state == PlacementState::orphaned && previous == kNoNode) *this = {.epoch = epoch + 1};
   return was_primary || was_mirror;
 }

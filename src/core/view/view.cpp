@@ -50,15 +50,12 @@ bool View::apply(const Event& event) {
       return effective;
     case EventKind::promote:
     case EventKind::remirror:
-    case EventKind::forget:
     case EventKind::rejoin:
     case EventKind::turn:
     case EventKind::invite:
     case EventKind::move:
     case EventKind::handed_over:
     case EventKind::repaired:
-    case EventKind::joined:
-    case EventKind::merged:
     case EventKind::decline:
       if (!authorised || !names_rank || !started()) return false;
       effective = end_handover(event) || end_transfer(event) || move_shard(event);
@@ -141,10 +138,8 @@ bool View::move_shard(const Event& event) {
     const NodeId rival = shard.successor();
     const bool comes_second = event.status == kOutOfTouch && is_live(rival) && holds_only_copy(rival);
     // A choice that has failed meanwhile leaves the shard waiting for another, and not unprotected.
-    if (mirror == kNoNode ? !comes_second : mirror != author && is_live(mirror)) shard.set_mirror(mirror);
-    if (shard.state == PlacementState::serving) shard.lacks_room = event.too_large;
-    // Even if there is a previous holder: it is silent, and may have crashed.
-    if (rules_.waits_for_repairs != 0 && shard.mirror != kNoNode) shard.frozen = true;
+    if (mirror != author && is_live(mirror)) shard.set_mirror(mirror);
+    if (mirror == kNoNode && !comes_second) shard.go_on_alone(event.too_large, may_fit_beside(author, event.too_large));
   };
   switch (event.kind) {
     case EventKind::promote:
@@ -159,10 +154,6 @@ bool View::move_shard(const Event& event) {
       failovers_ += shard.mirror != kNoNode && mirror != layout_->home(event.rank);
       shard.lose_mirror();
       take_choice();
-      return true;
-    case EventKind::forget:
-      if (!(shard.dormant || shard.rejoining) || !shard.led_by(shard.primary) || !shard.needs(author)) return false;
-      shard.forget_dormant_copy();
       return true;
     case EventKind::rejoin:
     case EventKind::turn:
@@ -188,16 +179,11 @@ bool View::move_shard(const Event& event) {
       shard.handed_log = transfer == 0 ? event.epoch : transfer;
       return true;
     }
-    case EventKind::joined:
-      if (shard.mirror != author || shard.state != PlacementState::repairing || shard.frozen) return false;
-      shard.state = PlacementState::copying;
-      shard.dormant = false;
-      return true;
     case EventKind::repaired:
-      if (shard.mirror != author || !shard.is_being_repaired()) return false;
+      if (shard.mirror != author || !shard.is_being_repaired() || shard.rejoining) return false;
       shard.state = PlacementState::serving;
-      shard.previous = shard.partial = kNoNode;
-      shard.frozen = shard.dormant = shard.apart = false;
+      shard.previous = kNoNode;
+      shard.dormant = false;
       return true;
     case EventKind::decline:
       if (shard.mirror != author) return false;
@@ -226,14 +212,6 @@ bool View::end_transfer(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   const NodeId author = event.author;
   if (event.epoch == 0 || event.epoch != shard.transfer()) return false;
-  if (shard.partial != kNoNode) {
-    if (event.kind != EventKind::merged || (author != shard.partial && author != shard.previous)) return false;
-    // The old copy goes now, so its node is worth asking again, before the merged one is risked in a rejoin.
-    if (shard.dormant && author != shard.previous) nodes_[raw(shard.previous)].too_large = kNeverDeclined;
-    shard.previous = author;
-    shard.partial = kNoNode;
-    return true;
-  }
   if (event.kind != EventKind::decline || (author != shard.invited && author != shard.primary)) return false;
   if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
   shard.invited = kNoNode;
@@ -296,6 +274,12 @@ Placement View::placement(ShardId shard) const {
   if (!is_unmirrored(shard)) return placements_[raw(owner_of(shard))];
   const NodeId home = layout_->home(owner_of(shard));
   return node(home).original ? Placement{1, PlacementState::serving, home} : Placement{2, PlacementState::lost};
+}
+
+bool View::may_fit_beside(NodeId primary, std::uint64_t bytes) const {
+  for (NodeId id{0}; raw(id) < nodes_.size(); id = NodeId{raw(id) + 1})
+    if (id != primary && is_live(id) && bytes < node(id).too_large) return true;
+  return false;
 }
 
 std::uint32_t View::roles_of(NodeId id) const {

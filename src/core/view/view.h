@@ -53,6 +53,8 @@ class View {
   NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.
   // Whether the rank's shard is serving, and its mirror would be the better primary.
   bool should_swap(Rank rank) const;
+  // Whether some other node, silent or not, has not said that a copy of this size is too large for it.
+  bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
   std::uint32_t roles_of(NodeId id) const;  // How many mirrored shards need its copy.
   bool holds_only_copy(NodeId id) const;    // Of some mirrored shard, even one that it is copying to a new mirror.
   bool serves_alone(NodeId id) const;       // It holds one, and has gone on without a mirror.

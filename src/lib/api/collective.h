@@ -17,6 +17,7 @@ std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
 // Runs body(Rounds&) between the opening fence and the closing verdict. It must not throw after its last round.
 template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
+  const Patience patience;
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;
   const Status status = rounds.conclude(rounds.guard([&] { return body(rounds); }));

@@ -21,7 +21,7 @@ struct Outcome final : GetHandler {
 }  // namespace
 
 Status Rounds::begin() {
-  const Status status = rma_.flusher.flush_and_check_mirrors(std::nullopt);
+  const Status status = rma_.flusher.flush_and_check_mirrors(std::nullopt, false);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   warn(status);
   warn(std::exchange(history_.unreported_warning, FERRY_OK));

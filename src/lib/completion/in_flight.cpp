@@ -12,7 +12,8 @@ InFlight::InFlight(const Attachment& attachment)
     : attachment_(attachment),
       pool_(attachment.memory(), attachment.local_rank()),
       writes_(attachment.memory().shape().ops_per_rank),
-      relayed_writes_(attachment.memory().shape().ops_per_rank) {
+      relayed_writes_(attachment.memory().shape().ops_per_rank),
+      written_(attachment.memory().shape().ranks) {
   tracked_.reserve(attachment.memory().shape().ops_per_rank);  // Tracking follows the hand-over, so it must not fail.
   records_.reserve(attachment.memory().shape().ops_per_rank);
 }
@@ -24,10 +25,14 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   // A buffer that has just come back is still in the processor's cache, which is worth a look at a short list.
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
   std::optional<OpSlot> slot = take_slot(shard, bytes, use);
-  while (!slot) {
+  for (RecoveryWatch recovery; !slot;) {
     poll();
     slot = take_slot(shard, bytes, use);
     if (slot) break;
+    // Any op may make room, and the oldest of this shard is the likeliest.
+    const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
+    const PendingOp& awaited = same != tracked_.end() ? **same : *tracked_.front();
+    if (recovery.has_news(attachment_, awaited.slot.shard)) timeout.restart();
     const Status status = timeout.check(attachment_);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
@@ -35,9 +40,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
                " are stuck, and hold all the buffers that it may have";
       });
     if (status != FERRY_OK) return status;
-    // Any op may make room, and the oldest of this shard is the likeliest.
-    const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
-    sleep_on(lock, same != tracked_.end() ? **same : *tracked_.front(), 1ms);
+    sleep_on(lock, awaited, 1ms);
   }
 
   if (slot->index >= records_.size()) records_.resize(slot->index + 1);
@@ -75,6 +78,8 @@ void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request
   if (request != RequestId::none) ++requests_[request].unfinished_ops;
   if (pending.is_get()) ++gets_;
   if (pending.is_write()) writes_.add(raw(pending.slot.shard), 1);
+  if (pending.is_write() && kind != PendingOp::Kind::control && !is_unmirrored(pending.slot.shard))
+    written_[raw(owner_of(pending.slot.shard))] = true;
   if (pending.is_relayed_write()) relayed_writes_.add(raw(pending.slot.shard), 1);
   tracked_.push_back(&pending);
 }

@@ -49,6 +49,8 @@ class InFlight {
   // These two reap before they say yes.
   bool has_writes(ShardId shard) { return has_any(writes_, shard); }
   bool has_relayed_writes(ShardId shard) { return has_any(relayed_writes_, shard); }
+  // Whether it has ever written to that rank's mirrored shard.
+  bool has_written_to(Rank owner) const { return written_[raw(owner)]; }
   // Whether the newest op is an unfinished write just like this one.
   bool last_write_is(ShardId shard, const Action& action) const;
 
@@ -74,6 +76,7 @@ class InFlight {
   std::size_t gets_ = 0;
   std::vector<Transport*> transports_;
   Counts writes_, relayed_writes_;  // By shard. Routes are chosen so that nothing overtakes them.
+  std::vector<bool> written_;
   RequestTable requests_;
   WriteErrors write_errors_;
 };
@@ -92,7 +95,7 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
         if (awaits(pending)) clocks.count(pending->slot.shard);
-      if (const auto silent = clocks.silent_shard(elapsed.waited())) return report_silence(*silent);
+      if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
     }
     sleep_on(lock, **newest, clocks.interval());
   }

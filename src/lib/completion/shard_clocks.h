@@ -10,6 +10,7 @@ namespace ferry {
 
 // Times are how long the wait has lasted. The ops are counted only now and then, and not at all in a short wait, so a
 // silence is noticed at most two intervals late, and never early. A wait gains no ops, so fewer means progress.
+// So does a repair that advances.
 class ShardClocks {
  public:
   explicit ShardClocks(Duration limit) : limit_(limit) {}
@@ -26,11 +27,11 @@ class ShardClocks {
       ++shared_clock_.counted;
     }
   }
-  std::optional<ShardId> silent_shard(Duration now) {
+  std::optional<ShardId> silent_shard(const Attachment& attachment, Duration now) {
     read_at_ = now;
     std::optional<ShardId> silent;
     const auto read = [&](ShardId shard, ShardClock& clock) {
-      if (clock.counted != clock.ops) clock.since = now;
+      if (clock.recovery.has_news(attachment, shard) || clock.counted != clock.ops) clock.since = now;
       clock.ops = std::exchange(clock.counted, 0);
       if (!silent && clock.ops > 0 && now - clock.since >= limit_) silent = shard;
     };
@@ -43,6 +44,7 @@ class ShardClocks {
   struct ShardClock {
     std::uint32_t ops = 0, counted = 0;
     Duration since{};
+    RecoveryWatch recovery;
   };
 
   const Duration limit_;

@@ -1,6 +1,23 @@
 #include "lib/node/timeout.h"
 
+#include <utility>
+
 namespace ferry {
+namespace {
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local int patience = 0;
+
+}  // namespace
+
+Patience::Patience() { ++patience; }
+Patience::~Patience() { --patience; }
+
+bool RecoveryWatch::has_news(const Attachment& attachment, ShardId shard) {
+  if (is_unmirrored(shard)) return false;
+  const RankEntry& entry = attachment.memory().entry(owner_of(shard));
+  const std::uint32_t news = entry.repair_news;
+  return std::exchange(seen_, news) != news || (patience > 0 && entry.awaits_holder);
+}
 
 Status Timeout::check(const Attachment& attachment) {
   const Instant now = Clock::now();

@@ -26,6 +26,25 @@ class Timeout {
   Instant last_check_ = kNever;
 };
 
+// While one of these exists, its thread waits without limit for memory that awaits a holder. That ends at the latest
+// when the silent node is expelled. It is for the calls that wait for every rank in any case.
+class Patience {
+ public:
+  Patience();
+  Patience(const Patience&) = delete;
+  ~Patience();
+};
+
+// Tells a wait whether the recovery of a shard counts as progress.
+class RecoveryWatch {
+ public:
+  // Whether its repair has advanced since the last call, or else this thread has patience with it.
+  bool has_news(const Attachment& attachment, ShardId shard);
+
+ private:
+  std::uint32_t seen_ = 0;
+};
+
 // For a wait before acceptance, or for a blocking get. Nothing is left under way when those time out.
 inline Status refuse_if_timed_out(Status status, const Attachment& attachment, ShardId shard) {
   if (status != FERRY_ERR_TIMEOUT) return status;

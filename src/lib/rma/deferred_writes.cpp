@@ -86,10 +86,10 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
   std::unique_lock lock(mutex_);
   std::uint64_t seen_issued = pieces_issued_;
   Timeout timeout = Timeout::usual(attachment_);
-  for (;;) {
+  for (RecoveryWatch recovery;;) {
     const auto entry = std::ranges::find_if(entries_, is_covered);
     if (entry == entries_.end()) return FERRY_OK;
-    if (seen_issued != pieces_issued_) timeout.restart();
+    if (recovery.has_news(attachment_, entry->destination) || seen_issued != pieces_issued_) timeout.restart();
     seen_issued = pieces_issued_;
     if (entry->taken) {
       if (const Status status = timeout.check(attachment_))

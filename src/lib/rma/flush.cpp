@@ -30,12 +30,33 @@ Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
   return wait_for_writes(lock, target);
 }
 
-Status Flusher::flush_and_check_mirrors(std::optional<Rank> target) {
+Status Flusher::flush_and_check_mirrors(std::optional<Rank> target, bool reports_loss) {
+  const NodeMemory& memory = attachment_.memory();
+  const auto kind = reports_loss ? PendingOp::Kind::relayed_write : PendingOp::Kind::control;
+  if (memory.header().shards_at_risk.get() != 0)
+    if (const Status status = await_second_copies(target, kind)) return status;
   const Status status = flush(target);
   if (status != FERRY_OK || !writer_.has_written_mirrored_memory()) return status;
-  const NodeMemory& memory = attachment_.memory();
   const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
   return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
+}
+
+// A write that changes nothing is confirmed like any other, only once the shard has two whole copies again.
+Status Flusher::await_second_copies(std::optional<Rank> target, PendingOp::Kind kind) {
+  Lock lock = in_flight_.lock();
+  const std::uint32_t first = target ? raw(*target) : 0, end = target ? first + 1 : attachment_.ranks();
+  for (Rank owner{first}; raw(owner) < end; owner = Rank{raw(owner) + 1}) {
+    const ShardId shard = shard_of(owner, false);
+    if (!in_flight_.has_written_to(owner) || !attachment_.memory().entry(owner).awaits_second_copy) continue;
+    if (in_flight_.has_writes(shard)) continue;
+    PendingOp* pending;
+    const Status status = in_flight_.reserve(lock, shard, 0, Timeout::usual(attachment_), pending);
+    if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "earlier operations are still stuck");
+    if (status != FERRY_OK) return status;
+    pending->op->action = {.verb = Verb::drop};
+    route_.send(*pending, kind, RequestId::none);
+  }
+  return FERRY_OK;
 }
 
 void Flusher::report_later(ShardId shard, Status status) {

@@ -1,6 +1,7 @@
 // Flushes and fences. Thread-safe.
 //
-// A write's op finishes only once the write is durable. So a flush is nothing but a wait, and sends no message.
+// A write's op finishes only once the write is durable. So a flush is nothing but a wait, and sends no message,
+// unless a copy of earlier writes has been lost since.
 #pragma once
 
 #include "lib/rma/write.h"
@@ -9,13 +10,15 @@ namespace ferry {
 
 class Flusher {
  public:
-  Flusher(const Attachment& attachment, InFlight& in_flight, DeferredWrites& deferred, const Writer& writer)
-      : attachment_(attachment), in_flight_(in_flight), deferred_(deferred), writer_(writer) {}
+  Flusher(const Attachment& attachment, InFlight& in_flight, const AgentRoute& route, DeferredWrites& deferred,
+          const Writer& writer)
+      : attachment_(attachment), in_flight_(in_flight), route_(route), deferred_(deferred), writer_(writer) {}
 
   // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
   Status flush(std::optional<Rank> target);
-  // The same, but it goes on warning for as long as earlier writes may have no mirror.
-  Status flush_and_check_mirrors(std::optional<Rank> target);
+  // The same, but if earlier writes have lost a copy, it waits for the new one, or warns that none can be had.
+  // If their last copy goes meanwhile, it says so only if it `reports_loss`.
+  Status flush_and_check_mirrors(std::optional<Rank> target, bool reports_loss = true);
   // Waits as a fence does, but leaves what the writes met for a flush to report.
   Status settle();
   // How many writes have left the range of an exact sum so far, whichever flush has reported them.
@@ -25,10 +28,12 @@ class Flusher {
 
  private:
   Status settle(Lock& lock, std::optional<Rank> target);
+  Status await_second_copies(std::optional<Rank> target, PendingOp::Kind kind);
   Status wait_for_writes(Lock& lock, std::optional<Rank> target);
 
   const Attachment& attachment_;
   InFlight& in_flight_;
+  const AgentRoute& route_;
   DeferredWrites& deferred_;
   const Writer& writer_;
 };

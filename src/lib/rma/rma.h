@@ -23,7 +23,7 @@ struct Rma {
         deferred(attachment, pieces),
         reader(attachment, buffers, in_flight, requests, routes, deferred),
         writer(attachment, pieces, deferred),
-        flusher(attachment, in_flight, deferred, writer) {}
+        flusher(attachment, in_flight, routes.via_agent, deferred, writer) {}
 
   // Makes the atomic, or resumes the one that `call` holds, and waits for its old value.
   Status atomic(const Target& target, const Action& action, AtomicOperands operands, Resumable& call, Timeout timeout) {
