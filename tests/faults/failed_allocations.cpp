@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <numeric>
 
@@ -235,6 +236,53 @@ void add_in_a_pool() {
   for (const ferry_segment output : outputs) expect_sums_and_free(output, kTasks * (kTasks - 1) / 2);
 }
 
+const std::string& folder() {
+  static const std::string folder = std::getenv(kDirectoryVariable) + std::string("/saves");
+  return folder;
+}
+
+uint64_t saved_word() {
+  const ferry_saved* saved = nullptr;
+  uint64_t word = 0;
+  ALONE(ferry_saved_open(folder().c_str(), FERRY_SAVED_ALONE | FERRY_SAVED_OPTIONAL, &saved));
+  if (saved != nullptr) ALONE(ferry_saved_read(saved, 0, ferry_rank(), 0, &word, sizeof word));
+  ferry_saved_close(saved);
+  return word;
+}
+
+void save() {
+  const char* const path = folder().c_str();
+  const ferry_segment segment = allocate(8);
+  if (ferry_rank() == 0) std::filesystem::remove_all(path);  // Or what earlier tries left would add to the allocations.
+  put({segment, ferry_rank(), 0}, 1);
+  EXPECT_OK(ferry_save(segment, path));
+  put({segment, ferry_rank(), 0}, 2);
+  EXPECT_OK(together([&] { return ferry_save(segment, path); }, [&] { return saved_word() == 1; }));
+  EXPECT_EQ(saved_word(), 2u);
+  EXPECT_OK(ferry_free(segment));
+}
+
+void restore() {
+  const char* const path = folder().c_str();
+  const std::string missing = folder() + "/missing";
+  ferry_segment segments[2];
+  const ferry_saved* saved = nullptr;
+  if (static bool has_saved = false; !std::exchange(has_saved, true)) {
+    segments[0] = allocate(kBlock);
+    put_pattern({segments[0], ferry_rank(), 0}, kBlock, ferry_rank());
+    EXPECT_OK(ferry_save(segments[0], path));
+  }
+  TOGETHER(ferry_restore(path, &segments[0]));
+  TOGETHER(ferry_saved_open(path, 0, &saved));
+  TOGETHER(ferry_saved_restore(saved, 0, &segments[1]));
+  ferry_saved_close(saved);
+  for (const ferry_segment segment : segments) {
+    for (int rank = 0; rank < ferry_size(); ++rank) EXPECT_TRUE(holds_pattern({segment, rank, 0}, kBlock, rank));
+    EXPECT_OK(ferry_free(segment));
+  }
+  EXPECT_STATUS(together([&] { return ferry_restore(missing.c_str(), &segments[0]); }), FERRY_ERR_DISK);
+}
+
 // ---- In the test ----
 
 class AFailedAllocation : public testing::TestWithParam<bool> {
@@ -287,6 +335,8 @@ TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
 TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
 TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }
 TEST_P(AFailedAllocation, SpoilsNoPool) { sweep<add_in_a_pool>(); }
+TEST_P(AFailedAllocation, SpoilsNoSave) { sweep<save>(); }
+TEST_P(AFailedAllocation, SpoilsNoRestore) { sweep<restore>(); }
 
 }  // namespace
 }  // namespace ferry::test

@@ -18,7 +18,7 @@ const Saved& opened(const ferry_saved* saved) { return *static_cast<const OpenSa
 Status check_path(const char* path) { return require(path != nullptr && *path != 0, "the path is empty"); }
 std::uint64_t hash_of(const char* path) { return std::hash<std::string_view>{}(path ? path : ""); }
 Status missing(const char* path) {
-  return explain(FERRY_ERR_DISK, std::string("there is no finished save in ") + path);
+  return explain_if_possible(FERRY_ERR_DISK, [&] { return std::string("there is no finished save in ") + path; });
 }
 
 Status check_part(const ferry_saved* saved, int segment, int rank) {
@@ -73,14 +73,17 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
 // Every rank has the same save.
 Status restore(Client& client, Rounds& rounds, const Saved& saved, std::size_t index, ferry_segment& handle) {
   if (const std::uint32_t ranks = saved.manifest.header.ranks; ranks != client.attachment.ranks())
-    return explain(FERRY_ERR_ARGUMENT, "the save is of " + std::to_string(ranks) + " ranks, and this job has " +
-                                           std::to_string(ferry_size()) + "; ferry_saved_read can read it");
+    return explain_if_possible(FERRY_ERR_ARGUMENT, [&] {
+      return "the save is of " + std::to_string(ranks) + " ranks, and this job has " + std::to_string(ferry_size()) +
+             "; ferry_saved_read can read it";
+    });
   const Manifest::Options& options = saved.manifest.options[index];
   const SegmentKind kind{options.unmirrored != 0, ferry_sums(options.sums), int(options.quantum_exponent)};
   const std::uint64_t bytes = saved.manifest.size(index, client.attachment.rank());
   Segment* segment;
   if (const Status status = create(client, client.world, rounds, kind, bytes, segment)) return status;
-  const Status status = restore_segment(client.attachment, client.rma, rounds, saved, index, *segment);
+  const Status status =
+      rounds.guard([&] { return restore_segment(client.attachment, client.rma, rounds, saved, index, *segment); });
   if (status == FERRY_OK) handle = expose(client, *segment);
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
   return destroy(client, rounds, *segment) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : status;

@@ -54,7 +54,9 @@ void File::append(Bytes bytes) {
   posix_fadvise(fd_.get(), old_from, old_to - old_from, POSIX_FADV_DONTNEED);
 }
 
-void File::sync() { or_throw(TEMP_FAILURE_RETRY(fsync(fd_.get())), "cannot write " + path_.string()); }
+void File::sync() {
+  if (TEMP_FAILURE_RETRY(fsync(fd_.get())) != 0) or_throw(-1, "cannot write " + path_.string());
+}
 
 std::uint64_t File::size() const {
   struct stat status;

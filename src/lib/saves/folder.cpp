@@ -1,5 +1,6 @@
 #include "lib/saves/folder.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -32,6 +33,20 @@ void sync_upwards(const fs::path& folder) {
   if (above.st_dev == here.st_dev && above.st_ino != here.st_ino) sync_upwards(folder / "..");
 }
 
+// Not by fs::directory_iterator, which ends the process if an allocation fails.
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  const std::string complaint = "cannot list " + folder.string();
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(folder.c_str()), closedir);
+  if (!listing && errno == ENOMEM) throw std::bad_alloc();
+  if (!listing) or_throw(-1, complaint);
+  std::vector<fs::path> entries;
+  for (const dirent* entry; errno = 0, (entry = readdir(listing.get())) != nullptr;)
+    if (entry->d_name != std::string_view(".") && entry->d_name != std::string_view(".."))
+      entries.push_back(folder / entry->d_name);
+  if (errno != 0) or_throw(-1, complaint);
+  return entries;
+}
+
 // Of a name that is exactly the prefix and a number.
 std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& prefix) {
   const std::string name = path.filename();
@@ -61,7 +76,7 @@ fs::path SaveFolder::proof(std::uint64_t attempt, const char* state) const {
 // A shared file system may show a proof late, so strangers count too.
 std::set<std::uint64_t> SaveFolder::numbers() const {
   std::set<std::uint64_t> found;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_))
+  for (const fs::path& entry : entries_of(path_))
     if (const auto number = number_in(entry, "save-")) found.insert(*number);
   return found;
 }
@@ -133,9 +148,10 @@ void SaveFolder::commit(std::uint64_t attempt, Bytes bytes) const {
   File file = File::write(proof(attempt, "begun"), bytes.size(), 0);  // It is gone if the attempt was discarded.
   file.append(bytes);
   file.sync();
-  sync_folder(folder_of(attempt));  // The names of the parts must be on the disk before that of the manifest.
+  File folder = File::open(folder_of(attempt));  // Now, since nothing may need the heap after the rename.
+  folder.sync();  // The names of the parts must be on the disk before that of the manifest.
   fs::rename(proof(attempt, "begun"), manifest(attempt));
-  sync_folder(folder_of(attempt));
+  folder.sync();
 }
 
 void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
@@ -169,8 +185,9 @@ void SaveFolder::withdraw(std::uint64_t attempt) const noexcept try {
 
 void SaveFolder::remove_parts(std::uint64_t attempt) const {
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(attempt), ignored))
-    if (number_in(entry, "rank-") && fs::is_regular_file(entry.symlink_status(ignored))) fs::remove(entry, ignored);
+  for (const fs::path& entry : entries_of(folder_of(attempt)))
+    if (number_in(entry, "rank-") && fs::is_regular_file(fs::symlink_status(entry, ignored)))
+      fs::remove(entry, ignored);
   fs::remove(proof(attempt, "identity"), ignored);
 }
 
@@ -186,7 +203,7 @@ void SaveFolder::discard(std::uint64_t attempt, bool is_outranked) const {
   sync_folder(folder_of(attempt));
   remove_parts(attempt);
   const auto is_part = [](const fs::path& file) { return number_in(file, "rank-").has_value(); };
-  if (std::ranges::any_of(fs::directory_iterator(folder_of(attempt)), is_part)) return;  // Keep the proof for them.
+  if (std::ranges::any_of(entries_of(folder_of(attempt)), is_part)) return;  // Keep the proof for them.
   if (fs::exists(proof(attempt, "identity"))) return;
   fs::remove(discarded, ignored);
   fs::remove(folder_of(attempt), ignored);  // Only if nobody else has put anything there.

@@ -79,12 +79,13 @@ Status restore_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, c
     for (const Rank rank : steps.parts())
       if (is_lost(rma, part_of(rank))) throw StepFailure{FERRY_ERR_LOST, "memory that was being restored is gone"};
   };
+  Sizes saved_sizes;  // Now, since nothing may need the heap after the last round.
+  set_sizes(saved_sizes, std::span(saved.manifest.sizes).subspan(index * ranks, ranks));
   do {
     steps.deal();
     if (const Status status = steps.together(restore_parts)) return status;
   } while (steps.must_deal_again());
-  if (rounds.survivors() < ranks)
-    set_sizes(segment.sizes, std::span(saved.manifest.sizes).subspan(index * ranks, ranks));
+  if (rounds.survivors() < ranks) segment.sizes = std::move(saved_sizes);
   return FERRY_OK;
 }
 

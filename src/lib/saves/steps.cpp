@@ -5,16 +5,21 @@ namespace ferry {
 StepFailure outcome_of(const std::function<void()>& step) try {
   step();
   return {FERRY_OK};
-} catch (const StepFailure& failure) {
-  return failure;
+} catch (StepFailure& failure) {
+  return std::move(failure);
 } catch (const std::bad_alloc&) {
-  return {FERRY_ERR_NO_MEMORY, "no room for a buffer"};
+  return {FERRY_ERR_NO_MEMORY, "no heap is left"};  // So short that it needs none.
 } catch (const std::exception& error) {
-  return {FERRY_ERR_DISK, error.what()};
+  StepFailure failure{FERRY_ERR_DISK};
+  try {
+    failure.reason = error.what();
+  } catch (const std::bad_alloc&) {
+    // The other ranks must hear of the failure, even without its reason.
+  }
+  return failure;
 }
 
-Status Steps::together(const std::function<void()>& step) {
-  const StepFailure mine = outcome_of(step);
+Status Steps::share(const StepFailure& mine) {
   if (mine.status == FERRY_ERR_EXPELLED) return mine.status;
   if (const Status status = rounds_.fence()) return status;
 
@@ -28,12 +33,13 @@ Status Steps::together(const std::function<void()>& step) {
   char reason[1024] = {};
   if (least == verdict) mine.reason.copy(reason, sizeof reason - 1);
   if (const Status status = spread(std::as_writable_bytes(std::span(reason)))) return status;
-  return explain(Status(std::uint32_t(least)), "on rank " + std::to_string(least >> 32) + ", " + reason);
+  return explain_if_possible(Status(std::uint32_t(least)),
+                             [&] { return "on rank " + std::to_string(least >> 32) + ", " + reason; });
 }
 
 Status Steps::by_first(const std::function<void()>& step) {
   do {
-    deal();
+    std::erase_if(survivors_, [&](Rank rank) { return attachment_.has_failed(rank, rounds_.failures()); });
     if (const Status status = together([&] { is_first() ? step() : void(); })) return status;
   } while (must_deal_again());
   return FERRY_OK;

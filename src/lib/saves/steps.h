@@ -21,8 +21,9 @@ class Steps {
 
   // Collective. Takes the step here, fences, and waits for the other ranks. If it threw on any of them, every rank gets
   // the status and the message of the lowest.
-  Status together(const std::function<void()>& step);
+  Status together(const auto& step) { return share(outcome_of(std::cref(step))); }
   // Collective. The first survivor takes the step, and if it fails meanwhile the next one does.
+  // After a deal it needs no heap, so it can follow what cannot be refused any more.
   Status by_first(const std::function<void()>& step);
   // Collective. Gives every rank the values of the first survivor, where the others pass zeros.
   Status spread(MutableBytes values) { return rounds_.run(Combine::bitwise_or, values); }
@@ -36,6 +37,8 @@ class Steps {
   const std::vector<Rank>& parts() const { return parts_; }
 
  private:
+  Status share(const StepFailure& mine);
+
   const Attachment& attachment_;
   Rounds& rounds_;
   const Team& team_;
