@@ -77,7 +77,7 @@ TEST(Phase, SendsOneSumHomeForABlockThatIsHotFromTheStart) {
   job.on_all([=] { begin(hot.segment); });
   const uint64_t before = job.counter(0, &ferry_counters::requests_served);
   for (const int rank : {2, 3, 2, 3}) job.on(rank, [=] { add_pattern(hot, kBlock, 1), flush(0); });
-  EXPECT_EQ(job.counter(0, &ferry_counters::requests_served), before + 1);
+  EXPECT_EQ(job.counter(0, &ferry_counters::requests_served), before + 2);  // And the block's mark.
   job.on_all([=] {
     EXPECT_OK(end(hot.segment));
     EXPECT_TRUE(holds_pattern(hot, kBlock, 4));
@@ -215,7 +215,7 @@ TEST(Phase, CountsThePartialSumsOfADeadNode) {
   });
 }
 
-TEST(Phase, LostPartialSumsSpoilTheWholeSegment) {
+TEST(Phase, LostPartialSumsSpoilTheirBlocks) {
   Job job(ring(5, 1));
   const ferry_segment segment = job.allocate(kPart), other = job.allocate(8);
   job.on_all([=] { begin(segment), contribute(segment, 0); });
@@ -228,6 +228,33 @@ TEST(Phase, LostPartialSumsSpoilTheWholeSegment) {
     EXPECT_STATUS(ferry_get(&word, {segment, 4, 0}, 8, nullptr), FERRY_ERR_LOST);
     EXPECT_EQ(get({other, 4, 0}), 0u);
     EXPECT_PRED1(is_done, patiently([&] { return ferry_free(segment); }));
+  });
+}
+
+TEST(Phase, LostPartialSumsSpoilNoOtherBlock) {
+  Job job(ring(5, 1));
+  const ferry_segment segment = job.allocate(3 * kBlock);
+  const ferry_address untouched = {segment, 4, 0}, hot = {segment, 4, kBlock}, cold = {segment, 4, 2 * kBlock};
+  job.on(0, [=] { put_pattern(untouched, kBlock, 7); });
+  job.on_all([=] { begin(segment); });
+  job.on(1, [=] {
+    add_pattern(cold, kBlock, 8);
+    for (int term = 0; term < kTerms; ++term) add_pattern(hot, kBlock, 1);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.pause_node(2);  // So that it cannot hand node 1's memory on.
+  job.crash_node(1);
+  job.crash_node(2);
+  job.on_all([=] {
+    uint64_t words[2];
+    const ferry_shape around = {2, {8, 2}, {0, 8}, {0, 2 * kBlock}};
+    EXPECT_STATUS(end(segment), FERRY_ERR_LOST);
+    EXPECT_TRUE(holds_pattern(untouched, kBlock, 7));
+    EXPECT_TRUE(holds_pattern(cold, kBlock, 8));
+    EXPECT_OK(patiently([&] { return ferry_get_strided(words, untouched, &around, nullptr); }));
+    EXPECT_STATUS(ferry_get(words, hot, 8, nullptr), FERRY_ERR_LOST);
+    EXPECT_STATUS(ferry_get(words, {segment, 4, kBlock - 8}, 16, nullptr), FERRY_ERR_LOST);
+    EXPECT_STATUS(ferry_fetch_add(hot, FERRY_INT64, 1, nullptr, nullptr), FERRY_ERR_LOST);
   });
 }
 

@@ -50,9 +50,21 @@ struct Client {
     const Segment& segment = *target.segment;
     if (access == FERRY_WRITE && segment.sealing != 0) return explain(FERRY_ERR_STATE, "the segment is sealed");
     if (segment.accumulating && !is_accumulate) return explain(FERRY_ERR_STATE, "the segment takes only accumulates");
-    return segment.lost ? explain(FERRY_ERR_LOST, "partial sums of the segment") : FERRY_OK;
+    return FERRY_OK;
   }
 };
+
+[[gnu::cold, gnu::noinline]] inline Status refuse_lost_blocks(Target target, Patch patch) {
+  const bool is_lost = target.segment->lost.meet(owner_of(target.shard), patch);
+  return is_lost ? explain(FERRY_ERR_LOST, "partial sums for those bytes") : FERRY_OK;
+}
+
+// As Patch::check. Every use of a segment's bytes must pass this.
+[[gnu::always_inline]] inline Status check(const Target& target, const Patch& patch, std::size_t element,
+                                           std::size_t alignment) {
+  if (const Status status = patch.check(target.size, element, alignment)) return status;
+  return target.segment->lost ? refuse_lost_blocks(target, patch) : FERRY_OK;
+}
 
 extern Client* the_client;  // Null outside a job.
 

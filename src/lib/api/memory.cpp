@@ -29,7 +29,7 @@ ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access acc
     if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
     if (const Status status = require(pointer, "the pointer is null")) return status;
     if (const Status status = client.find(at, access, target)) return status;
-    if (const Status status = Patch(pointer, at.offset, bytes).check(target.size, 1, 1)) return status;
+    if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
     return client.accesses.begin(target, at.offset, bytes, access, pointer);
   });
 }
@@ -47,7 +47,9 @@ ferry_status ferry_pointer(ferry_address at, void** pointer) {
     if (const Status status =
             require(ferry_node_of(at.rank) == ferry_node_of(ferry_rank()), "the rank is on another node"))
       return status;
-    if (const Status status = Patch(pointer, at.offset, 1).check(target.size, 1, 1)) return status;
+    if (const Status status = check(target, Patch(pointer, at.offset, 1), 1, 1)) return status;
+    if (target.segment->lost.meet(Rank(at.rank), 0, target.size))
+      return explain(FERRY_ERR_LOST, "partial sums for that part");
     const LocalPath path(client.attachment.memory(), target.shard, target.segment->id, target.size,
                          client.attachment.local_rank());
     if (!path && client.attachment.is_expelled())

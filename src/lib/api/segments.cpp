@@ -118,7 +118,8 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
   static_cast<SegmentKind&>(*segment) = kind;
   segment->sealing = 0;
   segment->seal = Seal{};
-  segment->accumulating = segment->lost = false;
+  segment->accumulating = false;
+  segment->lost = {};
   const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes);
   if (status == FERRY_OK) segment->id = id;
   if (status != FERRY_OK) segment = nullptr;
@@ -178,7 +179,7 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   });
   Segment* scratch;
   const Status status =
-      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kKeyBytes},
+      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kHeadBytes},
              sums ? sums->plan().bytes : 0, scratch);
   if (status == FERRY_ERR_NO_MEMORY) return FERRY_OK;
   if (status != FERRY_OK) return status;
@@ -190,9 +191,8 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
 Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
   const Status status =
       segment.partial_sums ? Fold(client.attachment, client.rma, rounds, segment).run() : rounds.run();
-  if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
+  if (status != FERRY_OK) return status;
   segment.accumulating = false;
-  segment.lost |= status == FERRY_ERR_LOST;
   if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
   const auto partial_sums = std::exchange(segment.partial_sums, {});
   return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;

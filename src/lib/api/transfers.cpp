@@ -49,7 +49,7 @@ template <class Issue>
   if (request) request->id = 0;
   Target target;
   if (const Status status = client.find(from, FERRY_READ, target)) return status;
-  if (const Status status = patch.check(target.size, 1, 1)) return status;
+  if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
   if (const auto rows = patch.as_one_run(); rows && client.rma.reader.try_get(target, *rows)) return FERRY_OK;
   return get_by_pieces(client, target, patch, request);
@@ -65,7 +65,7 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   if (request) request->id = 0;
   Target target;
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
-  if (const Status status = patch.check(target.size, 1, 1)) return status;
+  if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
   if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
     return FERRY_OK;
@@ -81,8 +81,7 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   const Bytes element(value ? static_cast<const std::byte*>(value) : kZero.data(), size_of(type));
-  if (const Status status = Patch(element.data(), to.offset, bytes).check(target.size, element.size(), 1))
-    return status;
+  if (const Status status = check(target, Patch(element.data(), to.offset, bytes), element.size(), 1)) return status;
   const Metered metered(CallKind::put, &to, bytes);
   return accepted(client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
@@ -93,7 +92,7 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   Target target;
   if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
   if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
-  if (const Status status = patch.check(target.size, size_of(type), alignment_of(type))) return status;
+  if (const Status status = check(target, patch, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
   const Action model = describe_accumulate(*target.segment, type, client.attachment.settings());
   const Scale factor = scale_of(type, scale);
@@ -115,7 +114,7 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
 
 Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {
   if (const Status status = client.find(at, FERRY_WRITE, target)) return status;
-  return Patch(&target, at.offset, bytes).check(target.size, bytes, bytes);
+  return check(target, Patch(&target, at.offset, bytes), bytes, bytes);
 }
 
 Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,

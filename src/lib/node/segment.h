@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "lib/node/lost_blocks.h"
 #include "memory/ops/collective_call.h"
 
 namespace ferry {
@@ -83,7 +84,7 @@ struct Segment : SegmentKind {
   bool accumulating = false;                  // In an accumulate-only phase.
   bool in_pool = false;                       // An output of the open pool, which began that phase.
   std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.
-  bool lost = false;                          // Partial sums were, so no part of it can be trusted.
+  LostBlocks lost;
   Sizes sizes;
   Team team;
 

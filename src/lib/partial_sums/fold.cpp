@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSomeUsed = 1, kSomeLost = 2;  // Flags of the rounds.
+constexpr std::uint64_t kSomeUsed = 1;  // A flag of the rounds.
 constexpr std::size_t kReadsAhead = 32;
 
 // Calls visit(offset, bytes) for each run of elements that differ from `blank`.
@@ -31,7 +31,7 @@ std::pair<std::uint64_t, std::uint64_t> place_among_survivors(const Attachment& 
 
 }  // namespace
 
-Fold::Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment)
+Fold::Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, Segment& segment)
     : attachment_(attachment),
       rma_(rma),
       rounds_(rounds),
@@ -47,7 +47,24 @@ Status Fold::run() {
   ahead_.reset(new (std::nothrow) std::byte[std::min(kReadsAhead, sums_.plan().nodes.size() + 1) * kBlockBytes]);
   if (const Status status = repeat(&Fold::stage)) return status;
   if (const Status status = rounds_.confirm()) return status;  // Nobody may stage again once a home has changed.
-  return repeat(&Fold::commit);
+  if (const Status status = repeat(&Fold::commit)) return status;
+  if (broken_ == decltype(broken_){}) return FERRY_OK;
+  for (const RankRun& run : segment_.team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) note_lost_blocks(Rank{rank});
+  return FERRY_OK;
+}
+
+// Every rank reads the marks for itself. A home whose marks cannot be had may have had any of them.
+void Fold::note_lost_blocks(Rank home) {
+  static_assert(kMarkBytes <= kBlockBytes);
+  const Target marks = marks_of(sums_.scratch(), home);
+  const bool has_marks =
+      marks.size > 0 && rma_.reader.get_between_rounds(marks, 0, {room_.part.get(), kMarkBytes}) == FERRY_OK;
+  for (std::uint64_t block = 0; block * kBlockBytes < segment_.sizes.of(home); ++block) {
+    const bool is_marked = !has_marks || load<Mark>(&room_.part[mark_of(block) * sizeof(Mark)]) != 0;
+    if (is_marked && is_broken(SlotKey{.block = block, .rank = raw(home)}.set(sums_.plan().sets)))
+      segment_.lost.add(home, block);
+  }
 }
 
 Status Fold::repeat(void (Fold::*step)(const Block&)) {
@@ -60,15 +77,15 @@ Status Fold::repeat(void (Fold::*step)(const Block&)) {
       if (set * survivors / sets == place) take_step(step, set);
     if (expelled_) return FERRY_ERR_EXPELLED;
     if (const Status status = rounds_.fence()) return status;
-    if (const Status status = rounds_.run()) return status;
-    if (rounds_.flags & kSomeLost) return FERRY_ERR_LOST;
+    if (const Status status = rounds_.run(Combine::bitwise_or, std::as_writable_bytes(std::span(broken_))))
+      return status;
   } while (failures != rounds_.failures());
   return FERRY_OK;
 }
 
 void Fold::take_step(void (Fold::*step)(const Block&), std::uint32_t set) {
   if (listed_ != set) list_slots(set);
-  for (std::span<const UsedSlot> rest = room_.slots; !rest.empty();) {
+  for (std::span<const UsedSlot> rest = room_.slots; !rest.empty() && !is_broken(set);) {
     const SlotKey key = rest.front().key;
     const auto end = std::ranges::find_if(rest, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
     const Rank rank = Rank(key.rank);
@@ -183,7 +200,7 @@ void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
   succeeded(to, status);
 }
 
-// A lost home spoils only itself. Nobody can tell which blocks had sums in a lost set, so that spoils them all.
+// A lost home spoils only itself. A set that any node has lost is folded no further, and spoils its marked blocks.
 bool Fold::succeeded(const Target& target, Status status) {
   if (status == FERRY_OK) return true;
   if (status == FERRY_ERR_EXPELLED) {
@@ -191,7 +208,8 @@ bool Fold::succeeded(const Target& target, Status status) {
     return false;
   }
   rounds_.warn(FERRY_ERR_LOST);
-  if (target.segment != &segment_ || status != FERRY_ERR_LOST) rounds_.flags |= kSomeLost;
+  if (target.segment != &segment_ || status != FERRY_ERR_LOST)
+    broken_[*listed_ / 64] |= std::uint64_t{1} << *listed_ % 64;
   return false;
 }
 

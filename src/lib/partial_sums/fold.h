@@ -15,9 +15,9 @@ namespace ferry {
 
 class Fold {
  public:
-  Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, const Segment& segment);
+  Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, Segment& segment);
 
-  // Collective, and waits for as long as it takes. Gives FERRY_ERR_LOST, on every rank, if partial sums are gone.
+  // Collective, and waits for as long as it takes. Blocks whose partial sums may be gone join `segment.lost`.
   // It does without the heap if it must, so only its first round can be refused.
   Status run();
 
@@ -35,6 +35,8 @@ class Fold {
 
   Status repeat(void (Fold::*step)(const Block&));
   void take_step(void (Fold::*step)(const Block&), std::uint32_t set);
+  bool is_broken(std::uint32_t set) const { return (broken_[set / 64] >> set % 64 & 1) != 0; }
+  void note_lost_blocks(Rank home);
   void list_slots(std::uint32_t set);
   SetPlace place_at(std::uint32_t turn) const;
   void stage(const Block& block);
@@ -50,11 +52,12 @@ class Fold {
   const Attachment& attachment_;
   Rma& rma_;
   Rounds& rounds_;
-  const Segment& segment_;
+  Segment& segment_;
   PartialSums& sums_;
   PartialSums::FoldRoom& room_;
-  std::optional<std::uint32_t> listed_;  // The set whose slots are in `room_`.
-  std::unique_ptr<std::byte[]> ahead_;   // For the reads that are under way, if the heap has had room.
+  std::optional<std::uint32_t> listed_;                 // The set whose slots are in `room_`.
+  std::unique_ptr<std::byte[]> ahead_;                  // For the reads that are under way, if the heap has had room.
+  std::array<std::uint64_t, kMostSets / 64> broken_{};  // A bit for each set that some node has lost.
   bool expelled_ = false;
 };
 

@@ -3,10 +3,13 @@
 // Each node has the same number of sets, dealt out among its ranks, which host them. A block can collect only in
 // the set that it hashes to, so one rank can fold all partial sums of a block by reading one set of every node.
 //
-//   a rank's part:  the keys of its sets | set | set | ...
+//   a rank's part:  marks | the keys of its sets | set | set | ...
 //   a set:          kWays slots, each a partial sum and its twin, in which the fold stages a total
 //
 // A slot gets its memory when it is taken, so a phase without hot blocks takes none.
+//
+// Invariant: before a slot is ready, its block is marked at its home, if that has a part. So if a set is lost, with the
+// keys that said which blocks it held, the homes still know which it may have held.
 #pragma once
 
 #include <array>
@@ -19,6 +22,11 @@ namespace ferry {
 inline constexpr std::uint32_t kWays = 4;
 inline constexpr std::uint64_t kMostSets = 1024;
 
+using Mark = std::uint32_t;
+inline constexpr std::uint64_t kMarks = 4096,
+                               kMarkBytes = kMarks * sizeof(Mark);  // Blocks of a larger part share them.
+inline std::uint64_t mark_of(std::uint64_t block) { return block % kMarks; }
+
 // Says what a slot holds. It goes from `free` to `taken` to `ready`, and never changes again.
 struct SlotKey {
   enum State { free, taken, ready };
@@ -26,6 +34,7 @@ struct SlotKey {
 
   std::uint64_t word() const { return std::bit_cast<std::uint64_t>(*this); }
   std::uint64_t address() const { return std::uint64_t{rank} << 39 | block; }
+  std::uint32_t set(std::uint32_t sets) const { return scramble(address()) % sets; }
 };
 using SetKeys = std::array<SlotKey, kWays>;
 
@@ -34,10 +43,11 @@ struct SetPlace {
   Target host;
   std::uint64_t index;  // Among the host's sets.
 
-  static constexpr std::uint64_t kKeyBytes = kMostSets * sizeof(SetKeys), kBytes = 2 * kWays * kBlockBytes;
+  static constexpr std::uint64_t kHeadBytes = kMarkBytes + kMostSets * sizeof(SetKeys),
+                                 kBytes = 2 * kWays * kBlockBytes;
   bool exists() const { return host.size > 0; }  // Not if the host failed while the phase began.
-  std::uint64_t keys() const { return index * sizeof(SetKeys); }
-  std::uint64_t sum(std::uint32_t way) const { return kKeyBytes + index * kBytes + 2 * way * kBlockBytes; }
+  std::uint64_t keys() const { return kMarkBytes + index * sizeof(SetKeys); }
+  std::uint64_t sum(std::uint32_t way) const { return kHeadBytes + index * kBytes + 2 * way * kBlockBytes; }
   std::uint64_t twin(std::uint32_t way) const { return sum(way) + kBlockBytes; }
 };
 
@@ -53,6 +63,10 @@ struct UsedSlot {
 std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team, std::uint32_t failures);
 // Whether those are enough nodes to gain. Every rank must find that out alike, so it needs no heap.
 bool has_nodes_for_partial_sums(const Attachment& attachment, const Team& team, std::uint32_t failures);
+
+inline Target marks_of(const Segment& scratch, Rank home) {
+  return {&scratch, shard_of(home, false), scratch.sizes.of(home)};
+}
 
 inline SetPlace place_of(const Segment& scratch, const Hosts& hosts, std::uint32_t set) {
   const Rank host = hosts[set % hosts.size()];

@@ -51,9 +51,10 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
   }
   sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
   const std::uint64_t local_rank = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
-  if (local_rank < std::min<std::uint64_t>(hosts.size(), sets) &&
-      !attachment.is_lost(shard_of(attachment.rank(), false)))
-    bytes = SetPlace::kKeyBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
+  if (attachment.is_lost(shard_of(attachment.rank(), false))) return;
+  bytes = kMarkBytes;
+  if (local_rank < std::min<std::uint64_t>(hosts.size(), sets))
+    bytes = SetPlace::kHeadBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
 }
 
 PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan)
@@ -65,7 +66,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;
   const SlotKey key{SlotKey::ready, type, block, raw(target)};
-  const std::uint32_t set = scramble(key.address()) % plan_.sets;
+  const std::uint32_t set = key.set(plan_.sets);
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_->id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
@@ -156,14 +157,25 @@ Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, 
                     .bytes = sizeof key,
                     .verb = Verb::compare_swap,
                     .type = FERRY_INT64};
+  const Target home = marks_of(*scratch_, Rank(key.rank));
+  const Action mark{.segment = scratch_->id,
+                    .offset = mark_of(key.block) * sizeof(Mark),
+                    .bytes = sizeof(Mark),
+                    .verb = Verb::swap,
+                    .type = FERRY_INT32};
   const Timeout timeout = Timeout::usual(attachment_);
   const RequestId reserving = rma_.requests.open();
   std::int64_t old = -1;
-  RequestId swapping{};
+  RequestId swapping{}, marking{};
   Status status = rma_.routes.via_agent.send_control(place.host.shard, reserve, reserving, timeout);
-  if (status == FERRY_OK)
-    status = rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
-  for (const RequestId request : {swapping, reserving}) {
+  try {
+    if (status == FERRY_OK)
+      status = rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
+    if (status == FERRY_OK && home.size > 0) status = rma_.writer.atomic(home, mark, {.value = 1}, nullptr, marking);
+  } catch (const std::bad_alloc&) {
+    status = FERRY_ERR_NO_MEMORY;
+  }
+  for (const RequestId request : {swapping, reserving, marking}) {
     if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, timeout);
     rma_.requests.abandon(request);
   }
