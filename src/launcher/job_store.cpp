@@ -39,6 +39,8 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
+  if (plan.meets_others()) respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
+  if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact()).dump());
   // Any machine of a job that keeps its own log may come to serve it to the others.
   Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
   if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();
@@ -47,10 +49,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     log_ = backing.get();
     return backing;
   });
-  if (!plan.meets_others()) return;
-  respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
-  if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact()).dump());
-  announce(Intent::stays);
+  if (plan.meets_others()) announce(Intent::stays);
 }
 
 Endpoint JobStore::port_after_agents(std::uint32_t index) const {
@@ -81,7 +80,8 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .run = run_,
                           .preferred_member = plan_.machine,
                           .confirm_spacing = std::min(plan_.settings.lease / 8, kWidestConfirmSpacing),
-                          .on_removed = on_removed},
+                          .on_removed = on_removed,
+                          .may_go_back = !own_},
                          listener);
   };
   return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());
@@ -174,7 +174,7 @@ void JobStore::on_end() {
 void JobStore::close(const View& view, bool has_job_ended) {
   if (own_) return own_->close(view, has_job_ended);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
-    spdlog::warn("etcd does not answer, so the keys under {} stay until they expire, within an hour", run_.prefix);
+    spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }
 
 }  // namespace ferry

@@ -190,7 +190,7 @@ std::uint32_t OwnStore::noted_moves() const {
 }
 
 void OwnStore::tend_etcd(const Roster& roster, const View& view, bool may_retire) {
-  if (etcd_ && membership_ && view.started() && !should_move(roster, view))
+  if (etcd_ && membership_ && view.started() && !view.over() && !should_move(roster, view))
     membership_->tend(candidates(roster, view), may_retire);
 }
 

@@ -101,33 +101,45 @@ EtcdClient::EtcdClient(EtcdAccess access, std::size_t preferred)
 
 EtcdClient::~EtcdClient() = default;
 
-EtcdClient::Listing EtcdClient::get(const std::string& key) {
-  return listing_of(call("kv/range", {{"key", to_base64(key)}}));
+EtcdClient::Listing EtcdClient::get(const std::string& key, std::int64_t as_of_revision) {
+  return listing_of(call("kv/range", {{"key", to_base64(key)}, {"revision", std::to_string(as_of_revision)}}));
 }
 
-EtcdClient::Listing EtcdClient::list(const std::string& prefix) {
-  return listing_of(call("kv/range", range_of(prefix)));
+EtcdClient::Listing EtcdClient::list(const std::string& prefix, std::int64_t from_revision) {
+  Json request = range_of(prefix);
+  request["min_mod_revision"] = std::to_string(from_revision);
+  return listing_of(call("kv/range", request));
 }
 
 std::int64_t EtcdClient::put(const std::string& key, const std::string& value, std::int64_t lease) {
   return revision_of(call("kv/put", put_request(key, value, lease)));
 }
 
-void EtcdClient::create(const std::string& key, const std::string& value, const std::string& marker,
-                        std::int64_t lease) {
-  const Json absent = {{"key", to_base64(key)}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", "0"}};
-  const Json entry = {{"request_put", put_request(key, value, lease)}};
-  const Json touch = {{"request_put", put_request(marker, "", lease)}};
-  call("kv/txn", {{"compare", Json::array({absent})}, {"success", Json::array({entry, touch})}});
+bool EtcdClient::create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after,
+                        const std::string& marker) {
+  const auto creation = [](const std::string& of, const char* relation) -> Json {
+    return {{"key", to_base64(of)}, {"target", "CREATE"}, {"result", relation}, {"create_revision", "0"}};
+  };
+  Json request;
+  request["compare"].push_back(creation(key, "EQUAL"));
+  request["success"].push_back(Json{{"request_put", put_request(key, value, lease)}});
+  request["failure"].push_back(Json{{"request_range", {{"key", to_base64(key)}, {"count_only", true}}}});
+  if (!after.empty()) {
+    request["compare"].push_back(creation(after, "GREATER"));
+    request["success"].push_back(Json{{"request_put", put_request(marker, key, lease)}});
+  }
+  const Json reply = call("kv/txn", request);
+  return reply.value("succeeded", false) || reply.contains("/responses/0/response_range/count"_json_pointer);
 }
 
 void EtcdClient::erase(const std::string& key) { call("kv/deleterange", {{"key", to_base64(key)}}); }
 
-std::int64_t EtcdClient::grant_lease(std::chrono::seconds life) {
-  return number(call("lease/grant", {{"TTL", life.count()}}), "ID");
+std::int64_t EtcdClient::grant_lease(std::chrono::seconds life, std::int64_t id) {
+  Json request = {{"TTL", life.count()}};
+  if (id != 0) request["ID"] = std::to_string(id);
+  return number(call("lease/grant", request), "ID");
 }
 
-void EtcdClient::renew_lease(std::int64_t lease) { call("lease/keepalive", {{"ID", std::to_string(lease)}}); }
 void EtcdClient::revoke_lease(std::int64_t lease) { call("lease/revoke", {{"ID", std::to_string(lease)}}); }
 
 std::vector<EtcdClient::Member> EtcdClient::members() {
@@ -161,6 +173,8 @@ void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Wa
 }
 
 bool EtcdClient::is_watching() const { return watch_ != nullptr; }
+
+void EtcdClient::end_watch() { watch_.reset(); }
 
 void EtcdClient::change_member() {
   if (member_ + 1 == known_members() && access_.spares > 0)
@@ -221,6 +235,7 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const std::string message = error.value("message", transfer->received.substr(0, 200));
     const int code = error.value("code", 0);
     if (code == kGrpcNotFound && message.find("lease") != message.npos) throw EtcdError(Kind::no_lease, message);
+    if (message.find("has been compacted") != message.npos) throw EtcdError(Kind::compacted, message);
     const bool refused = code == kGrpcPermissionDenied || message.find("authentication") != message.npos ||
                          message.find("user name") != message.npos;
     fail(refused ? Kind::refused : Kind::unavailable, message);

@@ -27,6 +27,7 @@ struct EtcdError : std::runtime_error {
     unavailable,  // The request may or may not have taken effect. Another member, or a later try, may do better.
     refused,      // Credentials or certificates are wrong.
     no_lease,     // The request names a lease that has ended.
+    compacted,    // It names a revision that has been forgotten.
   };
   EtcdError(Kind kind, const std::string& message) : runtime_error(message), kind(kind) {}
   Kind kind;
@@ -39,6 +40,7 @@ class EtcdClient {
   struct Entry {
     std::string key, value;
     std::int64_t revision;  // Of its last change.
+    bool operator==(const Entry&) const = default;
   };
   struct Listing {
     std::vector<Entry> entries;  // In the order of their revisions.
@@ -60,14 +62,15 @@ class EtcdClient {
 
   // Each tries once. If the member does not answer in time, it moves on to the next, ends the watch, and throws
   // EtcdError. Reads are linearizable.
-  Listing get(const std::string& key);
-  Listing list(const std::string& prefix);
+  Listing get(const std::string& key, std::int64_t as_of_revision = 0);
+  Listing list(const std::string& prefix, std::int64_t from_revision = 0);
   std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.
-  // Does nothing if `key` exists, so a try that arrives late is harmless. Also touches `marker`, in the same revision.
-  void create(const std::string& key, const std::string& value, const std::string& marker, std::int64_t lease);
+  // Does nothing if `key` exists, so a try that arrives late is harmless. With `after`, that key must exist, and
+  // `marker` is set to `key` in the same revision. Returns whether `key` exists now.
+  bool create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after = "",
+              const std::string& marker = "");
   void erase(const std::string& key);
-  std::int64_t grant_lease(std::chrono::seconds life);
-  void renew_lease(std::int64_t lease);
+  std::int64_t grant_lease(std::chrono::seconds life, std::int64_t id = 0);
   void revoke_lease(std::int64_t lease);
   std::vector<Member> members();  // As far as the one that answers knows.
   void add_learner(const std::string& peer_url);
@@ -79,6 +82,7 @@ class EtcdClient {
   // The watcher is called from within wait() and the requests above, until the watch ends.
   void watch(const std::string& prefix, std::int64_t from_revision, Watcher watcher);
   bool is_watching() const;
+  void end_watch();
   void change_member();
 
   void wait(Duration longest);  // Returns early on any activity.

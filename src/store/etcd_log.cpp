@@ -10,6 +10,7 @@
 
 #include "base/data/bytes.h"
 #include "net/secret.h"
+#include "store/etcd_history.h"
 
 namespace ferry {
 namespace {
@@ -17,7 +18,10 @@ namespace {
 constexpr std::size_t kLargestBatch = 1024, kMostQuestions = 1024;
 constexpr auto kProbeEvery = 1s;  // A watch on a hung member looks just like a quiet job.
 constexpr auto kLongestLag = 2s;  // How long the watch may take to reach a revision that a read has shown.
-constexpr Duration kRenewEvery = 30s, kPause = 100ms, kWarnAfter = 5s;
+// A client cannot tell that etcd has lost what it never read. So if it has been away, or has seen a loss, it neither
+// confirms nor appends until the others have had the time to put back what they know.
+constexpr Duration kLongAbsence = 5s, kHoldAfterAbsence = 1500ms, kHoldAfterLoss = 3s;
+constexpr Duration kPause = 100ms, kWarnAfter = 5s;
 
 class EtcdLog final : public EventLog {
  public:
@@ -28,8 +32,10 @@ class EtcdLog final : public EventLog {
 
   void append(const Event& event) override {
     const std::lock_guard lock(mutex_);
-    // An agent that reconnects during an outage sends its events again.
-    if (std::ranges::find(unsent_, event) == unsent_.end()) unsent_.push_back(event);
+    // An agent that reconnects during an outage sends its events again. The last of them must still come last.
+    if (std::ranges::count(unsent_, event) > 1)
+      unsent_.erase(std::ranges::find(unsent_.rbegin(), unsent_.rend(), event).base() - 1);
+    unsent_.push_back(event);
     etcd_.wake();
   }
 
@@ -55,10 +61,6 @@ class EtcdLog final : public EventLog {
         follow();
         send_batch();
         read_head();
-        if (Clock::now() >= next_renewal_) {
-          etcd_.renew_lease(run_.lease);
-          next_renewal_ = Clock::now() + kRenewEvery;
-        }
         answer();
         etcd_.wait(time_to_spare());
       } catch (const EtcdError& error) {
@@ -70,56 +72,105 @@ class EtcdLog final : public EventLog {
     if (removed_) options_.on_removed();
   }
 
+  // A new watch may be on a store that has gone back. What it shows is held until the store has been compared.
   void follow() {
-    if (!readings_.empty() && readings_.front().revision > delivered_ && Clock::now() > readings_.front().overdue) {
+    if (!readings_.empty() && readings_.front().revision > history_.revision() &&
+        Clock::now() > readings_.front().overdue) {
       readings_.clear();
       etcd_.change_member();
     }
-    if (etcd_.is_watching() || Clock::now() < next_watch_) return;
-    if (compacted_) {
-      const auto listing = etcd_.list(run_.log());
-      removed_ = listing.entries.empty();
-      deliver(listing.entries);
-      delivered_ = std::max(delivered_, listing.revision);
-      compacted_ = false;
-    }
+    if (!is_ending_ && (is_in_doubt_ || !held_.empty() || is_long_away())) compare();
+    if (etcd_.is_watching() || Clock::now() < next_watch_ || is_in_doubt_) return;
     next_watch_ = Clock::now() + kPause;
-    etcd_.watch(run_.log(), delivered_ + 1,
-                {.on_puts = [this](const auto& entries) { deliver(entries); },
-                 .on_delete = [this] { removed_ = true; },
-                 .on_compacted = [this] { compacted_ = true; }});
+    is_watch_trusted_ = is_ending_;
+    etcd_.watch(run_.log(), history_.revision() + 1,
+                {.on_puts =
+                     [this](const auto& entries) {
+                       held_.insert(held_.end(), entries.begin(), entries.end());
+                       if (is_watch_trusted_) deliver(std::exchange(held_, {}));
+                     },
+                 .on_delete = [this] { (is_watch_trusted_ ? removed_ : is_in_doubt_) = true; },
+                 .on_compacted = [this] { is_in_doubt_ = true, is_ending_ = false; }});
   }
 
-  void deliver(const std::vector<EtcdClient::Entry>& entries) {
+  // Afterwards a watch is trusted only if it had spoken before, and so is on the store that was compared.
+  void compare() {
+    using Finding = EtcdHistory::Finding;
+    const bool was_away = is_long_away();
+    if (std::exchange(is_in_doubt_, true) || was_away) forget_store();
+    EtcdClient::Listing news;
+    const EtcdHistory::Tip before = history_.tip();
+    const Finding finding = history_.compare(news);
+    last_contact_ = Clock::now();
+    if (was_away) hold(kHoldAfterAbsence);
+    if (history_.tip().written != before.written) hold(kHoldAfterLoss);  // Another has put it back.
+    if (finding != Finding::intact || news.revision < before.known || !etcd_.is_watching()) forget_store();
+    if (finding == Finding::put_back) {
+      if (Clock::now() >= hold_until_ || was_away)
+        logger_->warn("etcd has lost part of the job's log; putting it back");
+      return hold(kHoldAfterLoss);
+    }
+    if (finding == Finding::forked) {
+      logger_->error(
+          "etcd has lost part of the job's log, and other machines have gone on without that; ending the job");
+      etcd_.revoke_lease(run_.lease);
+    }
+    removed_ |= finding == Finding::removed || finding == Finding::forked;
+    is_ending_ = finding == Finding::ending;
+    is_in_doubt_ = false;
+    if (finding != Finding::intact) return;
+    deliver(news.entries, news.revision);
+    deliver(std::exchange(held_, {}));
+    is_watch_trusted_ = true;
+  }
+
+  void forget_store() {
+    etcd_.end_watch();
+    held_.clear();
+    readings_.clear();
+    is_batch_sent_ = false;
+  }
+
+  bool is_long_away() const { return options_.may_go_back && Clock::now() - last_contact_ > kLongAbsence; }
+  void hold(Duration time) { hold_until_ = std::max(hold_until_, Clock::now() + time); }
+  bool may_act() const { return !is_in_doubt_ && !is_ending_ && Clock::now() >= hold_until_ && !is_long_away(); }
+
+  void deliver(const std::vector<EtcdClient::Entry>& entries, std::int64_t up_to = 0) {
     std::vector<Event> events;
-    for (const auto& entry : entries) {
-      if (entry.revision <= delivered_) continue;
+    for (const auto& entry : history_.extend(entries, up_to)) {
+      has_batch_landed_ |= entry.key == batch_key();
       for (std::size_t at = 0; at + sizeof(Event) <= entry.value.size(); at += sizeof(Event))
         events.push_back(load<Event>(&entry.value[at]));
     }
-    if (!entries.empty()) delivered_ = std::max(delivered_, entries.back().revision);
     if (!events.empty()) listener_.on_events(events);
   }
 
-  // A batch keeps its key and its contents until etcd has acknowledged it, so it lands once and before the next.
+  std::string batch_key() const { return fmt::format("{}{}-{}", run_.log(), writer_, batches_sent_); }
+
+  // A batch keeps its key and its contents until it has been read back, so it lands once and before the next.
   void send_batch() {
+    if (std::exchange(has_batch_landed_, false)) {
+      batch_.clear();
+      is_batch_sent_ = false;
+      ++batches_sent_;
+    }
     if (batch_.empty()) {
       const std::lock_guard lock(mutex_);
       for (std::size_t n = 0; n < kLargestBatch && !unsent_.empty(); ++n, unsent_.pop_front())
         batch_.append(reinterpret_cast<const char*>(&unsent_.front()), sizeof(Event));
     }
-    if (batch_.empty()) return;
+    if (batch_.empty() || is_batch_sent_ || !may_act()) return;
     try {
-      etcd_.create(fmt::format("{}{}-{}", run_.log(), writer_, batches_sent_), batch_, run_.head(), run_.lease);
+      is_batch_sent_ = etcd_.create(batch_key(), batch_, run_.lease, history_.last_key(), run_.head());
     } catch (const EtcdError& error) {
-      if (error.kind != EtcdError::Kind::no_lease) throw;  // Otherwise the watch is about to report the removal.
+      if (error.kind != EtcdError::Kind::no_lease) throw;
     }
-    batch_.clear();
-    ++batches_sent_;
+    is_in_doubt_ |= !is_batch_sent_;
+    last_contact_ = Clock::now();
   }
 
   void read_head() {
-    if (Clock::now() < next_read()) return;
+    if (Clock::now() < next_read() || !(may_act() || is_ending_)) return;
     std::deque<Instant> questions;
     {
       const std::lock_guard lock(mutex_);
@@ -127,9 +178,14 @@ class EtcdLog final : public EventLog {
     }
     last_read_ = Clock::now();
     try {
-      const auto head = etcd_.get(run_.head());
-      const std::int64_t revision = head.entries.empty() ? INT64_MAX : head.entries.front().revision;
-      readings_.push_back({revision, std::move(questions), Clock::now() + kLongestLag});
+      const EtcdHistory::Tip tip = history_.tip();
+      const auto head = etcd_.get(run_.head()).entries;
+      if (is_ending_)
+        readings_.push_back({INT64_MAX, {}, Clock::now() + kLongestLag});  // The watch is about to report the removal.
+      else if (head.empty() || !tip.may_lead_to(head.front()))
+        is_in_doubt_ = true;
+      else
+        readings_.push_back({head.front().revision, std::move(questions), Clock::now() + kLongestLag});
     } catch (const EtcdError&) {
       const std::lock_guard lock(mutex_);
       if (questions_.empty()) questions_.swap(questions);  // A later question's answer says all that theirs would.
@@ -140,7 +196,7 @@ class EtcdLog final : public EventLog {
   }
 
   void answer() {
-    for (; !readings_.empty() && readings_.front().revision <= delivered_; readings_.pop_front())
+    for (; !readings_.empty() && readings_.front().revision <= history_.revision(); readings_.pop_front())
       for (Instant asked : readings_.front().questions) listener_.on_confirmed(asked);
   }
 
@@ -150,9 +206,13 @@ class EtcdLog final : public EventLog {
   }
 
   Duration time_to_spare() {
-    const Instant until = etcd_.is_watching() ? next_read() : std::min(next_read(), next_watch_);
+    if (removed_ || has_batch_landed_ || !held_.empty() || (is_in_doubt_ && !is_ending_)) return 0s;
+    Instant until = next_read();
     const std::lock_guard lock(mutex_);
-    return unsent_.empty() && !removed_ ? std::max<Duration>(until - Clock::now(), 0s) : 0s;
+    if ((batch_.empty() ? !unsent_.empty() : !is_batch_sent_) && !is_ending_) until = Clock::now();
+    until = std::max(until, hold_until_);
+    if (!etcd_.is_watching()) until = std::min(until, next_watch_);
+    return std::max<Duration>(until - Clock::now(), 0s);
   }
 
   void note_trouble(const EtcdError& error) {
@@ -168,12 +228,16 @@ class EtcdLog final : public EventLog {
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
   EtcdClient etcd_;
 
-  std::int64_t delivered_ = run_.revision;  // The listener has every event up to this revision, and no other.
+  EtcdHistory history_{etcd_, run_};     // What the listener has had.
+  std::vector<EtcdClient::Entry> held_;  // From a watch that is not trusted yet.
+  bool is_watch_trusted_ = false;
+  bool is_in_doubt_ = true;  // The store must be compared with the history before anything else is done.
+  bool is_ending_ = false, removed_ = false, warned_ = false;
   std::string batch_;
+  bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::uint64_t batches_sent_ = 0;
   std::deque<Reading> readings_;
-  Instant last_read_, next_watch_, next_renewal_, last_contact_ = Clock::now();
-  bool compacted_ = false, removed_ = false, warned_ = false;
+  Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
 
   std::mutex mutex_;
   std::deque<Event> unsent_;

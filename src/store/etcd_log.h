@@ -1,6 +1,7 @@
 // The log of a job on several machines. Each machine's launcher is one client, and serves its own agents.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "store/etcd_client.h"
@@ -11,14 +12,15 @@ namespace ferry {
 // One run of a job. Runs that share a name share no key under `prefix`.
 struct EtcdRun {
   std::string prefix;
-  // Holds every key of the run, and every launcher renews it. So any one of them can remove the run, a late append
-  // cannot bring a key back, and a run whose machines have all died disappears by itself.
+  // Holds every key of the run. So any launcher can remove the run, and a late append
+  // cannot bring a key back. It outlasts any pause: to etcd, a job that is suspended looks like one that has died.
   std::int64_t lease = 0;
   std::int64_t revision = 0;  // No event is as old as this.
+  std::map<std::string, std::string> notes;  // Keys beside the log, to be put back if etcd loses them.
 
-  static constexpr std::chrono::seconds kLeaseLife = 1h;
+  static constexpr std::chrono::seconds kLeaseLife = std::chrono::years(10);
   std::string log() const { return prefix + "log/"; }
-  std::string head() const { return log() + "head"; }  // Exists from the start, and is touched by every append.
+  std::string head() const { return log() + "head"; }  // Exists from the start, and names the last batch.
 };
 
 struct EtcdLogOptions {
@@ -28,6 +30,7 @@ struct EtcdLogOptions {
   Duration confirm_spacing = 0s;  // Calls of confirm() that fall within this time share one read.
   // The run's keys have been removed. All events came first, unless etcd had also compacted them away.
   std::function<void()> on_removed = [] {};
+  bool may_go_back = true;  // False for an etcd whose members are never started again.
 };
 
 std::unique_ptr<EventLog> make_etcd_log(EtcdLogOptions options, EventLog::Listener listener);

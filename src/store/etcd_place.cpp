@@ -10,7 +10,7 @@ namespace {
 using Call = MeetingPlace::Call;
 
 const std::string kRoot = "/ferry/";
-constexpr Duration kRetryEvery = 100ms, kRenewEvery = 30s, kTidyLimit = 5s;
+constexpr Duration kRetryEvery = 100ms, kTidyLimit = 5s;
 
 Call decode(const EtcdClient::Entry& entry) try {
   return nlohmann::json::parse(entry.value).get<Call>();
@@ -53,12 +53,7 @@ class EtcdPlace final : public MeetingPlace {
     return entry ? std::optional(entry->value) : std::nullopt;
   }
 
-  // Machine 0 asks this for as long as it waits, which may be longer than a lease lasts.
   std::vector<std::string> tickets(const std::string& run) override {
-    if (Clock::now() - renewed_at_ > kRenewEvery) {
-      insist([&] { etcd_.renew_lease(run_named(job_, run).lease); });
-      renewed_at_ = Clock::now();
-    }
     std::vector<std::string> tickets;
     for (const auto& entry : insist([&] { return etcd_.list(answers_of(run)); }).entries)
       tickets.push_back(entry.key.substr(answers_of(run).size()));
@@ -76,6 +71,12 @@ class EtcdPlace final : public MeetingPlace {
   // Returns the revision.
   std::int64_t put(const std::string& key, const std::string& value, const EtcdRun& run) {
     return insist([&] { return etcd_.put(key, value, run.lease); });
+  }
+  EtcdRun describe(const std::string& name, std::int64_t revision) {
+    EtcdRun run = run_named(job_, name, revision);
+    for (const std::string& key : {kRoot + job_ + "/run", run.prefix + "decision"})
+      if (const auto entry = get(key); entry && decode(*entry).run == name) run.notes[key] = entry->value;
+    return run;
   }
   std::string local_address() const { return etcd_.local_address(); }
 
@@ -106,7 +107,6 @@ class EtcdPlace final : public MeetingPlace {
   const std::string job_;
   StartWait wait_;
   EtcdClient etcd_;
-  Instant renewed_at_ = Clock::now();
   bool has_answered_ = false;
 };
 
@@ -120,18 +120,20 @@ Admission meet(const EtcdAccess& access, const MeetingTerms& terms) {
     const EtcdRun run = run_named(terms.job, meeting.run());
     return place.put(run.head(), "", run);
   });
-  return {run_named(terms.job, meeting.run(), revision), place.local_address()};
+  return {place.describe(meeting.run(), revision), place.local_address()};
 }
 
 Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) {
   EtcdPlace place(access, terms);
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.rejoin();
-  return {run_named(terms.job, meeting.run(), revision), place.local_address()};
+  return {place.describe(meeting.run(), revision), place.local_address()};
 }
 
-void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run, const std::string& text) {
-  EtcdPlace(access, terms).put(fmt::format("{}contacts/{}", run.prefix, terms.machine), text, run);
+void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, EtcdRun& run, const std::string& text) {
+  const std::string key = fmt::format("{}contacts/{}", run.prefix, terms.machine);
+  EtcdPlace(access, terms).put(key, text, run);
+  run.notes[key] = text;
 }
 
 std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job) {

@@ -1,5 +1,4 @@
-// A meeting place in etcd. A run is named after the lease that holds its keys, so an earlier job's expire by
-// themselves.
+// A meeting place in etcd. A run is named after the lease that holds its keys.
 //
 //   /ferry/JOB/run                            the latest call
 //   /ferry/JOB/RUN/decision                   apart, because a try at writing the call may land after it
@@ -22,12 +21,12 @@ struct Admission {
 // These three throw std::runtime_error with a message for the user.
 Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
 Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
-void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run, const std::string& text);
+void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, EtcdRun& run, const std::string& text);
 
 // The published texts, by the names of their jobs; only of `job`, unless it is empty. Throws EtcdError.
 std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job);
 
-// Removes all keys of the run. False if etcd did not answer in time; they then expire by themselves.
+// Removes all keys of the run. False if etcd did not answer in time.
 bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit);
 
 }  // namespace ferry

@@ -17,13 +17,14 @@ Certificate make_certificate(const std::vector<std::string>&) { refuse(); }
 struct EtcdClient::Transfer {};
 EtcdClient::EtcdClient(EtcdAccess, std::size_t) : multi_(nullptr, nullptr) { refuse(); }
 EtcdClient::~EtcdClient() = default;
-EtcdClient::Listing EtcdClient::get(const std::string&) { refuse(); }
-EtcdClient::Listing EtcdClient::list(const std::string&) { refuse(); }
+EtcdClient::Listing EtcdClient::get(const std::string&, std::int64_t) { refuse(); }
+EtcdClient::Listing EtcdClient::list(const std::string&, std::int64_t) { refuse(); }
 std::int64_t EtcdClient::put(const std::string&, const std::string&, std::int64_t) { refuse(); }
-void EtcdClient::create(const std::string&, const std::string&, const std::string&, std::int64_t) { refuse(); }
+bool EtcdClient::create(const std::string&, const std::string&, std::int64_t, const std::string&, const std::string&) {
+  refuse();
+}
 void EtcdClient::erase(const std::string&) { refuse(); }
-std::int64_t EtcdClient::grant_lease(std::chrono::seconds) { refuse(); }
-void EtcdClient::renew_lease(std::int64_t) { refuse(); }
+std::int64_t EtcdClient::grant_lease(std::chrono::seconds, std::int64_t) { refuse(); }
 void EtcdClient::revoke_lease(std::int64_t) { refuse(); }
 std::vector<EtcdClient::Member> EtcdClient::members() { refuse(); }
 void EtcdClient::add_learner(const std::string&) { refuse(); }
@@ -32,6 +33,7 @@ void EtcdClient::remove_member(const std::string&) { refuse(); }
 void EtcdClient::retire_member(const std::string&) { refuse(); }
 void EtcdClient::watch(const std::string&, std::int64_t, Watcher) { refuse(); }
 bool EtcdClient::is_watching() const { refuse(); }
+void EtcdClient::end_watch() { refuse(); }
 void EtcdClient::change_member() { refuse(); }
 void EtcdClient::wait(Duration) { refuse(); }
 void EtcdClient::wake() { refuse(); }

@@ -1,6 +1,7 @@
 #include "store/etcd_cluster.h"
 
 #include <fmt/ranges.h>
+#include <signal.h>
 
 #include <random>
 
@@ -50,6 +51,17 @@ void EtcdCluster::start(int member) {
   if (!access_.ca_file.empty())
     command += " --cert-file member.pem --key-file member.key --trusted-ca-file ca.pem --client-cert-auth";
   members_[member] = std::make_unique<Child>(command);
+}
+
+void EtcdCluster::back_up(int member) {
+  signal(member, SIGSTOP);
+  shell(fmt::format("cd {0} && cp -a --sparse=always m{1}.etcd m{1}.old", scratch_.path(), member));
+  signal(member, SIGCONT);
+}
+
+void EtcdCluster::restore(int member) {
+  shell(fmt::format("cd {0} && rm -r m{1}.etcd && ([ ! -e m{1}.old ] || mv m{1}.old m{1}.etcd)", scratch_.path(),
+                    member));
 }
 
 // With passwords on, etcd's gateway refuses a client certificate that has a common name.

@@ -20,6 +20,8 @@ class EtcdCluster {
   void start(int member);  // Again, with the data that it had.
   void kill(int member) { members_[member].reset(); }
   void signal(int member, int number) { members_[member]->signal(number); }
+  void back_up(int member);
+  void restore(int member);  // It must have been killed. Without a backup, its disk is empty.
 
   std::string control(const std::string& arguments) const;  // Runs etcdctl.
   void compact() const;

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <signal.h>
 
 #include <atomic>
@@ -39,6 +40,12 @@ class EtcdLog : public testing::Test {
 
   void SetUp() override {
     for (std::size_t member = 0; member < 3; ++member) clients.emplace_back(log_on(member));
+  }
+
+  void restore_all() {
+    for (int member = 0; member < 3; ++member) etcd.kill(member);
+    for (int member = 0; member < 3; ++member) etcd.restore(member);
+    for (int member = 0; member < 3; ++member) etcd.start(member);
   }
 
   EtcdCluster etcd;
@@ -120,6 +127,53 @@ TEST_F(EtcdLog, RemovalLeavesNoKeyAndComesAfterTheLastEvent) {
   too_late->confirm(Clock::now());
   await("the last to notice", [&] { return removals == 5; });
   EXPECT_FALSE(too_late.has_confirmation_since({}));
+}
+
+TEST_F(EtcdLog, IsPutBackIntoAnEtcdWithOldDisks) {
+  write_and_check(10);
+  for (int member = 0; member < 3; ++member) etcd.back_up(member);
+  write_and_check(20);
+  write_and_check(10, [&] { restore_all(); });
+  EXPECT_EQ(Recorder(log_on(0)).confirm(), 120u);
+}
+
+TEST_F(EtcdLog, IsPutBackIntoAnEmptyEtcdWithItsMeeting) {
+  write_and_check(10);
+  restore_all();
+  write_and_check(10);
+  EXPECT_EQ(find_running_job(etcd.access(), {.job = "job", .limit = 1min}).run.prefix, run.prefix);
+  Recorder late(log_on(0));
+  late.confirm();
+  EXPECT_EQ(late.events(), clients[0].events());
+  ASSERT_TRUE(remove_run(etcd.access(), run, 1min));
+  await("everybody to notice", [&] { return removals == 4; });
+  EXPECT_TRUE(etcd.keys().empty());
+}
+
+// Members 0 and 1 take a write. Then 0 forgets it, and makes a majority with 2, which never had it.
+TEST_F(EtcdLog, OutlivesOneMemberWithAnOldDisk) {
+  write_and_check(10);
+  etcd.kill(2);
+  etcd.back_up(0);
+  write_and_check(10);
+  for (int member : {0, 1}) etcd.kill(member);
+  etcd.restore(0);
+  for (int member : {0, 2}) etcd.start(member);
+  write_and_check(10);
+}
+
+TEST_F(EtcdLog, KeepsTheLastOfEventsThatRepeatInAnOutage) {
+  for (int member = 0; member < 3; ++member) etcd.signal(member, SIGSTOP);
+  for (std::uint32_t number = 0; number < 2048; ++number) clients[0]->append(numbered(1, number));  // Over a batch.
+  for (const std::uint32_t number : {0, 1, 0, 2}) clients[0]->append(numbered(0, number));
+  for (int member = 0; member < 3; ++member) etcd.signal(member, SIGCONT);
+  await("the last", [&] { return clients[0].size() > 0 && clients[0].events().back() == numbered(0, 2); });
+  EXPECT_EQ(clients[0].events().end()[-2], numbered(0, 0));
+}
+
+TEST_F(EtcdLog, HasALeaseThatOutlastsAnySuspension) {
+  const auto lease = nlohmann::json::parse(etcd.control(fmt::format("lease timetolive -w json {:x}", run.lease)));
+  EXPECT_GT(std::chrono::seconds(lease.at("ttl").get<std::int64_t>()), std::chrono::years(1));
 }
 
 TEST(EtcdSecurity, NeedsTheCertificatesAndThePassword) {

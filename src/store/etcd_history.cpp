@@ -1,0 +1,71 @@
+#include "store/etcd_history.h"
+
+#include <algorithm>
+
+namespace ferry {
+
+bool EtcdHistory::Tip::may_lead_to(const Entry& head) const {
+  return head.revision > known || (head.value == key && (key.empty() || head.revision == written));
+}
+
+EtcdHistory::Tip EtcdHistory::tip() const {
+  return batches_.empty() ? Tip{"", 0, revision_} : Tip{batches_.back().key, batches_.back().revision, revision_};
+}
+
+std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& entries, std::int64_t up_to) {
+  std::vector<Entry> fresh;
+  for (const Entry& entry : entries)
+    if (entry.revision > revision_ && entry.key != run_.head()) fresh.push_back(entry);
+  batches_.insert(batches_.end(), fresh.begin(), fresh.end());
+  revision_ = std::max({revision_, up_to, entries.empty() ? 0 : entries.back().revision});
+  return fresh;
+}
+
+EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
+  const auto list = [&](std::int64_t from) {
+    news = etcd_.list(run_.log(), from);
+    return std::erase_if(news.entries, [&](const Entry& entry) { return entry.key == run_.head(); }) > 0;
+  };
+  if (!batches_.empty() && list(batches_.back().revision) && !news.entries.empty() &&
+      news.entries.front() == batches_.back()) {
+    revision_ = batches_.back().revision;
+    return Finding::intact;
+  }
+  if (!list(0)) return without_head(news.revision);
+
+  const auto [ours, theirs] = std::ranges::mismatch(batches_, news.entries, {}, &Entry::key, &Entry::key);
+  if (ours != batches_.end() && theirs != news.entries.end()) return Finding::forked;
+  if (!batches_.empty())
+    for (const auto& [key, value] : run_.notes) etcd_.create(key, value, run_.lease);
+  if (ours != batches_.end()) return put_back(ours - batches_.begin()), Finding::put_back;
+  batches_.assign(news.entries.begin(), theirs);  // Whoever put them back has given them other revisions.
+  revision_ = batches_.empty() ? 0 : batches_.back().revision;
+  return Finding::intact;
+}
+
+// A job that has ended must stay so. The head is put back only where the store shows that it never had it.
+EtcdHistory::Finding EtcdHistory::without_head(std::int64_t store_revision) {
+  try {
+    if (store_revision >= revision_ && !etcd_.get(run_.head(), revision_).entries.empty()) return Finding::ending;
+  } catch (const EtcdError& error) {
+    if (error.kind != EtcdError::Kind::compacted) throw;
+    return Finding::removed;
+  }
+  try {
+    etcd_.create(run_.head(), "", run_.lease);
+  } catch (const EtcdError& error) {
+    if (error.kind != EtcdError::Kind::no_lease) throw;
+    etcd_.grant_lease(EtcdRun::kLeaseLife, run_.lease);
+    etcd_.create(run_.head(), "", run_.lease);
+  }
+  return Finding::put_back;
+}
+
+void EtcdHistory::put_back(std::size_t first) {
+  for (std::size_t i = first; i < batches_.size(); ++i) {
+    const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
+    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;
+  }
+}
+
+}  // namespace ferry

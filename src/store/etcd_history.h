@@ -1,0 +1,51 @@
+// The batches that one client has read from a run's log. An etcd may come back with an old disk or an empty one, and
+// then these are what is left of the log.
+//
+// Invariant: a batch is only ever written where all those that its writer has read are there before it. So clients can
+// put back what they have side by side, and the order comes out the same.
+#pragma once
+
+#include "store/etcd_log.h"
+
+namespace ferry {
+
+class EtcdHistory {
+ public:
+  using Entry = EtcdClient::Entry;
+  enum class Finding {
+    intact,    // The store has all of this history, and perhaps more.
+    put_back,  // It had lost some, and must be asked again.
+    ending,    // The run has been removed, and a watch can still show its last events.
+    removed,   // It has been removed, and they are gone.
+    forked,    // The store had lost some, and has gone on without them.
+  };
+  struct Tip {
+    std::string key;              // Of the last batch, if any.
+    std::int64_t written, known;  // The revisions of that batch, and of the whole history.
+    // Whether a store that shows this head later on can have all that came before.
+    bool may_lead_to(const Entry& head) const;
+  };
+
+  EtcdHistory(EtcdClient& etcd, const EtcdRun& run) : etcd_(etcd), run_(run), revision_(run.revision) {}
+
+  // This has every batch up to that revision, and no other.
+  std::int64_t revision() const { return revision_; }
+  std::string last_key() const { return batches_.empty() ? run_.head() : batches_.back().key; }
+  Tip tip() const;
+
+  // Takes the entries, in the order of their revisions, and returns the batches among them that are new.
+  std::vector<Entry> extend(const std::vector<Entry>& entries, std::int64_t up_to = 0);
+  // Compares it with the store. If that is intact, `news` is for extend(). Throws EtcdError.
+  Finding compare(EtcdClient::Listing& news);
+
+ private:
+  Finding without_head(std::int64_t store_revision);
+  void put_back(std::size_t first);
+
+  EtcdClient& etcd_;
+  const EtcdRun& run_;
+  std::vector<Entry> batches_;
+  std::int64_t revision_;
+};
+
+}  // namespace ferry
