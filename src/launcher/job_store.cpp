@@ -162,7 +162,10 @@ bool JobStore::is_needed_by_others(const View& view) {
 bool JobStore::is_lost() {
   if (!own_ || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
   asked_at_ = Clock::now();
-  is_given_up_ = ++unanswered_ > 1 + own_->silence_limit() / kAskEvery;
+  // Only the last two questions come with calls, which wait in a queue at a keeper that is paused.
+  const int most = 1 + own_->silence_limit() / kAskEvery;
+  if (++unanswered_ >= most && own_->are_keepers_only_paused(roster_)) unanswered_ = 0;
+  is_given_up_ = unanswered_ > most;
   log_->confirm(Instant{});  // The server's own rounds count from 1, so this answer tells it nothing.
   return is_given_up_;
 }

@@ -142,6 +142,18 @@ std::string OwnStore::loss() const {
                      silence_limit() / 1.0s);
 }
 
+// The kernel of a paused process still accepts.
+bool OwnStore::are_keepers_only_paused(const Roster& roster) {
+  const std::size_t accepted = std::ranges::count_if(calls_to_keepers_, is_connected);
+  const bool are_enough = accepted > std::max(calls_to_keepers_.size(), keepers_.size()) / 2;
+  calls_to_keepers_.clear();
+  for (const auto* some : {&keepers_, &spares_})
+    for (const Keeper& one : *some)
+      if (!etcd_ || roster.seat(one.machine) == Seat::member)
+        calls_to_keepers_.push_back(dial_tcp({interface_address(one.address), one.port}));
+  return are_enough;
+}
+
 std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& view) const {
   std::vector<Candidate> all;
   for (const auto* some : {&keepers_, &spares_})

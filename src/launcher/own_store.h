@@ -32,6 +32,8 @@ class OwnStore {
   // After this much silence from the keepers, the job cannot go on, for this reason.
   Duration silence_limit() const;
   std::string loss() const;
+  // Asked again and again while they are silent. Whether enough of them had accepted the calls of the last time.
+  bool are_keepers_only_paused(const Roster& roster);
 
   // Whether keepers are leaving, and too few members of etcd stay to outlive another.
   bool should_move(const Roster& roster, const View& view) const;
@@ -63,6 +65,7 @@ class OwnStore {
   std::uint32_t moves_ = 0;
   std::future<void> note_;  // From a thread, because a shared folder may hang.
 
+  std::vector<Fd> calls_to_keepers_;
   std::vector<Fd> calls_;  // To the other machines' agents.
   Instant called_at_;
   std::uint32_t unanswered_calls_ = 0;  // Rounds in a row in which no agent accepted.

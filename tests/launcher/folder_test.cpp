@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <thread>
 
 #include "launcher/rig.h"
 
@@ -226,6 +227,14 @@ TEST_F(Folder, JobEndsWithItsKeeperAndSaysWhy) {
   machines[0].signal(SIGKILL);
   start(0, "--survive --rejoin").expect_end(1, "has gone with it");
   for (int machine : {1, 2}) machines[machine].expect_end(1, "the job's log is kept by machine 0 (");
+}
+
+TEST_F(Folder, JobOutlastsALongPauseOfItsKeeper) {
+  start_all("--survive", kQuick);
+  machines[0].signal(SIGSTOP);
+  std::this_thread::sleep_for(7s);  // Well over twice FERRY_EXPEL.
+  machines[0].signal(SIGCONT);
+  expect_success_on({0, 1, 2});
 }
 
 TEST_F(Folder, WithoutSurviveOneDeathEndsEveryMachine) {
