@@ -56,7 +56,7 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                  [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),
       rank_listener_(poller_, std::move(rank_listener), file.memory(), view.layout(),
                      std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
-      orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this) {
+      orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this, tethers_) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   file.memory().header().keeps_roles = !settings.shed;
   publish_agent_info(file.memory(), config.job, secret, settings.lease);
@@ -162,6 +162,7 @@ void Agent::end_lanes(int status) {
 }
 
 void Agent::on_connection(Fd socket, const Hello& hello) {
+  if (hello.to.channel == Tethers::kChannel) return tethers_.adopt(hello.from.node, std::move(socket));
   if (hello.to.channel == NodeHeader::kConductor) return transport_->adopt(std::move(socket), hello);
   if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
 }

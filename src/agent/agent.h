@@ -54,6 +54,7 @@ class Agent final : public Worker {
   Conductor conductor_;
   Datagrams datagrams_;
   RankListener rank_listener_;
+  Tethers tethers_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;

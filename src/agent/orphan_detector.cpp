@@ -6,6 +6,7 @@ namespace ferry {
 
 bool OrphanDetector::has_job_ended(Instant now, bool ranks_have_gone) {
   if (ranks_have_gone && !view_.started()) return true;
+  tethers_.poll(now);
   if (self_ != kHost && has_store_been_silent(now)) {
     if (!ranks_have_gone) spdlog::error("the job ends: node 0, which keeps its view, does not answer");
     return true;
@@ -33,7 +34,9 @@ bool OrphanDetector::has_store_been_silent(Instant now) {
   // A long gap between two looks means that this agent was stopped, which says nothing about the store.
   store_silence_ += std::min<Duration>(now - looked_at_, rules_.lease / 4);
   looked_at_ = now;
-  return store_silence_ >= 2 * std::max(rules_.lease, rules_.expel);
+  if (store_silence_ < kExpelsInDoubt * rules_.expel) return false;
+  // If that agent may be alive, then leaving throws away all that the job has.
+  return store_silence_ >= kExpelsForLastCopies * rules_.expel || !tethers_.holds(kHost);
 }
 
 std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {
@@ -49,7 +52,9 @@ std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {
 // Reads the answers to the last probes, and sends the next.
 bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
   bool all = true;
-  for (const auto& [node, endpoint] : agents) all = all && probes_.contains(node) && probes_.at(node).was_reset();
+  // A firewall can forge the reset, but it cannot close the tether.
+  for (const auto& [node, endpoint] : agents)
+    all = all && probes_.contains(node) && probes_.at(node).was_reset() && !tethers_.holds(node);
   probes_.clear();
   if (all) return true;
   for (const auto& [node, endpoint] : agents) probes_.emplace(node, endpoint);

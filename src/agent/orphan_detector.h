@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "agent/tethers.h"
 #include "core/outbox.h"
 #include "core/view/view.h"
 #include "net/probe.h"
@@ -15,8 +16,8 @@ namespace ferry {
 
 class OrphanDetector {
  public:
-  OrphanDetector(NodeId self, Endpoint store, const JobRules& rules, const View& view, Outbox& outbox)
-      : self_(self), store_(store), rules_(rules), view_(view), outbox_(outbox) {}
+  OrphanDetector(NodeId self, Endpoint store, const JobRules& rules, const View& view, Outbox& outbox, Tethers& tethers)
+      : self_(self), store_(store), rules_(rules), view_(view), outbox_(outbox), tethers_(tethers) {}
 
   void on_store_answered() { store_silence_ = {}; }
   // To be asked again by next_poll.
@@ -25,7 +26,7 @@ class OrphanDetector {
 
  private:
   static constexpr Duration kProbeTime = 500ms;
-  static constexpr NodeId kHost{0};  // Of the store.
+  static constexpr NodeId kHost = Tethers::kHost;
 
   bool has_store_been_silent(Instant now);
   std::map<NodeId, Endpoint> reasons_to_stay() const;
@@ -36,6 +37,7 @@ class OrphanDetector {
   const JobRules rules_;
   const View& view_;
   Outbox& outbox_;
+  Tethers& tethers_;
   std::map<NodeId, Probe> probes_;
   Instant probe_at_ = kNever, looked_at_ = Clock::now();
   Duration store_silence_{};  // Time for which this process was itself stopped does not count.

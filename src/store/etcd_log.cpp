@@ -159,14 +159,25 @@ class EtcdLog final : public EventLog {
       for (std::size_t n = 0; n < kLargestBatch && !unsent_.empty(); ++n, unsent_.pop_front())
         batch_.append(reinterpret_cast<const char*>(&unsent_.front()), sizeof(Event));
     }
-    if (batch_.empty() || is_batch_sent_ || !may_act()) return;
+    if (batch_.empty() || is_batch_sent_ || !may_act() || Clock::now() < next_send_) return;
     try {
       is_batch_sent_ = etcd_.create(batch_key(), batch_, run_.lease, history_.last_key(), run_.head());
     } catch (const EtcdError& error) {
-      if (error.kind != EtcdError::Kind::no_lease) throw;
+      // A full etcd refuses writes and answers reads. Without those, this machine would seem to have lost it alone.
+      if (error.kind != EtcdError::Kind::no_lease) return note_refusal(error);
     }
     is_in_doubt_ |= !is_batch_sent_;
     last_contact_ = Clock::now();
+    refused_since_ = kNever;
+  }
+
+  void note_refusal(const EtcdError& error) {
+    logger_->debug("{}", error.what());
+    const Instant now = Clock::now();
+    next_send_ = now + kPause;
+    if (refused_since_ == kNever) refused_since_ = now, warned_of_refusal_ = false;
+    if (last_contact_ > refused_since_ + kWarnAfter && !std::exchange(warned_of_refusal_, true))
+      logger_->warn("etcd takes no writes; failovers and the end of the job wait for it ({})", error.what());
   }
 
   void read_head() {
@@ -209,7 +220,7 @@ class EtcdLog final : public EventLog {
     if (removed_ || has_batch_landed_ || !held_.empty() || (is_in_doubt_ && !is_ending_)) return 0s;
     Instant until = next_read();
     const std::lock_guard lock(mutex_);
-    if ((batch_.empty() ? !unsent_.empty() : !is_batch_sent_) && !is_ending_) until = Clock::now();
+    if ((batch_.empty() ? !unsent_.empty() : !is_batch_sent_) && !is_ending_) until = std::min(until, next_send_);
     until = std::max(until, hold_until_);
     if (!etcd_.is_watching()) until = std::min(until, next_watch_);
     return std::max<Duration>(until - Clock::now(), 0s);
@@ -238,6 +249,8 @@ class EtcdLog final : public EventLog {
   std::uint64_t batches_sent_ = 0;
   std::deque<Reading> readings_;
   Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
+  Instant next_send_, refused_since_ = kNever;
+  bool warned_of_refusal_ = false;
 
   std::mutex mutex_;
   std::deque<Event> unsent_;

@@ -378,8 +378,8 @@ TEST_F(Leaving, AJobThatIsWarnedAsAWholeKeepsItsAgentsAndItsLog) {
   for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("member of etcd has ended")));
 }
 
-TEST_F(Leaving, NobodyWaitsForMachinesWhoseRanksStayToTheEnd) {
-  start_all(4, kWithoutEtcd, deaf(program.command()));
+TEST_F(Leaving, MachinesWhoseRanksStayToTheEndTakeNoMirroredMemoryWithThem) {
+  start_all(4, "FERRY_EXPEL=5s " + kWithoutEtcd, deaf(program.command()));
   for (int machine : {2, 3}) machines[machine].signal(SIGTERM);
   await("their memory to move", [&] {
     const json nodes = status()["nodes"];

@@ -152,6 +152,11 @@ TEST(Run, ExplainsMistakes) {
   Launcher(kTwoByTwo, "true", "FERRY_AGENT=/nowhere").expect_end(1, "cannot find /nowhere");
 }
 
+TEST(Run, RefusesToExpelSoonerThanTwoLeases) {
+  Launcher(kTwoByTwo, "true", "FERRY_EXPEL=200ms").expect_end(2, "healthy nodes would be expelled");
+  EXPECT_THAT(shell("FERRY_LEASE=3min " FERRY_PROGRAM " run --nodes 2 -- echo ran"), HasSubstr("ran"));
+}
+
 TEST(Run, RaisesTheSoftLimitAndExplainsTheHardOne) {
   shell("ulimit -Sn 32; " FERRY_PROGRAM " run --nodes 20 -- true");
   Child job("ulimit -n 200; FERRY_LANES=2 " FERRY_PROGRAM " run --nodes 100 -- true");

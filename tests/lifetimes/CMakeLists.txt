@@ -13,5 +13,7 @@ target_link_libraries(lifetimes_test PRIVATE test_processes GTest::gtest_main)
 gtest_discover_tests(lifetimes_test TEST_PREFIX lifetimes. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)
 add_dependencies(lifetimes_test ferry_cli ferry_agent barriers stale_reader unlaunched_rank)
 
-add_test(NAME lifetimes.firewall COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank>)
-set_tests_properties(lifetimes.firewall PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+add_test(NAME lifetimes.firewall COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> reject)
+add_test(NAME lifetimes.forged_resets
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> "reject with tcp reset")
+set_tests_properties(lifetimes.firewall lifetimes.forged_resets PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

@@ -1,9 +1,9 @@
 #!/bin/bash
-# firewall.sh RANK_PROGRAM: agents whose ranks have gone must not take a firewall's refusal for the end of their job.
+# firewall.sh RANK_PROGRAM REFUSAL: agents whose ranks have gone must not take a firewall's refusal for the end of their job.
 set -eu
-if [ $# = 1 ]; then
+if [ $# = 2 ]; then
   unshare --map-root-user --net nft add table ip cut || exit 77
-  exec unshare --map-root-user --net "$0" "$1" inside
+  exec unshare --map-root-user --net "$0" "$1" "$2" inside
 fi
 ip link set lo up
 cd "$(mktemp -d)"
@@ -18,7 +18,7 @@ until grep -q ready output-0 && grep -q ready output-1; do sleep 0.05; done
 
 nft add table ip cut
 nft add chain ip cut input '{ type filter hook input priority 0; }'
-nft add rule ip cut input tcp dport 7001 reject
+nft add rule ip cut input tcp dport 7001 "$2"
 kill -9 "${pids[0]}"
 sleep 2.5
 nft delete table ip cut

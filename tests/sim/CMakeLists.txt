@@ -3,6 +3,7 @@ add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
   process_transfers.cpp store.cpp world.cpp)
 target_sources(sim_rig PRIVATE last_copies.cpp mixer.cpp process_mixing.cpp word_history.cpp)
+target_sources(sim_rig PRIVATE machine_faults.cpp)
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
@@ -39,6 +40,7 @@ else()
 endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.mixed COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --mixed)
+add_test(NAME sim.machines COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --machines)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
 # A seed of the whole library takes five times as long. ThreadSanitizer knows nothing of its fibers.
 if(NOT FERRY_SANITIZE)
@@ -56,6 +58,7 @@ target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp h
 target_sources(sim_scenarios PRIVATE get_window_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp placements_test.cpp)
+target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp)
 # In eight processes, since TSan makes them twenty times as slow.
 set(scenarios sh -c "seq 0 7 | xargs -P 8 -I % env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
   $<TARGET_FILE:sim_scenarios>)

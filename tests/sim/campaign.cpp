@@ -1,6 +1,7 @@
 #include "sim/campaign.h"
 
 #include "sim/library/pool_load.h"
+#include "sim/machine_faults.h"
 #include "sim/mixed_campaign.h"
 #include "sim/nemesis.h"
 #include "sim/one_crash.h"
@@ -239,6 +240,26 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
   cluster.world.run_for(length);
   cluster.finish();
   if (victim != kNoNode) require_contained(cluster, victim);
+  add_up(cluster, coverage);
+  return cluster.world.violation();
+}
+
+std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
+  Random random(~seed);
+  Config drawn = draw_config(random, datagrams);
+  const std::uint32_t machines = random.one_of({2, 2, 3, 3, 4, 6});
+  drawn.nodes_per_machine = random.between(1, std::min(4u, kMostRanks / machines));
+  drawn.node_of.clear();
+  for (std::uint32_t node = 0; node < machines * drawn.nodes_per_machine; ++node) drawn.node_of.push_back(node);
+  drawn.may_expel_the_living = true;
+  drawn.rules.expel = random.between(2, 8) * kLease;
+  Cluster cluster(drawn, seed, tracing);
+  cluster.world.trace("{} machines of {} nodes; expel {} ms", machines, drawn.nodes_per_machine,
+                      drawn.rules.expel / 1ms);
+  const Duration length = random.between(3, 14) * kLease;
+  Programs programs(cluster, random);
+  programs.write(length);
+  run_with_machine_fault(cluster, length);
   add_up(cluster, coverage);
   return cluster.world.violation();
 }

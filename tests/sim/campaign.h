@@ -20,5 +20,7 @@ struct Coverage {
 std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracing, Coverage& coverage);
 // The same for a job of mixed_campaign.h.
 std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
+// One fault of a whole machine, or of the whole network (machine_faults.h).
+std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 
 }  // namespace ferry::sim

@@ -31,7 +31,7 @@ struct Board {
 
 struct Campaign {
   std::uint64_t last, most_failures;
-  bool datagrams, pools, mixed;
+  bool datagrams, pools, mixed, machines;
   Board& board;
 
   void report(std::uint64_t seed, const std::string& violation) const {
@@ -44,8 +44,9 @@ struct Campaign {
     if (const pid_t pid = fork(); pid != 0) return void(worker.pid = pid);
     while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
       alarm(kSecondsPerSeed);
-      const std::string violation = mixed ? run_mixed_seed(worker.seed, datagrams, false, worker.coverage)
-                                          : run_seed(worker.seed, datagrams, pools, false, worker.coverage);
+      const std::string violation = machines ? run_machines_seed(worker.seed, datagrams, false, worker.coverage)
+                                    : mixed  ? run_mixed_seed(worker.seed, datagrams, false, worker.coverage)
+                                             : run_seed(worker.seed, datagrams, pools, false, worker.coverage);
       if (!violation.empty()) report(worker.seed, violation);
     }
     std::exit(0);
@@ -98,7 +99,7 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
   std::string seeds = "1..1000";
   unsigned jobs = 1;
-  bool datagrams = true, pools = false, mixed = false;
+  bool datagrams = true, pools = false, mixed = false, machines = false;
   const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
@@ -107,10 +108,12 @@ int main(int argc, char** argv) {
   app.add_flag("--pools", pools, "Have the ranks run pools of tasks");
   app.add_flag("--mixed", mixed,
                "Mix all verbs, types and shapes on the same words, in long repairs and on full nodes");
+  app.add_flag("--machines", machines, "Strike a whole machine of several nodes, or the whole network");
   CLI11_PARSE(app, argc, argv);
 
   if (*replay) {
     Coverage coverage{};
+    if (machines) return run_machines_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     if (mixed) return run_mixed_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     return run_seed(seed, datagrams, pools, true, coverage).empty() ? 0 : 1;
   }
@@ -120,7 +123,7 @@ int main(int argc, char** argv) {
   void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Board& board = *new (shared) Board{first};
   const Instant start = Clock::now();
-  Campaign{last, most_failures, datagrams, pools, mixed, board}.run(jobs);
+  Campaign{last, most_failures, datagrams, pools, mixed, machines, board}.run(jobs);
   print_totals(board, Clock::now() - start);
   return board.failures == 0 ? 0 : 1;
 }

@@ -106,8 +106,10 @@ TEST_P(Regression, TwoNodesThatLoseTouchAgainDuringTheirRepairsLoseNoMirroredMem
   ASSERT_EQ(placement(r0).successor(), kNoNode);
   job->cut(n0, n1, kLong);
   job->store.cut_off(alone, 2 * kLease);  // The other is the first to notice.
-  await([&] { return job->view().failures() > 0; });
-  EXPECT_FALSE(job->view().is_live(other));
+  pass(job->config.rules.expel + 4 * kLease);
+  EXPECT_TRUE(job->view().is_live(alone));
+  pass(job->config.rules.expel);
+  EXPECT_TRUE(job->view().is_live(other));  // The lane that is stuck makes `alone` the sick one.
   for (Rank rank : {r0, r1, r2, r3}) EXPECT_NE(placement(rank).state, PlacementState::lost);
 }
 

@@ -41,6 +41,7 @@ class Store {
   std::function<void(const Event&, const View& before)> on_change;
 
   void cut_off(NodeId node, Duration duration);
+  bool is_cut_off(NodeId node) const { return world_.now() < cut_until_[raw(node)]; }
   void set_duplicating(bool duplicating) { duplicating_ = duplicating; }
   void heal();
 

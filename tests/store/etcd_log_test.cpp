@@ -91,6 +91,28 @@ TEST_F(EtcdLog, ConfirmsNothingWithoutAQuorumAndLosesNothingInAnOutage) {
   EXPECT_EQ(removals, 0);
 }
 
+// Otherwise only those machines that have something to append would seem to have lost it.
+TEST(AFullEtcd, StillConfirmsToAClientWhoseEventsItRefuses) {
+  setenv("ETCD_QUOTA_BACKEND_BYTES", "1000000", 1);
+  EtcdCluster etcd(1);
+  unsetenv("ETCD_QUOTA_BACKEND_BYTES");
+  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
+  Recorder client([&](EventLog::Listener listener) {
+    return make_etcd_log({etcd.access(), run, 0, 10ms, [] {}}, std::move(listener));
+  });
+  await("etcd to be full", [&] {
+    etcd.control("put ballast $(printf %0100000d 0) 2>&1 || true");
+    return etcd.control("alarm list").find("NOSPACE") != std::string::npos;
+  });
+  client->append(numbered(0, 0));
+  for (int question = 0; question < 3; ++question) EXPECT_EQ(client.confirm(), 0);
+
+  const auto revision = nlohmann::json::parse(etcd.control("del ballast -w json"))["header"]["revision"];
+  etcd.control("compact --physical " + revision.dump());
+  etcd.control("defrag");
+  await("the event", [&] { return etcd.control("alarm disarm"), client.size() == 1; });
+}
+
 // The last member of another cluster is what a member on the wrong side of a cut is: alive, leaderless and out of date.
 TEST_F(EtcdLog, PassesOverAMemberThatIsCutOff) {
   EtcdCluster other;

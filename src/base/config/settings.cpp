@@ -19,7 +19,8 @@ const SettingDefinition kDefinitions[] = {
      "How long a node may be silent before its mirrors take over its shards. Unless set, it is doubled where more than "
      "four nodes share a machine's link."},
     {"FERRY_EXPEL", &Settings::expel, "30s", "20ms..1000h",
-     "How long a node may be silent before its ranks are declared failed."},
+     "How long a node may be silent before its ranks are declared failed. It must be at least twice FERRY_LEASE, and "
+     "unless set it is at least four times that."},
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
@@ -152,6 +153,7 @@ Settings Settings::from_environment() { return from(environ); }
 
 Settings Settings::from(const char* const* environment) {
   Settings settings{};
+  bool expel_was_given = false;
   for (const auto& definition : kDefinitions) assign(settings, definition, definition.fallback);
   for (; environment && *environment; ++environment) {
     const std::string_view entry = *environment, name = entry.substr(0, entry.find('='));
@@ -163,7 +165,12 @@ Settings Settings::from(const char* const* environment) {
                                   "? `ferry info` lists them");
     assign(settings, nearest, entry.substr(name.size() + 1));
     settings.lease_was_given |= name == "FERRY_LEASE";
+    expel_was_given |= name == "FERRY_EXPEL";
   }
+  if (!expel_was_given) settings.expel = std::max<Duration>(settings.expel, 4 * settings.lease);
+  // A node is pinged four times in a lease, and the time between two answers counts as silence.
+  if (settings.expel < 2 * settings.lease)
+    throw std::invalid_argument("FERRY_EXPEL must be at least twice FERRY_LEASE, or healthy nodes would be expelled");
   return settings;
 }
 

@@ -30,6 +30,7 @@ void Conductor::apply(std::span<const Event> events) {
     const bool is_effective = view_.apply(event);
     const bool ends_repair = is_effective && (event.kind == EventKind::repaired || event.kind == EventKind::rejoin);
     gossip_.record(event, ends_repair || view_.moves_decided() != moves_decided);
+    if (is_in_job()) expulsions_.on_event(event, is_effective);
     if (!is_effective) continue;
     if ((event.kind == EventKind::move || ends_repair) && published_version_ != 0) {
       const Placement shard = view_.placement(shard_of(event.rank, false));
@@ -108,24 +109,31 @@ void Conductor::poll(Instant now) {
   if (!is_in_job()) return;
 
   const std::uint64_t lanes_at = lanes_version();
+  // Ticks come sixteen times in a lease. A far longer gap means that this thread was stopped, which is nobody's fault.
+  const Duration elapsed = std::min<Duration>(now - watched_at_, lease / 4);
   if (tick) {
-    watch_progress(now);
+    watched_at_ = now;
+    watch_progress(now, elapsed);
     take_orders();
     shedding_.poll(now);
     liveness_.set_link_signs(shedding_.signs());
-    std::set<NodeId> partners;
+    std::set<NodeId> partners, others = paths_.on_trial();
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
-    liveness_.set_partners(partners, now, paths_.on_trial());
+    expulsions_.add_watched(others, now);
+    liveness_.set_partners(partners, now, others);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
     memory_.header().round_trip = round_trip;
   }
   liveness_.set_events_known(gossip_.known());
   liveness_.poll(now, lanes_at);
-  if (tick) failover_.poll(now, store_is_up(now));
-  if (tick) room_offers_.poll(now);
-  if (failover_.is_alone_for_good()) memory_.header().expelled = true;
+  if (tick) {
+    hearing_.poll(now, store_is_up(now));
+    failover_.poll(now);
+    expulsions_.poll(now, elapsed, store_is_up(now));
+    room_offers_.poll(now);
+  }
 
   Inbox& inbox = memory_.header().inboxes[NodeHeader::kConductor];
   memory_.for_each_op(inbox.ops.take(), [this](Op& op) { collectives_.enter(op); });
@@ -136,10 +144,7 @@ void Conductor::poll(Instant now) {
     next_poll_ = std::min(next_poll_, now + std::min<Duration>(2ms, lease / 16));
 }
 
-void Conductor::watch_progress(Instant now) {
-  // Ticks come sixteen times in a lease. A far longer gap means that this thread was stopped, which is nobody's fault.
-  const Duration elapsed = std::min<Duration>(now - watched_at_, view_.rules().lease / 4);
-  watched_at_ = now;
+void Conductor::watch_progress(Instant now, Duration elapsed) {
   for (const auto& [node, bytes] : collectives_.take_large_receivers()) paths_.on_large_message(node, bytes, now);
   paths_.poll(now, elapsed);
   watchdog_.poll(now, elapsed);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/collectives/collectives.h"
+#include "core/conductor/expulsions.h"
 #include "core/conductor/failover.h"
 #include "core/conductor/gossip.h"
 #include "core/conductor/room.h"
@@ -55,7 +56,7 @@ class Conductor {
   std::uint64_t lanes_version() const;
   bool store_is_up(Instant now) const { return now - confirmed_at_ < view_.rules().lease; }
   bool follows_log() const;
-  void watch_progress(Instant now);
+  void watch_progress(Instant now, Duration elapsed);
   void take_orders();
   void publish_view();
   bool settle_failures(Instant now);
@@ -72,7 +73,9 @@ class Conductor {
   PathMonitor paths_{part_, liveness_};
   Watchdog watchdog_{part_};
   StoreMonitor store_monitor_{part_, liveness_};
-  Failover failover_{part_, liveness_, paths_, watchdog_};
+  Hearing hearing_{part_, liveness_, paths_, watchdog_};
+  Failover failover_{part_, liveness_, paths_, hearing_};
+  Expulsions expulsions_{part_, liveness_, hearing_, watchdog_};
   RoomOffers room_offers_{part_, heap_};
   Shedding shedding_{part_, heap_, watchdog_};
   Collectives collectives_{part_, heap_};

@@ -5,12 +5,6 @@
 #include "base/debug/check.h"
 
 namespace ferry {
-namespace {
-
-// After a fault has ended, its connections must still time out and be dialled anew.
-constexpr int kLeasesToRecover = 4;
-
-}  // namespace
 
 void Failover::on_view() {
   shards_.clear();
@@ -62,6 +56,14 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
          node = NodeId{(raw(node) + step) % nodes})
       if (view_.is_live(node)) partners.insert(node), --wanted;
   }
+  // With a single other machine to go by, a fault of this one would look like a fault of that.
+  std::set<std::uint64_t> machines{view_.node(self_).machine};
+  for (const NodeId node : partners)
+    if (view_.is_live(node)) machines.insert(view_.node(node).machine);
+  for (std::uint32_t step = 1; step < nodes && machines.size() < 3; ++step) {
+    const NodeId node{(raw(self_) + step) % nodes};
+    if (view_.is_live(node) && machines.insert(view_.node(node).machine).second) partners.insert(node);
+  }
 }
 
 bool Failover::may_grant(NodeId node) const {
@@ -73,98 +75,24 @@ bool Failover::may_grant(NodeId node) const {
   });
 }
 
-void Failover::poll(Instant now, bool store_is_up) {
-  const bool hears = trusts_own_hearing(now, store_is_up) && store_is_up;
-  const bool suspect = may_be_at_fault(now), trusted = hears && !suspect;
-  if (suspect && liveness_.partners().size() > 1) suspect_until_ = now + kLeasesToRecover * lease();
-  alone_for_good_ |= watchdog_.is_hopeless();
-  if (alone_for_good_) return expel(self_, false);
+void Failover::poll(Instant now) {
+  const bool trusted = hearing_.is_trusted();
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)).seen_by(self_), now, trusted);
-  // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
-  for (NodeId node : liveness_.watched())
-    if (view_.is_leaving(node) && liveness_.is_silent(node, now) && store_is_up && view_.roles_of(node) == 0)
-      expel(node, true);
-  if (!hears || paths_.are_mending(now) || now < deaf_until_) return;
-  for (NodeId node : liveness_.watched()) {
-    if (!is_overdue(node, now)) continue;
-    // A sick path still moves a little now and then, so one good moment does not clear this node of a blocked one. But
-    // a node with only copies must expel before it is expelled. Those are worth keeping even on a sick node, unless
-    // that sickness is why the other is silent.
-    const bool has_only_copy = view_.holds_only_copy(self_);
-    const bool is_cleared = trusted && (has_only_copy || now >= suspect_until_);
-    if (paths_.is_blocked(node) ? is_cleared : trusted || has_only_copy) expel(node, spares_only_copies(node, now));
-  }
-}
-
-// Expelling a node that holds only copies would lose them, so it gets the time to expel us instead.
-bool Failover::spares_only_copies(NodeId node, Instant now) const {
-  return liveness_.silence(node, now) < 2 * view_.rules().expel && !view_.serves_alone(self_);
-}
-
-bool Failover::is_overdue(NodeId node, Instant now) const {
-  if (liveness_.silence(node, now) < view_.rules().expel) return false;
-  return !view_.holds_only_copy(node) || !spares_only_copies(node, now);
-}
-
-// A node that hears fewer than half of its partners is more likely cut off than they are dead.
-bool Failover::trusts_own_hearing(Instant now, bool store_is_up) {
-  const JobRules& rules = view_.rules();
-  const std::vector<NodeId> partners = liveness_.partners();
-  // The others give a node with only copies twice as long (is_overdue), so it must not give up before they do.
-  const Duration patience = sole_holders_.contains(self_) ? 2 * rules.expel : rules.expel;
-  std::size_t silent = 0, long_silent = 0;
-  for (NodeId node : partners) {
-    silent += liveness_.is_silent(node, now);
-    long_silent += liveness_.silence(node, now) >= patience;
-  }
-  const bool several = partners.size() > 1;
-  alone_for_good_ |= !partners.empty() && long_silent == partners.size() && (several || !store_is_up);
-  if (several && silent == partners.size()) deaf_until_ = now + kLeasesToRecover * rules.lease;
-  if (several && 2 * silent > partners.size()) {
-    doubt_from_ = std::min(doubt_from_, now);
-    doubt_until_ = now + rules.lease;  // When a cut heals, partners do not all answer at once.
-  } else if (now >= doubt_until_) {
-    doubt_from_ = kNever;
-  }
-  // If most partners really are dead, nobody else will say so.
-  return doubt_from_ == kNever || (now - doubt_from_ >= rules.expel + rules.lease && silent < partners.size());
-}
-
-// Paths become blocked one after another. A node that is about to lose most of them must not blame the first.
-bool Failover::may_be_at_fault(Instant now) const {
-  return watchdog_.is_ailing() || may_lose_most_partners(now, [this](NodeId node) { return paths_.is_stalling(node); });
-}
-
-// A node that is cut off finds its partners silent one after another, within the time between two pings. If the
-// others are full, it could go on alone after the first, and take the only copy with it when it is expelled.
-bool Failover::may_be_going_deaf(Instant now) const {
-  return may_lose_most_partners(now, [&](NodeId node) { return liveness_.silence(node, now) >= lease() / 2; });
-}
-
-// Whether some that still answer are fading, and most would be silent if those followed.
-bool Failover::may_lose_most_partners(Instant now, const std::function<bool(NodeId)>& is_fading) const {
-  const std::vector<NodeId> partners = liveness_.partners();
-  std::size_t silent = 0, fading = 0;
-  for (NodeId node : partners) {
-    silent += liveness_.is_silent(node, now);
-    fading += !liveness_.is_silent(node, now) && is_fading(node);
-  }
-  return fading > 0 && 2 * (silent + fading) > partners.size();
 }
 
 void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
   const auto propose = [&](EventKind kind, NodeId mirror) {
     FERRY_CHECK(mirror != self_);
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
-    if (mirror == kNoNode && may_be_going_deaf(now)) return;
+    if (mirror == kNoNode && hearing_.may_be_going_deaf(now)) return;
     const NodeId rival = shard.led_by(self_) ? shard.successor() : shard.primary;
     // A mirror that is still getting its copy may be the successor by the time that this lands.
     const bool out_of_touch = mirror == kNoNode && shard.state != PlacementState::orphaned &&
                               liveness_.is_silent(rival == kNoNode ? shard.mirror : rival, now);
     if (out_of_touch && view_.holds_only_copy(rival)) return;
     // If the fault is this node's after all, the only copy would be expelled with it.
-    if (out_of_touch && paths_.is_blocked(rival) && now < suspect_until_) return;
+    if (out_of_touch && paths_.is_blocked(rival) && hearing_.was_suspect_lately(now)) return;
     proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
     outbox_.propose({.kind = kind,
                      .subject = mirror,
@@ -213,7 +141,7 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
-  const Placement shard = view_.placement(shard_of(rank, false));
+  const Placement shard = view_.placement(shard_of(rank, false)).seen_by(self_);
   // A shard that answers gets would stop for a node that cannot record the end of the repair.
   const auto is_able = [&](NodeId node) { return !shard.serves() || !liveness_.lacks_store(node); };
   // A dormant copy is the first choice, and its node gets no other.
@@ -227,18 +155,14 @@ NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   NodeId any = view_.choose_mirror(
       rank, self_, [&](NodeId node) { return is_usable(node) && !suspects.contains(view_.node(node).machine); });
   if (any == kNoNode || !view_.are_apart(any, self_)) any = view_.choose_mirror(rank, self_, is_usable);
-  if (any == kNoNode || !view_.is_vacating(any)) return any;
+  if (any == kNoNode) return kNoNode;
+  // A whole new mirror releases the other holder's copy. One that fails together with this node is no exchange for it.
+  const NodeId other = !shard.led_by(self_) ? shard.primary : shard.dormant ? shard.previous : shard.successor();
+  const bool is_in_job = view_.is_live(other) && shard.state != PlacementState::orphaned;
+  if (is_in_job && view_.are_apart(other, self_) && !view_.are_apart(any, self_)) return kNoNode;
+  if (!view_.is_vacating(any)) return any;
   const NodeId instead = moves_.choose_replacement(rank, any, now);
   return instead != kNoNode ? instead : any;
-}
-
-void Failover::expel(NodeId node, bool spare_only_copies) {
-  const Incarnation incarnation = view_.node(node).incarnation;
-  if (accused_.emplace(node, incarnation, spare_only_copies).second)
-    outbox_.propose({.kind = EventKind::expel,
-                     .subject = node,
-                     .subject_incarnation = incarnation,
-                     .status = spare_only_copies ? kSparesOnlyCopies : 0});
 }
 
 }  // namespace ferry

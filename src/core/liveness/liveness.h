@@ -12,10 +12,13 @@
 #include <set>
 
 #include "core/conductor_part.h"
+#include "core/liveness/witnesses.h"
 
 namespace ferry {
 
 constexpr Duration trusted_part(Duration lease) { return lease - lease / 10; }
+// After a fault has ended, its connections must still time out and be dialled anew.
+inline constexpr int kLeasesToRecover = 4;
 
 class Liveness : ConductorPart {
  public:
@@ -46,6 +49,7 @@ class Liveness : ConductorPart {
   bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
   std::vector<NodeId> watched() const;
   std::vector<NodeId> partners() const;  // Those of the watched that are, or were when they fell silent.
+  Witnesses witnesses() const { return {view_, self_, partners()}; }
 
  private:
   struct Peer {

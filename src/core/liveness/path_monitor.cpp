@@ -23,10 +23,9 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
   liveness_.set_examining(now < examine_until_ ? examine_bytes_ : 0);
   mostly_blocked_ = false;
   if (now >= examine_until_) return;
-  const std::vector<NodeId> partners = liveness_.partners();
-  for (NodeId node : partners) ask_for_trials(node, examine_bytes_, now, rest());
-  const std::size_t blocked = std::ranges::count_if(partners, [this](NodeId node) { return is_blocked(node); });
-  mostly_blocked_ = partners.size() > 1 && 2 * blocked > partners.size();
+  for (NodeId node : liveness_.partners()) ask_for_trials(node, examine_bytes_, now, rest());
+  const Witnesses witnesses = liveness_.witnesses();
+  mostly_blocked_ = witnesses.are_several() && witnesses.most([this](NodeId node) { return is_blocked(node); });
 }
 
 void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed) {

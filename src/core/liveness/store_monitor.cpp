@@ -12,10 +12,10 @@ bool StoreMonitor::on_pong(NodeId from, bool lacks_store, bool store_is_up, Inst
   stray.heard_at = now;
   if (stray.lost_for < patience()) return false;
 
-  // If most nodes have lost the store, then it is down, and healthy memory carries on.
-  const std::vector<NodeId> partners = liveness_.partners();
-  const std::size_t lost = std::ranges::count_if(partners, [this](NodeId node) { return strays_.contains(node); });
-  return lost == 1 || 2 * lost <= partners.size();
+  // If most machines have lost the store, then it is down, and healthy memory carries on.
+  const Witnesses witnesses = liveness_.witnesses();
+  const std::size_t lost = witnesses.count([this](NodeId node) { return strays_.contains(node); });
+  return lost == 1 || 2 * lost <= witnesses.size();
 }
 
 }  // namespace ferry

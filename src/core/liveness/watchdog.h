@@ -22,7 +22,9 @@ class Watchdog : ConductorPart {
   bool is_ailing() const { return ailing_for() >= lease() || short_for_ > Duration{}; }
   bool is_unfit() const { return ailing_for() >= stall_limit(view_.rules()); }
   // The others would have expelled it by now, if there were any who could.
-  bool is_hopeless() const { return ailing_for() >= stall_limit(view_.rules()) + 3 * view_.rules().expel; }
+  bool is_hopeless(int expels) const {
+    return ailing_for() >= stall_limit(view_.rules()) + expels * view_.rules().expel;
+  }
   Ailment ailment() const;
   std::uint32_t slowest_lane() const { return std::ranges::max_element(absent_for_) - absent_for_.begin(); }
 

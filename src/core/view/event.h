@@ -15,7 +15,8 @@ namespace ferry {
 enum class EventKind : std::uint32_t {
   // Appended by agents, and void unless (author, incarnation) is a live agent.
   join,         // The author has started. An earlier agent of its node has thereby failed.
-  expel,        // `subject` has been silent for too long.
+  expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
+                // `epoch` is not the author's NodeInfo::neighbours_expelled.
   rank_failed,  // `rank` exited without finalising, and its node has delivered all that it wrote.
   node_done,    // Every rank of the author has gone. The job is over once every live node has said so.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
@@ -42,6 +43,9 @@ enum class EventKind : std::uint32_t {
   // Appended by launchers for each other, and no part of the view.
   launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves, and has an Intent and a Seat.
   log_moves,  // In its move number `epoch`, the log goes on in the memory of `machine`, at `endpoint`.
+  // Appended by agents for each other, and no part of the view.
+  miss,     // The author has long heard nothing of `subject`, but may not expel it.
+  present,  // The answer to that.
 };
 
 // Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others.
@@ -60,6 +64,10 @@ struct JobRules {
   std::uint32_t unused = 0;
 };
 
+// In units of JobRules::expel: how long to wait for a node that shows no sign of life at all, when in doubt, and when
+// giving it up would lose mirrored memory. Nothing tells one that has lost power from one that is paused.
+inline constexpr int kExpelsInDoubt = 2, kExpelsForLastCopies = 10;
+
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
 // decline for that reason.
 inline constexpr std::int32_t kOutOfTouch = 1;
@@ -69,6 +77,8 @@ inline constexpr std::uint32_t kUnlessStarted = 1;
 inline constexpr std::int32_t kDespiteRoom = 3;
 // Marks an expel that is void if its subject holds the only copy of a shard by then.
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
+// Marks one that may take a last copy, since its subject must be taken for dead.
+inline constexpr std::int32_t kLastResort = 3;
 
 struct Event {
   EventKind kind{};
@@ -76,7 +86,7 @@ struct Event {
   Incarnation incarnation{};
   NodeId subject = kNoNode;
   Rank rank{};
-  Incarnation subject_incarnation{};  // For expel, agent_exited and node_gone.
+  Incarnation subject_incarnation{};  // For expel, miss, agent_exited and node_gone.
   std::uint32_t epoch = 0;            // The shard's epoch or transfer, or for a join the node's earlier joins.
   std::int32_t status = 0;            // As each kind says; or one of the marks above.
   std::uint64_t too_large = 0;        // As in NodeInfo; or for promote and remirror, the size of the copy.

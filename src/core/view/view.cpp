@@ -1,6 +1,7 @@
 #include "core/view/view.h"
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/data/bytes.h"
@@ -26,8 +27,7 @@ bool View::apply(const Event& event) {
       effective = join(event);
       break;
     case EventKind::expel:
-      if (event.status == kSparesOnlyCopies && holds_only_copy(event.subject)) return false;
-      effective = authorised && fail_node(event.subject, event.subject_incarnation, false);
+      effective = authorised && expel(event);
       break;
     case EventKind::agent_exited:
     case EventKind::node_gone:
@@ -69,6 +69,8 @@ bool View::apply(const Event& event) {
       return event.epoch != kUnlessStarted || !started();
     case EventKind::launcher:
     case EventKind::log_moves:
+    case EventKind::miss:
+    case EventKind::present:
       return false;
   }
   version_ += effective;
@@ -97,6 +99,18 @@ bool View::join(const Event& event) {
     arrived();
   }
   return true;
+}
+
+bool View::expel(const Event& event) {
+  const NodeId id = event.subject;
+  if (!is_live(id, event.subject_incarnation)) return false;
+  if (event.status != kLastResort && is_last_holder(id)) return false;
+  if (event.status == kSparesOnlyCopies && holds_only_copy(id)) return false;
+  // Two machines that have lost touch must not expel each other's nodes in turn. The second learns that it has lost.
+  if (event.epoch != node(event.author).neighbours_expelled) return false;
+  if (are_apart(id, event.author))
+    for (NodeInfo& info : nodes_) info.neighbours_expelled += info.machine == node(id).machine;
+  return fail_node(id, event.subject_incarnation, false);
 }
 
 bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
@@ -248,7 +262,8 @@ void View::arrived() {
   std::map<std::uint64_t, std::uint32_t> nodes_per_machine;
   for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, ++nodes_per_machine[info.machine]);
   // A link that many nodes share is so full that it can pass for silent for over a second (journal/short-lease.md).
-  if (rules_.lease_is_default && nodes_per_machine.size() > 1 && packing_ > 4) rules_.lease *= 2;
+  if (rules_.lease_is_default && nodes_per_machine.size() > 1 && packing_ > 4)
+    rules_.lease = std::max(rules_.lease, std::min(2 * rules_.lease, rules_.expel / 2));
   if (2 * packing_ > nodes_.size()) packing_ = 1;
 
   const NodeInfo& first = *std::ranges::max_element(nodes_, {}, &NodeInfo::joins);
@@ -295,6 +310,21 @@ bool View::serves_alone(NodeId id) const {
   return std::ranges::any_of(placements_, [id](const Placement& shard) {
     return shard.state == PlacementState::serving && shard.primary == id && shard.mirror == kNoNode;
   });
+}
+
+bool View::is_among_last_holders(NodeId id, std::span<const NodeId> nodes) const {
+  return std::ranges::any_of(placements_, [&](Placement shard) {
+    if (!shard.needs(id)) return false;
+    for (const NodeId node : nodes) shard.lose_holder(node);
+    return shard.state == PlacementState::lost;
+  });
+}
+
+std::size_t View::count_faults(std::span<const NodeId> nodes, NodeId hearer) const {
+  std::set<std::uint64_t> machines;
+  std::size_t neighbours = 0;
+  for (const NodeId id : nodes) are_apart(id, hearer) ? void(machines.insert(node(id).machine)) : void(++neighbours);
+  return machines.size() + neighbours;
 }
 
 NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const {

@@ -27,6 +27,7 @@ struct NodeInfo {
   std::uint32_t kernel = 0, cores = 0;
   std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
   std::uint32_t vacancies = 0;  // The set of reasons why it should neither serve nor mirror, each a Vacancy.
+  std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine other machines have expelled.
 };
 
 class View {
@@ -58,6 +59,11 @@ class View {
   std::uint32_t roles_of(NodeId id) const;  // How many mirrored shards need its copy.
   bool holds_only_copy(NodeId id) const;    // Of some mirrored shard, even one that it is copying to a new mirror.
   bool serves_alone(NodeId id) const;       // It holds one, and has gone on without a mirror.
+  // Whether it is a holder of some shard that would be lost if all of `nodes` failed.
+  bool is_among_last_holders(NodeId id, std::span<const NodeId> nodes) const;
+  bool is_last_holder(NodeId id) const { return is_among_last_holders(id, {&id, 1}); }
+  // How many faults it takes to silence those nodes for `hearer`. One does for all of another machine.
+  std::size_t count_faults(std::span<const NodeId> nodes, NodeId hearer) const;
 
   // Counts the events by which ranks failed. failed_at is the count that first included the rank, or 0.
   std::uint32_t failures() const { return failures_; }
@@ -71,6 +77,7 @@ class View {
 
  private:
   bool join(const Event& event);
+  bool expel(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool move_shard(const Event& event);
   bool end_handover(const Event& event);

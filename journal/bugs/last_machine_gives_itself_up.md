@@ -1,0 +1,13 @@
+# The last of three machines gave itself up
+
+**How it showed.** Two of three machines crashed ten seconds apart. The third had all data and the log, never took over, and ended
+itself.
+
+**Cause.** A node that heard nobody never stopped doubting, and after `FERRY_EXPEL` took its own expulsion for granted.
+
+**Fix.** The doubt ends if the store answers all along. The node asks for the others in the log, and expels those that do not
+answer there within twice `FERRY_EXPEL`.
+
+**Test.** The simulator's `WholeMachines.TheLastOfThreeGoesOn`.
+
+**Cost.** Two new kinds of event, `miss` and `present`.

@@ -1,0 +1,14 @@
+# An outage of the network ended the job
+
+**How it showed.** The switch between three machines was down for 40 s. Every agent ended itself.
+
+**Cause.** A node that heard nobody for `FERRY_EXPEL` took its own expulsion for granted.
+
+**Fix.** Only the log expels. When the links come back one by one, each node gives way to the others for `FERRY_EXPEL`. Without a
+launcher, agents wait ten times `FERRY_EXPEL` for a node 0 that has not exited.
+
+**Test.** The simulator's `WholeMachines.ABlackoutCostsOnlyTime`, `SoDoesOneThatLeavesAMachineWithTheStore` and
+`AJobThatIsResumedOneByOneLosesNoData`; and `lifetimes.Unlaunched.TheOthersWaitLongerForAFirstAgentThatIsOnlyPaused`.
+
+**Cost.** The ranks of an expelled node that cannot reach the log get time-outs, and not `FERRY_ERR_EXPELLED`, until it does or
+its launcher gives up.

@@ -1,0 +1,131 @@
+#include "core/conductor/expulsions.h"
+
+namespace ferry {
+
+void Expulsions::on_event(const Event& event, bool took_effect) {
+  const bool is_own = event.author == self_;
+  if (is_own && event.kind == EventKind::expel) accused_.erase(event.subject);
+  if (!view_.is_live(event.author, event.incarnation)) return;
+
+  if (took_effect && event.kind == EventKind::expel && view_.are_apart(event.author, event.subject)) {
+    if (!view_.are_apart(event.subject, self_)) lost_to_[view_.node(event.author).machine] = outbox_.now();
+    if (!view_.are_apart(event.author, self_)) lost_to_.erase(view_.node(event.subject).machine);
+  }
+  if (const auto found = absent_.find(event.author); found != absent_.end()) {
+    found->second.unseen = {};
+    found->second.question = Absence::not_asked;
+  }
+  if (event.kind != EventKind::miss || !view_.is_live(event.subject, event.subject_incarnation)) return;
+  if (const auto found = absent_.find(event.subject); found != absent_.end()) found->second.question = Absence::asked;
+  if (event.subject != self_) return;
+  askers_[event.author] = outbox_.now() + kLeasesToRecover * lease();
+  outbox_.propose({.kind = EventKind::present});
+}
+
+// What may have fallen silent together with a node: the rest of its machine, and the other copies of its shards.
+void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
+  std::erase_if(askers_, [&](const auto& asker) { return now >= asker.second; });
+  for (const auto& [node, until] : askers_) others.insert(node);
+  if (absent_.empty()) return fellows_.clear();
+
+  std::set<std::uint64_t> machines;
+  for (const auto& [node, absence] : absent_)
+    if (view_.are_apart(node, self_)) machines.insert(view_.node(node).machine);
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+    if (machines.contains(view_.node(node).machine)) others.insert(node);
+
+  if (now >= look_for_fellows_at_) {
+    look_for_fellows_at_ = now + lease() / 4;
+    fellows_.clear();
+    const auto is_long_silent = [&](NodeId node) {
+      return liveness_.silence(node, now) >= std::max(view_.rules().expel - kLeasesToRecover * lease(), lease());
+    };
+    for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
+      const Placement shard = view_.placement(shard_of(Rank{rank}, false));
+      const std::array holders{shard.primary, shard.mirror, shard.previous};
+      if (std::ranges::any_of(holders, is_long_silent)) fellows_.insert(holders.begin(), holders.end());
+    }
+  }
+  others.insert(fellows_.begin(), fellows_.end());
+}
+
+void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
+  std::erase_if(absent_, [&](const auto& entry) {
+    return !liveness_.is_silent(entry.first, now) || !view_.is_live(entry.first, entry.second.incarnation);
+  });
+  for (const NodeId node : liveness_.watched())
+    if (liveness_.is_silent(node, now) && view_.is_live(node))
+      absent_.try_emplace(node, Absence{view_.node(node).incarnation, store_is_up ? lease() : Duration{}});
+
+  // Nothing is proposed unless the store is answering: it would land much too late.
+  if (!store_is_up) return;
+  if (watchdog_.is_unfit()) {
+    const bool is_last = view_.is_last_holder(self_), is_needed = is_last && view_.layout().nodes() > 1;
+    if (watchdog_.is_hopeless(1 + (is_needed ? kExpelsForLastCopies : kExpelsInDoubt)))
+      expel(self_, is_last ? kLastResort : 0);
+  }
+  for (auto& [node, absence] : absent_) {
+    if (absence.question != Absence::asking) absence.unseen += elapsed;
+    judge(node, absence, now);
+  }
+}
+
+void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
+  const NodeInfo& info = view_.node(node);
+  // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
+  if (view_.is_leaving(node) && (info.done || !info.original) && view_.roles_of(node) == 0)
+    return expel(node, kSparesOnlyCopies);
+
+  const Duration limit = view_.rules().expel, silence = liveness_.silence(node, now);
+  if (silence < limit) return;
+  // If some shard has no copy but on silent nodes, none of its holders goes: that one might be the one that returns.
+  const std::vector<NodeId> silent = silent_nodes();
+  const bool is_needed = view_.is_among_last_holders(node, silent);
+  if (is_needed) absence.spared_until = now + limit;
+  if (!is_needed && now < absence.spared_until) return;
+  if (!is_needed && !must_give_way(node, now)) {
+    // Of two that cannot hear each other, the one that misses nobody else is the first to act.
+    const bool misses_others = view_.count_faults(silent, self_) > 1;
+    if (silence < limit + (misses_others ? 2 * lease() : Duration{})) return;
+    const bool spares = spares_only_copies(node, now);
+    if (!spares || !view_.holds_only_copy(node)) expel(node, spares ? kSparesOnlyCopies : 0);
+  } else if (absence.question == Absence::asked) {
+    if (absence.unseen >= (is_needed ? kExpelsForLastCopies : kExpelsInDoubt) * limit)
+      expel(node, is_needed ? kLastResort : 0);
+  } else if (absence.question == Absence::not_asked && absence.unseen >= limit) {
+    absence.question = Absence::asking;
+    absence.unseen = limit;
+    outbox_.propose({.kind = EventKind::miss, .subject = node, .subject_incarnation = info.incarnation});
+  }
+}
+
+bool Expulsions::must_give_way(NodeId node, Instant now) const {
+  if (!hearing_.is_beyond_doubt(now)) return true;
+  if (view_.node(node).original && !view_.node(self_).original) return true;  // This agent has no ranks to lose.
+  // Of two machines that have lost touch, only one may go. A half-failure takes a while to silence each node.
+  const auto lost = lost_to_.find(view_.node(node).machine);
+  const Duration same_fault = view_.rules().expel + stall_limit(view_.rules());
+  return lost != lost_to_.end() && now - liveness_.silence(node, now) < lost->second + same_fault;
+}
+
+// A node that has gone on alone gets the time to expel us instead.
+bool Expulsions::spares_only_copies(NodeId node, Instant now) const {
+  return liveness_.silence(node, now) < kExpelsInDoubt * view_.rules().expel && !view_.serves_alone(self_);
+}
+
+std::vector<NodeId> Expulsions::silent_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, absence] : absent_) nodes.push_back(node);
+  return nodes;
+}
+
+void Expulsions::expel(NodeId node, std::int32_t status) {
+  if (accused_.insert(node).second)
+    outbox_.propose({.kind = EventKind::expel,
+                     .subject = node,
+                     .subject_incarnation = view_.node(node).incarnation,
+                     .epoch = view_.node(self_).neighbours_expelled,
+                     .status = status});
+}
+
+}  // namespace ferry

@@ -1,0 +1,148 @@
+// Who may expel whom, and who must never go.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+constexpr NodeId n3{3}, n4{4};
+constexpr Duration kExpel = 8 * kLease;
+
+// Rank r is on node r, and mirrored on the next.
+class Expelling : public Scenario {
+ protected:
+  void start_ring(std::uint32_t nodes, Duration expel = kExpel) {
+    Config config{.node_of = {}, .rules = {.mirror_width = 1, .lease = kLease, .expel = expel}};
+    for (std::uint32_t node = 0; node < nodes; ++node) config.node_of.push_back(node);
+    start(config);
+  }
+  void sever(NodeId one, NodeId other, Duration duration = Cluster::kForGood) {
+    job->cut(one, other, duration);
+    job->cut(other, one, duration);
+  }
+  void warn(NodeId node) {
+    job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::leaving)});
+    await([&] { return job->view().is_leaving(node) && job->view().roles_of(node) == 0; });
+  }
+  bool has_failed(Rank rank) { return job->view().failed_at(rank) != 0; }
+  bool is_lost(Rank rank) { return placement(rank).state == PlacementState::lost; }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Expelling, testing::Combine(kSeeds, testing::Bool()));
+
+// The two are slow to reach the store, so that n1 would be first.
+TEST_P(Expelling, ANodeThatMissesBothHoldersGoesItself) {
+  start_ring(5);
+  for (const NodeId holder : {n3, n4}) sever(n1, holder), job->store.cut_off(holder, kExpel + 3 * kLease);
+  pass(4 * kExpel);
+  EXPECT_FALSE(is_lost(r3));
+  EXPECT_TRUE(has_failed(r1));
+  EXPECT_EQ(job->view().failures(), 1);
+}
+
+TEST(Expulsion, IsVoidIfItsSubjectHasTheCopyOfAnOrphanedShard) {
+  const std::uint32_t node_of[] = {0, 1, 2};
+  View view(node_of);
+  for (NodeId node : {n0, n1, n2}) view.apply({.kind = EventKind::join, .author = node, .incarnation = Incarnation{1}});
+  const auto expel = [&](NodeId node) {
+    return view.apply({.kind = EventKind::expel,
+                       .author = n2,
+                       .incarnation = Incarnation{1},
+                       .subject = node,
+                       .subject_incarnation = Incarnation{1}});
+  };
+  ASSERT_EQ(view.buddy(r0), n1);
+  EXPECT_TRUE(expel(n0));
+  EXPECT_FALSE(expel(n1));
+}
+
+// Each half has both copies of some shard, so either would lose data by expelling the other.
+TEST_P(Expelling, TwoHalvesThatReachTheStoreWaitForEachOther) {
+  start_ring(4);
+  for (const NodeId one : {n0, n1})
+    for (const NodeId other : {n2, n3}) sever(one, other, 14 * kExpel);
+  pass(16 * kExpel);
+  EXPECT_EQ(job->view().failures(), 0);
+}
+
+TEST_P(Expelling, BothHoldersOutlastALongPause) {
+  start_ring(6);
+  for (const NodeId holder : {n0, n1}) job->pause(holder, 8 * kExpel);
+  pass(9 * kExpel);
+  EXPECT_FALSE(is_lost(r0));
+}
+
+TEST_P(Expelling, BothHoldersAreTakenForDeadInTheEnd) {
+  start_ring(6);
+  for (const NodeId holder : {n0, n1}) job->crash(holder, false);
+  pass(11 * kExpel);
+  EXPECT_TRUE(is_lost(r0));
+  EXPECT_EQ(job->view().failures(), 2);
+}
+
+TEST_P(Expelling, TheSurvivorOfTwoWaitsForTheStore) {
+  start_ring(2);
+  job->store.cut_off(n0, 5 * kExpel);
+  job->crash(n1, false);
+  pass(7 * kExpel);
+  EXPECT_FALSE(has_failed(r0));
+  EXPECT_TRUE(has_failed(r1));
+}
+
+TEST_P(Expelling, AnEmptyAgentGivesWayToANodeWithRanks) {
+  start_ring(3);
+  job->crash(n2, true);
+  await([&] { return has_failed(r2); });
+  sever(n1, n2);
+  for (int look = 0; look < 12 * kExpel / kLease; ++look) job->restart(n2), pass(kLease);
+  EXPECT_FALSE(has_failed(r1));
+  EXPECT_GT(job->view().node(n2).joins, 2);
+}
+
+TEST_P(Expelling, AWarnedNodeWhoseRanksStillRunOutlastsAPause) {
+  start_ring(4);
+  warn(n3);
+  job->pause(n3, kExpel / 2);
+  pass(kExpel);
+  EXPECT_FALSE(has_failed(r3));
+}
+
+TEST_P(Expelling, AWarnedNodeWhoseRanksStillRunOutlastsItsWatchersCut) {
+  start_ring(4);
+  warn(n3);
+  job->isolate(n0, kExpel / 2);
+  pass(kExpel);
+  EXPECT_FALSE(has_failed(r3));
+}
+
+TEST_P(Expelling, NobodyWaitsForAWarnedNodeWithoutRanks) {
+  start_ring(4);
+  warn(n3);
+  job->kill(r3);
+  await([&] { return job->view().node(n3).done; });
+  job->crash(n3, false);
+  pass(2 * kLease);
+  EXPECT_FALSE(job->view().is_live(n3));
+}
+
+// A large collective message holds up the pings behind it, so that path never counts as blocked. The fault ends, and
+// the other paths of n1 open again just before that connection is dialled anew.
+TEST(Healed, ANodeWhosePingsWereHeldUpBlamesNobody) {
+  for (const std::uint32_t nodes : {3, 6})
+    for (int quarters = 12; quarters <= 20; ++quarters)
+      for (int seed = 1; seed <= 3; ++seed) {
+        Config config{.node_of = {}, .rules = {.lease = kLease, .expel = 2 * kLease}};
+        for (std::uint32_t node = 0; node < nodes; ++node) config.node_of.push_back(node);
+        Cluster job(config, seed);
+        job.world.run_for(2 * kLease);
+        job.half_fail(n1, Cluster::Half::loses_large, quarters * kLease / 4, {.in = false});
+        job.give_all({.what = allreduce, .padding = 512});
+        job.world.run_for(18 * kLease);
+        for (std::uint32_t rank = 0; rank < nodes; ++rank)
+          EXPECT_TRUE(rank == 1 || job.view().failed_at(Rank{rank}) == 0)
+              << "node " << rank << " of " << nodes << " was expelled; " << quarters << "/4 leases, seed " << seed;
+      }
+}
+
+}  // namespace
+}  // namespace ferry::sim
