@@ -131,8 +131,9 @@ int ferry_node_of(int rank); /* where the rank was started, counted from 0; -1 i
 typedef enum ferry_sums {
   FERRY_SUMS_SERIAL, /* one at a time: the bits of some serial order, on either path */
   /* Both terms of every sum are rounded to a multiple of quantum: they merge, and the bits never vary. Sums must stay
-   * below 2^53 quanta (2^24 for floats), or the next flush warns with FERRY_ERR_INEXACT. A put or a direct store has
-   * no type, so what it stores is read back unchanged until the first accumulate into that element rounds it. */
+   * below 2^53 quanta (2^24 for floats), or the next flush warns with FERRY_ERR_INEXACT. If the writer fails first, the
+   * survivors are warned. A put or a direct store has no type, so what it stores is read back unchanged until the
+   * first accumulate into that element rounds it. */
   FERRY_SUMS_EXACT,
   FERRY_SUMS_RELAXED /* they merge, and the caller accepts that rounding depends on how */
 } ferry_sums;

@@ -57,6 +57,51 @@ TEST_P(InexactSums, AreLeftToTheNextFenceByACollectiveThatReportsAFailure) {
   });
 }
 
+// The sum comes back into its range, so nothing in the memory shows that it was rounded.
+void round_and_return(ferry_address to) {
+  for (const double term : {1.0, kTooLarge, -kTooLarge}) add(to, term), patiently(ferry_fence);
+}
+
+TEST(AnInexactSum, OfAFailedRankIsReportedOnce) {
+  for (const auto& [nodes, unmirrored] : {std::pair{1, false}, {3, false}, {3, true}}) {
+    Job job({nodes, 3 / nodes});
+    const ferry_segment sums = job.allocate(KiB, {.unmirrored = unmirrored, .sums = FERRY_SUMS_EXACT, .quantum = 1});
+    job.on(1, [=] { round_and_return({sums, 1, 0}); });
+    for (const int victim : {1, 2}) {
+      job.crash_rank(victim);
+      job.on_all([=] {
+        EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+        EXPECT_STATUS(ferry_fence(), victim == 1 ? FERRY_ERR_INEXACT : FERRY_OK);
+      });
+    }
+  }
+}
+
+TEST_P(InexactSums, OfAFailedRankInAPhaseAreReported) {
+  job.on_all([output = output] { EXPECT_OK(ferry_accumulate_begin(output)); });
+  job.on(1, [output = output] { round_and_return({output, 2, 0}); });
+  job.crash_rank(1);
+  job.on_all([output = output] {
+    EXPECT_STATUS(patiently([=] { return ferry_accumulate_end(output); }), FERRY_ERR_RANKS_FAILED);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+  });
+}
+
+TEST(AnInexactSum, OutlastsItsWriterAndBothItsHolders) {
+  Job job({.nodes = 5, .ranks_per_node = 1, .settings = {"FERRY_MIRROR_WIDTH=1"}});
+  const ferry_address sum{job.allocate(8, kWholeNumbers), 1, 0};
+  job.on(1, [=] { round_and_return(sum); });
+  for (const int node : {1, 2}) {
+    job.crash_node(node);
+    job.on(0, [=] { add(sum, 0), patiently(ferry_fence); });
+    job.await_mirrors();
+  }
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+  });
+}
+
 TEST_P(InexactSums, OfASurvivorAreReportedByItsPool) {
   begin_pool();
   job.on(2, [output = output] {

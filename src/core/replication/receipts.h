@@ -4,7 +4,7 @@
 // the tallies with the filter. So whatever fails, a copy has a receipt if and only if it has those terms.
 //
 // A run that is left unfinished also takes its warnings with it. So a copy remembers, in its gate, whether any task has
-// taken an exact sum out of its range, and says so with each tally.
+// taken an exact sum out of its range, and says so with each tally. It remembers the era of other such writes too.
 //
 // A write cannot be refused for its tally, since its rank may have applied it already. So the room is set aside first:
 // every shard has a part in the pool's segment, as large as its tallies can become. That part has no pages, but it is
@@ -21,7 +21,10 @@ namespace ferry {
 
 class Receipts {
  public:
-  explicit Receipts(Gate& gate) : inexact_(gate.inexact_task) { inexact_ = false; }
+  explicit Receipts(Gate& gate) : gate_(gate) {
+    gate.inexact_task = false;
+    for (auto& era : gate.inexact_eras) era = 0;
+  }
 
   // Forgets everything. What follows is for the pool with that segment, if there is one.
   void reset(SegmentId pool = {});
@@ -33,7 +36,7 @@ class Receipts {
   }
   // Whoever adds the terms calls this too, unless it is a local rank, which sets the flag itself.
   void on_result(const Action& sum, Result result) {
-    if (!sum.receipt.is_empty() && (sum.receipt.inexact || result.status == FERRY_ERR_INEXACT)) inexact_ = true;
+    if (sum.receipt.inexact || result.status == FERRY_ERR_INEXACT) gate_.note_inexact(sum.receipt);
   }
   void on_image(const Action& action, Bytes payload);  // Verb::tallies.
 
@@ -41,14 +44,14 @@ class Receipts {
   Payload list(const Action& get) const;
   // Calls visit with the writes that give an empty copy these tallies. The bytes last only for the call.
   void for_each_image(const std::function<void(const Action&, Bytes)>& visit) const;
-  bool is_inexact() const { return inexact_; }
+  bool is_inexact() const { return gate_.inexact_task; }
   std::size_t size() const { return tallies_.size(); }
 
  private:
   TaskTally& tally_of(std::uint32_t cell);
 
   SegmentId pool_{};
-  std::atomic<bool>& inexact_;
+  Gate& gate_;
   std::deque<TaskTally> tallies_;  // By cell.
 };
 

@@ -1,5 +1,6 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
 #include "lib/api/client.h"
+#include "lib/collectives/untold_sums.h"
 #include "lib/partial_sums/redirect.h"
 
 namespace ferry {
@@ -94,13 +95,18 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
   if (const Status status = check(target, patch, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
-  const Action model = describe_accumulate(*target.segment, type, client.attachment.settings());
+  Action model = describe_accumulate(*target.segment, type, client.attachment.settings());
+  if (model.has(Action::exact))
+    model.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
   const Scale factor = scale_of(type, scale);
   PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
   bool in_range = true;
   const auto add = [&](auto... row) { in_range &= apply_scaled_row(model, factor, row...); };
   if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(target, patch, add)) {
-    if (!in_range) client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
+    if (in_range) return FERRY_OK;
+    if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
+      path.gate().note_inexact(model.receipt);
+    client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
     return FERRY_OK;
   }
   const auto write = [&client, &model, &factor, target, partial_sums](const Patch& source) {

@@ -1,6 +1,7 @@
 #include "lib/collectives/rounds.h"
 
 #include "base/debug/check.h"
+#include "lib/collectives/untold_sums.h"
 
 namespace ferry {
 namespace {
@@ -21,8 +22,10 @@ struct Outcome final : GetHandler {
 }  // namespace
 
 Status Rounds::begin() {
+  if (is_world()) history_.era = history_.entered + 1;
   const Status status = rma_.flusher.flush_and_check_mirrors(std::nullopt, false);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
+  if (is_world()) history_.entered = history_.era;
   warn(status);
   warn(std::exchange(history_.unreported_warning, FERRY_OK));
   return FERRY_OK;
@@ -112,8 +115,11 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   flags = call.tally.flags & ~kSomeInexact;
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
-  history_.failures = call.tally.failures;
-  if (runs.size() == 1 && runs[0].count == attachment_.ranks()) history_.world_round = call.round;
+  const std::uint32_t earlier = history_.failures.exchange(call.tally.failures);
+  if (failures() != earlier && !inexact_ &&
+      have_failed_ranks_left_range(earlier, history_.told_before, attachment_, rma_))
+    warn(FERRY_ERR_INEXACT);
+  if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)
     return explain(FERRY_ERR_ARGUMENT, "the ranks made different collective calls, or passed different arguments");

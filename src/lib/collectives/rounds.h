@@ -13,6 +13,9 @@ namespace ferry {
 struct CollectiveHistory {
   std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
   std::uint64_t world_round = 0;
+  // As in untold_sums.h. Invariant: told_before <= entered <= era, and every rank has told of the earlier eras' sums.
+  std::atomic<std::uint64_t> era = 1;
+  std::uint64_t entered = 1, told_before = 1;
   // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
   FailureNews news;
@@ -74,6 +77,7 @@ class Rounds {
 
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
+  bool is_world() const { return team_.runs.size() == 1 && team_.runs[0].count == attachment_.ranks(); }
   Status run(CollectiveCall call, MutableBytes values);
   void read_table(SegmentId segment, Sizes& sizes) const;
 

@@ -114,6 +114,11 @@ class SegmentTable {
     return segment != nullptr && id != SegmentId{} && segment->id == id ? segment : nullptr;
   }
   bool is_used(std::uint32_t slot) const { return slots_[slot] != nullptr && slots_[slot].load()->id != SegmentId{}; }
+  bool any_of(auto test) const {
+    for (std::uint32_t slot = 0; slot < kSegmentSlots; ++slot)
+      if (is_used(slot) && test(*slots_[slot].load())) return true;
+    return false;
+  }
   Segment& entry(std::uint32_t slot) {
     if (slots_[slot] == nullptr) slots_[slot] = new Segment;
     return *slots_[slot];

@@ -16,7 +16,8 @@ struct Resumable {
 
 struct Rma {
   Rma(const Attachment& attachment, const SegmentTable& segments, Buffers& buffers)
-      : in_flight(attachment),
+      : segments(segments),
+        in_flight(attachment),
         requests(in_flight, buffers),
         routes(attachment, segments, in_flight),
         pieces(attachment, in_flight, routes),
@@ -36,6 +37,7 @@ struct Rma {
     return status;
   }
 
+  const SegmentTable& segments;
   InFlight in_flight;
   Requests requests;
   Routes routes;

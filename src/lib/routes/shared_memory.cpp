@@ -40,7 +40,7 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
       if (write.is_fill()) from = write.pattern.data();
       in_range &= apply_scaled_row(write.model, write.scale, path.base() + offset, from, bytes, before);
     });
-    if (!in_range && !write.model.receipt.is_empty()) path.gate().inexact_task = true;
+    if (!in_range) path.gate().note_inexact(write.model.receipt);
   };
   if (write.model.receipt.is_empty())
     apply_rows(nullptr);
@@ -87,7 +87,7 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   if (action.verb == Verb::accumulate && action.has(Action::exact)) op.result.value = PendingOp::kAppliedHere;
   if (!path.begin_logged_write(op)) return false;
   const Result result = apply(action, payload, path.base());
-  if (result.status == FERRY_ERR_INEXACT && !action.receipt.is_empty()) path.gate().inexact_task = true;
+  if (result.status == FERRY_ERR_INEXACT) path.gate().note_inexact(action.receipt);
   path.end_write();
   attachment_.ring(attachment_.channel_of(pending.slot.shard));
   pending.local_warning = Status(result.status);

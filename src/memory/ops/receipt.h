@@ -16,12 +16,13 @@ namespace ferry {
 inline constexpr std::uint64_t kBlockBytes = 64 * KiB;
 inline constexpr std::uint32_t kWindowParts = 256;
 
-// Names the parts that one write adds.
+// Names the parts that one write adds. Outside a task it is empty. An exact sum then has its era in `task`, and a bit
+// for each of its writers in `check` (lib/collectives/untold_sums.h).
 struct Receipt {
   std::uint64_t task = 0;       // Its number, plus one that is drawn for its pool.
   std::uint32_t cell : 20 = 0;  // Which holds the task (lib/tasks/cell.h).
   std::uint32_t parts : 11 = 0;
-  std::uint32_t inexact : 1 = 0;  // An exact sum left its range in an old copy.
+  std::uint32_t inexact : 1 = 0;  // An exact sum left its range in an old copy. A get with this asks about an era.
   std::uint32_t first = 0;
   std::uint32_t window = 0;  // Where that begins. Every earlier part is durable, wherever it went.
   std::uint32_t check = 0;   // A hash of where the task has added so far, up to the end of the whole piece.
@@ -32,7 +33,7 @@ struct Receipt {
   bool is_followed_by(const Receipt& next) const {
     return task == next.task && window == next.window && end() == next.first && parts + next.parts < 1 << 11;
   }
-  void extend(const Receipt& next) { parts += next.parts, check = next.check; }
+  void extend(const Receipt& next) { parts += next.parts, check = next.check | (is_empty() ? check : 0); }
   // If this is for a row that begins at offset `start`, the one for its bytes `from` to `to`, cut between blocks.
   Receipt of_blocks(std::uint64_t start, std::uint64_t from, std::uint64_t to) const {
     if (is_empty()) return *this;
@@ -49,7 +50,7 @@ struct TaskTally {
   std::uint32_t window = 0;
   std::uint32_t end = 0;  // Beyond the window, the shard has each part below this whose home it is.
   std::uint32_t check = 0;
-  std::uint32_t inexact = 0;  // Only in the answer to a get: Gate::inexact_task.
+  std::uint32_t inexact = 0;  // Only in the answer to a get: what the gate remembers.
   std::bitset<kWindowParts> in_window;
 
   // A cell gets another task only once the last has counted in full. So that one's tally is of no more use.

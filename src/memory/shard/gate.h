@@ -59,6 +59,8 @@ struct Gate {
   std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
   // A task of the open pool has taken an exact sum in this copy out of its range. Its rank may not live to tell.
   std::atomic<bool> inexact_task;
+  // The latest era in which another write has, by the bit of its writer (lib/collectives/untold_sums.h).
+  std::atomic<std::uint64_t> inexact_eras[32];
   // As `opening`, but for a copy that is not served, from which ranks may only read (memory/shard/mirror_path.h).
   std::atomic<std::uint64_t> mirror_opening;
   std::atomic<Seal> mirror_covers;
@@ -69,6 +71,19 @@ struct Gate {
   alignas(64) std::atomic<StripeSet> wanted;  // The lane is waiting for these; ranks let it go first.
   Stripe stripes[64];
   Extent extents[kSegmentSlots];
+
+  void note_inexact(const Receipt& of_write) {
+    if (!of_write.is_empty()) return inexact_task.store(true);
+    for (std::uint32_t writers = of_write.check; writers != 0; writers &= writers - 1) {
+      auto& latest = inexact_eras[std::countr_zero(writers)];
+      for (auto era = latest.load(); era < of_write.task;) latest.compare_exchange_weak(era, of_write.task);
+    }
+  }
+  bool has_inexact_sum_since(std::uint64_t era, std::uint32_t writers) const {
+    for (; writers != 0; writers &= writers - 1)
+      if (inexact_eras[std::countr_zero(writers)] >= era) return true;
+    return false;
+  }
 
   template <class Visit>
   void each(StripeSet set, Visit visit) {

@@ -1,0 +1,20 @@
+// The warning of an inexact sum goes to the rank that made the write, which tells the others in its next collective.
+// If it fails before that, the survivors must ask the shards.
+//
+// An era is the time between the opening fences of two collectives of the whole job. Each accumulate names its era and
+// its writer, and each copy of a shard remembers the latest era in which a writer's sum left its range. Tasks have a
+// record of their own.
+#pragma once
+
+#include "lib/rma/rma.h"
+
+namespace ferry {
+
+// Ranks share these, so a warning may be given for a survivor too.
+inline std::uint32_t writer_bit(Rank rank) { return 1u << raw(rank) % 32; }
+
+// Whether a rank that failed after the first `failures` has made such a sum in `era` or later. It waits for as long as
+// it takes, and needs no heap.
+bool have_failed_ranks_left_range(std::uint32_t failures, std::uint64_t era, const Attachment& attachment, Rma& rma);
+
+}  // namespace ferry
