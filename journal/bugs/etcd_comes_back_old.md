@@ -14,9 +14,10 @@ the job for all.
 
 **What remains.** A launcher cannot know of events that it never read. If etcd goes back to just what it knows, or to less, and all who
 know more stay away for longer than it waits, it goes on from an old state. That lasts until one of them returns and ends the job, and
-for good if they have all ended. No test covers that ending.
+for good if they have all ended.
 
-**Test.** `store.EtcdLog.IsPutBackIntoAnEtcdWithOldDisks` and `OutlivesOneMemberWithAnOldDisk`.
+**Test.** `store.EtcdLog.IsPutBackIntoAnEtcdWithOldDisks`, `OutlivesOneMemberWithAnOldDisk` and
+`EndsForAllIfEtcdHasGoneOnWithoutWhatItLost`.
 
 **Cost.** A second copy of the log in each launcher, and one more read for each new watch. With `--etcd`, a machine that has been out
 of touch for 5 s waits 1.5 s more. The log's head now names the last batch.

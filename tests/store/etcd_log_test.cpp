@@ -184,6 +184,30 @@ TEST_F(EtcdLog, OutlivesOneMemberWithAnOldDisk) {
   write_and_check(10);
 }
 
+// The other cluster is what this one would be if it had lost the log, and taken another batch before anybody knew.
+TEST_F(EtcdLog, EndsForAllIfEtcdHasGoneOnWithoutWhatItLost) {
+  write_and_check(10);
+  EtcdCluster other(1);
+  await("a lease", [&] {
+    try {
+      return EtcdClient(other.access(), 0).grant_lease(1h, run.lease) != 0;
+    } catch (const EtcdError& error) {
+      return std::string_view(error.what()).ends_with("already exists");
+    }
+  });
+  for (const std::string& key : {run.log() + "other-0", run.head()})
+    other.control(fmt::format("put --lease {:x} {} other-0", run.lease, key));
+  EtcdAccess access = etcd.access();
+  access.urls.push_back(other.access().urls[0]);
+  Recorder client(log_through(access, 0));
+  client.await_size(30);
+  for (int member = 0; member < 3; ++member) etcd.kill(member);
+  const Instant lost = Clock::now();
+  await("the end", [&] { return client->confirm(Clock::now()), removals == 1; });
+  EXPECT_FALSE(client.has_confirmation_since(lost));
+  EXPECT_TRUE(other.keys().empty());
+}
+
 TEST_F(EtcdLog, KeepsTheLastOfEventsThatRepeatInAnOutage) {
   for (int member = 0; member < 3; ++member) etcd.signal(member, SIGSTOP);
   for (std::uint32_t number = 0; number < 2048; ++number) clients[0]->append(numbered(1, number));  // Over a batch.
