@@ -331,6 +331,23 @@ TEST_P(AFailedAllocation, SpoilsNoTransfer) {
   }
 }
 
+TEST_P(AFailedAllocation, SpoilsNeitherJoiningNorLeaving) {
+  Shape without_heap = shape(2);
+  without_heap.settings.push_back("FAULTS_JOIN_WITHOUT_HEAP=1");
+  Job job(without_heap);
+  job.on_all([] { add_in_a_phase(); });
+  for (const int node : {0, 1}) job.note_crash(node);  // The test ends the job itself, so the rig must not.
+  for (const int rank : {0, 1})
+    job.start(rank, [all = GetParam()] {
+      allocations_left = 0;
+      heap_stays_full = all;
+      EXPECT_OK(once(ferry_finalize));
+    });
+  for (const int rank : {0, 1}) job.finish(rank);
+  for (const int rank : {0, 1}) job.dismiss(rank);
+  EXPECT_EQ(job.await_exit(), 0);
+}
+
 TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
 TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
 TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }

@@ -1,5 +1,6 @@
 #include "faults/job.h"
 
+#include <dlfcn.h>
 #include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -42,10 +43,22 @@ bool is_readable(int socket, std::chrono::milliseconds within) {
   return poll(&readable, 1, within.count()) > 0;
 }
 
+// With failing_heap.cpp, each try fails one allocation later, until one succeeds.
+ferry_status join() {
+  const auto fail_after = reinterpret_cast<long (*)(long, bool)>(dlsym(RTLD_DEFAULT, "fail_allocations_after"));
+  if (std::getenv("FAULTS_JOIN_WITHOUT_HEAP") == nullptr) return ferry_init();
+  for (long number = 0;; ++number) {
+    fail_after(number, true);
+    const ferry_status status = ferry_init();
+    fail_after(-1, false);
+    if (status != FERRY_ERR_NO_MEMORY) return status;
+  }
+}
+
 }  // namespace
 
 int Job::serve() {
-  if (ferry_init() != FERRY_OK) return std::fprintf(stderr, "%s\n", ferry_last_error()), 1;
+  if (join() != FERRY_OK) return std::fprintf(stderr, "%s\n", ferry_last_error()), 1;
   const std::string directory = std::getenv(kDirectoryVariable);
   board = Board::map(directory);
   const int listener = open_socket(directory, ferry_rank(), bind);

@@ -10,7 +10,7 @@
 namespace ferry {
 
 struct Client {
-  Client(Ticket ticket, const Settings& settings) : attachment(std::move(ticket), settings) {
+  Client(std::shared_ptr<Ticket> ticket, const Settings& settings) : attachment(std::move(ticket), settings) {
     group.runs.reserve(attachment.ranks() / 2 + 1);
   }
 

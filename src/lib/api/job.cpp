@@ -46,12 +46,23 @@ constexpr ferry_bootstrap kAlone{
 Status join(const ferry_bootstrap* bootstrap) {
   if (the_client != nullptr) return explain(FERRY_ERR_STATE, "ferry is initialised already");
   fill_closed_standard_streams();
-  const Settings settings = bootstrap ? read_settings_together(*bootstrap) : Settings::from_environment();
+  // A rank can join only once, so a try that runs out of heap leaves its ticket for the next. The others have gone
+  // ahead.
+  static std::shared_ptr<Ticket> left;
+  const Settings settings = bootstrap && !left ? read_settings_together(*bootstrap) : Settings::from_environment();
   check_launcher(bootstrap, settings);
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
+  std::shared_ptr<Ticket> ticket = std::move(left);
   try {
-    the_client = new Client(
-        launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings), settings);
+    if (!ticket) {
+      auto room = std::make_shared<Ticket>();
+      *room = launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings);
+      ticket = std::move(room);
+    }
+    the_client = new Client(ticket, settings);
+  } catch (const std::bad_alloc&) {
+    left = std::move(ticket);
+    throw;
   } catch (const std::runtime_error& error) {
     // An agent that a limit has stopped cannot say so to its ranks, but they have the same limits.
     throw std::runtime_error(error.what() + limits_in_force());

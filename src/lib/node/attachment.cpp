@@ -13,6 +13,7 @@ namespace {
 
 Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
   static_assert(kMaxLanes + 2 <= kMaxDescriptors);
+  descriptors.reserve(kMaxDescriptors);  // The welcome comes only once.
   const auto welcome = receive_with_descriptors<Welcome>(socket, descriptors);
   if (!welcome)
     throw std::runtime_error("this node's agent has ended or refused this rank; a rank can join its job only once");
@@ -22,9 +23,10 @@ Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
 
 }  // namespace
 
-Attachment::Attachment(Ticket ticket, const Settings& settings)
-    : settings_(settings), rank_(ticket.rank), socket_(std::move(ticket.socket)) {
-  const Welcome welcome = await_welcome(socket_.get(), descriptors_);
+Attachment::Attachment(std::shared_ptr<Ticket> ticket, const Settings& settings)
+    : settings_(settings), rank_(ticket->rank), ticket_(std::move(ticket)) {
+  if (!ticket_->welcome) ticket_->welcome = await_welcome(ticket_->socket.get(), ticket_->descriptors);
+  const Welcome welcome = *ticket_->welcome;
   local_rank_ = welcome.local_rank;
   memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
   if (!memory_->keep(memory_->staging(local_rank_), kHugePageBytes + memory_->shape().staging_bytes))
@@ -38,24 +40,24 @@ void Attachment::submit(Op& op, std::uint32_t channel) const {
 
 void Attachment::ring(std::uint32_t channel) const {
   if (memory_->header().inboxes[channel].asleep)
-    eventfd_write(descriptors_[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
+    eventfd_write(ticket_->descriptors[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
 }
 
 bool Attachment::ask_to_dial(DialRequest request) const {
-  return send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof request;
+  return send(ticket_->socket.get(), &request, sizeof request, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof request;
 }
 
 std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
   fill_closed_standard_streams();
   std::vector<Fd> descriptors;
   descriptors.reserve(1);  // An answer that has been taken must not be dropped.
-  const auto request = receive_with_descriptors<DialRequest>(socket_.get(), descriptors, MSG_DONTWAIT);
+  const auto request = receive_with_descriptors<DialRequest>(ticket_->socket.get(), descriptors, MSG_DONTWAIT);
   connection = descriptors.empty() ? Fd() : std::move(descriptors[0]);
   return request;
 }
 
 bool Attachment::has_lost_agent() const {
-  pollfd agent{socket_.get(), POLLRDHUP};
+  pollfd agent{ticket_->socket.get(), POLLRDHUP};
   if (poll(&agent, 1, 0) > 0) memory_->header().expelled = true;
   return is_expelled();
 }

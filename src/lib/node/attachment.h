@@ -1,6 +1,7 @@
 // This rank's place in its node: the shared memory, and the means to wake the agent.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -17,11 +18,11 @@ namespace ferry {
 class Attachment {
  public:
   // Returns once every agent of the job has started. Throws std::runtime_error.
-  Attachment(Ticket ticket, const Settings& settings);
+  Attachment(std::shared_ptr<Ticket> ticket, const Settings& settings);
 
   const Settings& settings() const { return settings_; }
   const NodeMemory& memory() const { return *memory_; }
-  int memory_file() const { return descriptors_[0].get(); }
+  int memory_file() const { return ticket_->descriptors[0].get(); }
   Rank rank() const { return rank_; }
   std::uint32_t ranks() const { return memory_->shape().ranks; }
   std::uint32_t local_rank() const { return local_rank_; }
@@ -57,8 +58,7 @@ class Attachment {
   Settings settings_;
   Rank rank_;
   std::uint32_t local_rank_ = 0;
-  Fd socket_;
-  std::vector<Fd> descriptors_;  // As Welcome lists them.
+  std::shared_ptr<Ticket> ticket_;
   std::optional<Window> window_;
   std::optional<NodeMemory> memory_;
 };

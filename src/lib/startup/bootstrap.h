@@ -1,19 +1,24 @@
 // Starting a job's agents from inside the job, when another launcher (or none) started its ranks.
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/config/settings.h"
 #include "base/job/ids.h"
 #include "base/sys/fd.h"
 #include "ferry.h"
+#include "memory/node/welcome.h"
 
 namespace ferry {
 
-// A rank that has announced itself to its agent, and awaits its welcome.
+// A rank that has announced itself to its agent, and its welcome once that has come. A rank gets only one.
 struct Ticket {
   Rank rank;
   Fd socket;
+  std::optional<Welcome> welcome;
+  std::vector<Fd> descriptors;  // As Welcome lists them.
 };
 
 // The name is abstract, without the leading NUL. Throws std::system_error.
