@@ -1,4 +1,4 @@
-add_executable(packing_test packing_test.cpp)
+add_executable(packing_test packing_test.cpp stores_test.cpp)
 target_link_libraries(packing_test PRIVATE ferry_memory GTest::gtest_main)
 add_test(NAME packing COMMAND packing_test --gtest_brief=1)
 

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "core/replication/replica.h"
+#include "memory/ops/store_once.h"
 
 namespace ferry {
 
@@ -68,7 +69,7 @@ void Replica::write_row(SegmentId segment, std::byte* base, std::uint64_t offset
   std::ranges::sort(shadowed, {}, &ByteRange::begin);
   std::uint64_t next = offset;
   const auto copy_until = [&](std::uint64_t until) {
-    if (next < until) std::memcpy(base + next, &row[next - offset], until - next);
+    if (next < until) store_once(base + next, &row[next - offset], until - next);
   };
   for (const ByteRange& range : shadowed) {
     copy_until(range.begin);

@@ -62,7 +62,7 @@ void Shadow::list_overlaps(const ByteRange& row, std::vector<ByteRange>& overlap
 }
 
 void Shadow::copy_back(std::byte* segment) const {
-  for (const Part& part : parts_) std::memcpy(segment + part.begin, &bytes_[part.at], part.end - part.begin);
+  for (const Part& part : parts_) store_once(segment + part.begin, &bytes_[part.at], part.end - part.begin);
 }
 
 Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row) {
@@ -71,8 +71,7 @@ Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row)
   alone.runs = 0;
   alone.bytes = row.size();
   if (alone.has(Action::fill)) {
-    auto pattern = load<Pattern>(write.payload().data());
-    std::rotate(pattern.begin(), pattern.begin() + packed % sizeof pattern, pattern.end());
+    const Pattern pattern = pattern_from(load<Pattern>(write.payload().data()), packed);
     return apply(alone, pattern, row.data());
   }
   return apply(alone, write.payload().subspan(write.action().data_offset() + packed, alone.payload_bytes()),

@@ -166,17 +166,6 @@ bool add_scaled_elements(const Action& action, const void* scale, std::byte* to,
   return in_range;
 }
 
-void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes) {
-  if (std::ranges::count(pattern, pattern[0]) == std::ssize(pattern)) {
-    std::memset(to, int(pattern[0]), bytes);
-    return;
-  }
-  const Pattern own = pattern;  // The compiler knows that no store changes this one.
-  std::size_t at = 0;
-  for (; at + sizeof own <= bytes; at += sizeof own) store(to + at, own);
-  std::memcpy(to + at, own.data(), bytes - at);
-}
-
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes) {
   with_component(type, [&]<class T>(T) {

@@ -5,6 +5,7 @@
 #include "base/data/copy.h"
 #include "memory/ops/action.h"
 #include "memory/ops/before_image.h"
+#include "memory/ops/store_once.h"
 
 namespace ferry {
 
@@ -20,9 +21,6 @@ void scale_elements(ferry_type type, const void* scale, std::byte* to, const std
 bool add_scaled_elements(const Action& action, const void* scale, std::byte* to, const std::byte* from,
                          std::size_t bytes, BeforeImage* before);
 
-// Repeats the pattern, the last time perhaps in part.
-void fill_bytes(const Pattern& pattern, std::byte* to, std::size_t bytes);
-
 // to = reduction(to, from), for collectives.
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes);
@@ -35,7 +33,7 @@ inline bool apply_row(const Action& action, std::byte* to, const std::byte* from
   if (action.has(Action::fill))
     fill_bytes(load<Pattern>(from), to, bytes);
   else if (to != from)  // They are equal at the end of an access in place.
-    copy_bytes(to, from, bytes);
+    store_once(to, from, bytes);
   return true;
 }
 

@@ -244,6 +244,18 @@ bool Unpacker::deliver(std::byte* to, std::size_t bytes, bool adds) {
   return in_range;
 }
 
+// Groups and vectors may end inside an element of the target, so a put is unpacked elsewhere first.
+bool Unpacker::apply_to(std::byte* to, std::size_t bytes) {
+  if (write_.verb == Verb::accumulate) return deliver(to, bytes, true);
+  alignas(64) std::byte plain[sizeof buffer_];
+  for (std::size_t done = 0, some; done < bytes; done += some) {
+    some = std::min(bytes - done, sizeof plain - std::uintptr_t(to + done) % sizeof(Pattern));
+    copy_to(plain, some);
+    store_once(to + done, plain, some);
+  }
+  return true;
+}
+
 // Whether the next group can go straight to a place with that much room.
 bool Unpacker::has_whole_rows_for(std::size_t room) const {
   return buffered_.empty() && next_group_bytes() <= room && next_group_bytes() % kRowBytes == 0;

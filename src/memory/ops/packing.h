@@ -50,7 +50,7 @@ class Unpacker {
 
   void copy_to(std::byte* to, std::size_t bytes) { deliver(to, bytes, false); }
   // As apply_row.
-  bool apply_to(std::byte* to, std::size_t bytes) { return deliver(to, bytes, write_.verb == Verb::accumulate); }
+  bool apply_to(std::byte* to, std::size_t bytes);
 
  private:
   friend bool is_well_packed(const Action&, Bytes);
