@@ -10,8 +10,8 @@ namespace {
 class Cutter {
  public:
   // A piece holds each of the patch's runs at most once. `packed` is null, or else as in Patch::packed_in.
-  Cutter(const std::function<bool(const Piece&)>& emit, std::uint64_t runs, std::byte* packed)
-      : emit_(emit), packed_(packed) {
+  Cutter(const std::function<bool(const Piece&)>& emit, std::uint64_t runs, std::byte* packed, bool is_untyped)
+      : emit_(emit), packed_(packed), is_untyped_(is_untyped) {
     rows_.reserve(std::min(runs, kMaxPayload / sizeof(Run)));
   }
 
@@ -27,7 +27,8 @@ class Cutter {
       std::size_t taken = 1;
       if (bytes > kLongRow) {
         if (!flush()) return false;
-        Patch(local, offset, bytes).cut([&](const Piece& piece) {
+        const Patch row(local, offset, bytes);
+        (is_untyped_ ? row.untyped() : row).cut([&](const Piece& piece) {
           going_ = emit_(piece);
           return going_;
         });
@@ -59,6 +60,7 @@ class Cutter {
 
   const std::function<bool(const Piece&)>& emit_;
   std::byte* packed_;
+  const bool is_untyped_;
   std::vector<Rows> rows_;
   std::size_t bytes_ = 0;
   bool going_ = true;
@@ -180,7 +182,7 @@ bool Patch::rows_may_overlap_locally() const {
 }
 
 void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
-  Cutter cutter(emit, runs(), is_packed_ ? local_ : nullptr);
+  Cutter cutter(emit, runs(), is_packed_ ? local_ : nullptr, is_untyped_);
   for (const ferry_piece& piece : pieces_)
     if (!cutter.add(writable(piece.local), 0, offset_ + piece.offset, 0, piece.bytes, 1)) return;
   if (shape_ != nullptr && !is_empty(*shape_)) {

@@ -18,6 +18,11 @@ inline bool intersect(const void* a, std::size_t a_bytes, const void* b, std::si
   return a_start < b_start + b_bytes && b_start < a_start + a_bytes;
 }
 
+// Where a piece of at most `most` bytes may end, so that no aligned element lies in two pieces.
+constexpr std::uint64_t aligned_cut(std::uint64_t start, std::uint64_t most) {
+  return (start + most) - (start + most) % size_of(FERRY_COMPLEX_DOUBLE);
+}
+
 // A run of remote rows, and where they are in the caller's memory.
 struct Rows {
   Run remote;
@@ -139,6 +144,14 @@ class Patch {
     return packed;
   }
 
+  // A long row is cut at even steps from its start, which keeps the elements of an accumulate whole. A get or a put has
+  // no type, and may begin anywhere. So it is cut at aligned offsets instead.
+  Patch untyped() const {
+    Patch bytes = *this;
+    bytes.is_untyped_ = true;
+    return bytes;
+  }
+
   // The whole of a small row or rectangle, which most patches are. Only for a patch that passed the check.
   std::optional<Rows> as_one_run() const {
     if (is_one_row() && bytes_ > 0 && bytes_ <= kMaxPayload)
@@ -161,8 +174,9 @@ class Patch {
       return;
     }
     if (!is_one_row()) return cut_rows(std::ref(emit));
-    for (std::size_t at = 0; at < bytes_; at += kMaxPayload) {
-      const Rows row{{offset_ + at, 0, std::uint32_t(std::min(bytes_ - at, kMaxPayload)), 1}, local_ + at, 0};
+    for (std::size_t at = 0, next; at < bytes_; at = next) {
+      next = std::min(bytes_, is_untyped_ ? aligned_cut(offset_ + at, kMaxPayload) - offset_ : at + kMaxPayload);
+      const Rows row{{offset_ + at, 0, std::uint32_t(next - at), 1}, local_ + at, 0};
       if (!emit(Piece(row))) return;
     }
   }
@@ -178,7 +192,7 @@ class Patch {
   std::size_t offset_, bytes_ = 0;
   const ferry_shape* shape_ = nullptr;
   std::span<const ferry_piece> pieces_;
-  bool is_vector_ = false, is_packed_ = false;
+  bool is_vector_ = false, is_packed_ = false, is_untyped_ = false;
 };
 
 }  // namespace ferry

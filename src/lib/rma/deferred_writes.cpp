@@ -25,7 +25,7 @@ std::uint64_t DeferredWrites::room_for(const Patch& patch) {
 }
 
 std::uint64_t DeferredWrites::room_for_fill(std::uint64_t bytes) {
-  return (bytes / kMaxFill + 1) * (sizeof(Header) + sizeof(Rows));
+  return (bytes / kMaxFill + 2) * (sizeof(Header) + sizeof(Rows));
 }
 
 DeferredWrites::Entry::Entry(std::uint64_t capacity) : copy(capacity, kLongestBody) {}

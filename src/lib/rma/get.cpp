@@ -9,7 +9,7 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
   if (status != FERRY_OK) return status;
   RequestId id = RequestId::none;
   try {
-    patch.cut([&](const Piece& piece) {
+    patch.untyped().cut([&](const Piece& piece) {
       status = get_piece(target, piece, id);
       return status == FERRY_OK;
     });

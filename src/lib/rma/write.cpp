@@ -21,11 +21,12 @@ Status Writer::write(const Write& write, const Patch& patch) {
 
 Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element) {
   Write write{target.shard, {.segment = target.segment->id, .verb = Verb::put, .flags = Action::fill}};
-  for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[i % element.size()];
 
   PiecewiseWrite whole(*this, write.shard, DeferredWrites::room_for_fill(bytes));
-  for (std::uint64_t done = 0; done < bytes; done += kMaxFill) {
-    const Rows row{{offset + done, 0, std::uint32_t(std::min(bytes - done, kMaxFill)), 1}, nullptr, 0};
+  for (std::uint64_t done = 0, next; done < bytes; done = next) {
+    next = std::min(bytes, aligned_cut(offset + done, kMaxFill) - offset);
+    for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[(done + i) % element.size()];
+    const Rows row{{offset + done, 0, std::uint32_t(next - done), 1}, nullptr, 0};
     if (!whole.add(write, Piece(row))) break;
   }
   return whole.status();

@@ -23,7 +23,7 @@ class Writer {
   // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is deferred.
   Status write(const Write& write, const Patch& patch);
   Status put(const Target& target, const Patch& patch) {
-    return write({target.shard, describe_put(*target.segment)}, patch);
+    return write({target.shard, describe_put(*target.segment)}, patch.untyped());
   }
   // The size of the element divides that of a Pattern.
   Status fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element);
