@@ -186,6 +186,8 @@ ferry_status ferry_buffer_free(void* buffer);
  * one that returns FERRY_ERR_TIMEOUT has been copied: its buffer is free. Remote completion takes a flush.
  * A large write therefore needs address space or a file for that copy, and is refused with FERRY_ERR_NO_MEMORY if the
  * process may have neither.
+ * A write to unmirrored memory on the caller's node has been applied if it gives FERRY_OK, with a request too, so a
+ * load through ferry_pointer sees it. After FERRY_ERR_TIMEOUT that takes a flush.
  *
  * Until a get is complete its buffer is ferry's. The data is checked where it lands, so if anything else stores there
  * meanwhile, even another get, that counts as damage in transit and costs a retry.

@@ -166,6 +166,30 @@ TEST(StoppedHolder, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
   });
 }
 
+// The stopped rank shares a stripe with the word, so the write is left to the agent.
+TEST(StoppedHolder, AWriteWithinTheNodeSaysSoIfAPausedAgentHasNotMadeIt) {
+  Job job(ring(2));
+  const ferry_address memory = {job.allocate(MiB, {.unmirrored = true}), 0, 0}, word = beyond(memory, kBytes);
+  for (const uint64_t form : {1, 2, 3}) {
+    stop_inside_a_write(job, memory);
+    job.pause_agent(0);
+    job.on(0, [=] {
+      ferry_request request{};
+      expect_timeout(FERRY_ERR_TIMEOUT, [&] {
+        if (form == 3) return ferry_fill(word, sizeof form, FERRY_INT64, &form, nullptr);
+        return ferry_put(word, &form, sizeof form, form == 2 ? &request : nullptr);
+      });
+    });
+    wake(job);
+    job.on(0, [=] {
+      void* pointer;
+      flush(0);
+      EXPECT_OK(ferry_pointer(word, &pointer));
+      EXPECT_EQ(*static_cast<volatile uint64_t*>(pointer), form);
+    });
+  }
+}
+
 TEST(StoppedHolder, TheMutexOfARankThatDiedWithABlockedWriteIsTakenOver) {
   for (bool unmirrored : {false, true}) {
     Job job(ring(3));

@@ -57,9 +57,13 @@ template <class Issue>
 }
 
 // A write is copied before its call returns, so its request is complete at once. That holds even if some of it was
-// deferred, so a caller with a request is not told of that timeout. A flush waits for the rest.
-Status accepted(Status status, ferry_request* request) {
-  return request && status == FERRY_ERR_TIMEOUT ? FERRY_OK : status;
+// deferred, so a caller with a request is not told of that timeout. A flush waits for the rest. But where the caller
+// may go on to load the bytes through a pointer, FERRY_OK says that they are there.
+Status accepted(const Client& client, const Target& target, Status status, ferry_request* request) {
+  if (status != FERRY_ERR_TIMEOUT || request == nullptr) return status;
+  const NodeShape& node = client.attachment.memory().shape();
+  const bool has_one_copy = is_unmirrored(target.shard) || node.nodes == 1;
+  return has_one_copy && client.attachment.holders_of(target.shard)[0] == node.node ? status : FERRY_OK;
 }
 
 Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_request* request) {
@@ -71,7 +75,7 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
     return FERRY_OK;
   const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
-  return accepted(with_stable_source(client, target, patch, write), request);
+  return accepted(client, target, with_stable_source(client, target, patch, write), request);
 }
 
 Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_type& type, const void* value,
@@ -84,7 +88,7 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   const Bytes element(value ? static_cast<const std::byte*>(value) : kZero.data(), size_of(type));
   if (const Status status = check(target, Patch(element.data(), to.offset, bytes), element.size(), 1)) return status;
   const Metered metered(CallKind::put, &to, bytes);
-  return accepted(client.rma.writer.fill(target, to.offset, bytes, element), request);
+  return accepted(client, target, client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
 
 Status accumulate(Client& client, const ferry_address& to, const Patch& patch, const ferry_type& type,
@@ -115,7 +119,7 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
     return client.rma.writer.write(sum, source);
   };
-  return accepted(with_stable_source(client, target, patch, write), request);
+  return accepted(client, target, with_stable_source(client, target, patch, write), request);
 }
 
 Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {

@@ -197,7 +197,7 @@ void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
       status = FERRY_ERR_NO_MEMORY;
     }
   } while (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY);
-  succeeded(to, status);
+  if (status != FERRY_ERR_TIMEOUT) succeeded(to, status);  // Otherwise the fence before the next round waits for it.
 }
 
 // A lost home spoils only itself. A set that any node has lost is folded no further, and spoils its marked blocks.

@@ -74,8 +74,9 @@ Status DeferredWrites::issue_next(Entry& entry) try {
     data += some.remote.bytes * some.remote.count;
   }
   const Status status = pieces_.write(header.write, {rows, header.bytes});
-  if (status == FERRY_OK) entry.issued += sizeof header + header.body_bytes();
-  return status;
+  if (status != FERRY_OK && status != FERRY_ERR_TIMEOUT) return status;
+  entry.issued += sizeof header + header.body_bytes();
+  return FERRY_OK;  // A piece that is late is in flight, and whatever must follow it waits for it there.
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_UNREACHABLE;  // It stays deferred.
 }

@@ -23,6 +23,10 @@ void write_payload(std::byte* payload, const Action& action, const Write& write,
 
 bool is_long_fill(const Action& action) { return action.has(Action::fill) && action.bytes > kMaxPayload; }
 
+auto is_write_to(ShardId shard) {
+  return [shard](const PendingOp& pending) { return pending.is_write() && pending.slot.shard == shard; };
+}
+
 }  // namespace
 
 Status PieceWriter::write(const Write& write, const Piece& piece) {
@@ -56,11 +60,10 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
   send(*pending, RequestId::none);
   try {
-    if (at_once) (void)wait_for_writes(lock, write.shard);
+    return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
   } catch (const std::bad_alloc&) {
-    // The piece is accepted, so no trouble here may look like a refusal. A delay is for a flush to report.
+    return FERRY_ERR_TIMEOUT;  // The piece is accepted, so no trouble here may look like a refusal.
   }
-  return FERRY_OK;
 }
 
 Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old,
@@ -114,9 +117,7 @@ Status PieceWriter::wait_for_other_shard(Lock& lock, ShardId shard) {
 
 Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {
   if (!in_flight_.has_writes(shard)) return FERRY_OK;
-  const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    return pending.is_write() && pending.slot.shard == shard;
-  });
+  const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), is_write_to(shard));
   return refuse_if_timed_out(status, attachment_, shard);
 }
 

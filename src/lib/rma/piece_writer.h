@@ -1,6 +1,7 @@
 // Sends one piece of a write, or one atomic, by the route that route_of_write names. Thread-safe.
 //
-// A piece is accepted whole or not at all. Any status but FERRY_OK means that nothing of it was, or will be, applied.
+// A piece is accepted whole or not at all. FERRY_ERR_TIMEOUT means that it is accepted, but was to be applied before
+// the call returned, and has not been. After any other error nothing of it is applied, unless the node is expelled.
 #pragma once
 
 #include "lib/rma/route.h"

@@ -46,16 +46,16 @@ PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_
 }
 
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
-  try {
-    if (status_ == FERRY_OK) status_ = writer_.pieces_.write(write, piece);
-  } catch (const std::bad_alloc&) {
-    status_ = FERRY_ERR_NO_MEMORY;
-  }
   if (status_ == FERRY_OK) {
-    any_accepted_ = true;
-    return true;
+    try {
+      status_ = writer_.pieces_.write(write, piece);
+    } catch (const std::bad_alloc&) {
+      status_ = FERRY_ERR_NO_MEMORY;
+    }
+    if (status_ == FERRY_OK || status_ == FERRY_ERR_TIMEOUT) return any_accepted_ = true;
   }
-  const bool may_succeed_later = status_ == FERRY_ERR_UNREACHABLE || status_ == FERRY_ERR_NO_MEMORY;
+  const bool may_succeed_later =
+      status_ == FERRY_ERR_TIMEOUT || status_ == FERRY_ERR_UNREACHABLE || status_ == FERRY_ERR_NO_MEMORY;
   if (!any_accepted_ || !may_succeed_later) return false;
   reservation_->defer(write, piece);
   any_deferred_ = true;

@@ -20,7 +20,8 @@ class Writer {
     return pieces_.try_write(target.shard, target.segment->id, *rows, apply);
   }
 
-  // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that some of the write is deferred.
+  // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that the write is accepted, but some of it
+  // is deferred, or is late as in PieceWriter.
   Status write(const Write& write, const Patch& patch);
   Status put(const Target& target, const Patch& patch) {
     return write({target.shard, describe_put(*target.segment)}, patch.untyped());
@@ -66,7 +67,7 @@ class PiecewiseWrite {
  private:
   Writer& writer_;
   const ShardId destination_;
-  Status status_;  // Of the first piece that could not be issued. No later one is tried.
+  Status status_;  // Of the first piece that was late, or could not be issued. No later one is tried.
   bool any_accepted_ = false, any_deferred_ = false;
   std::optional<DeferredWrites::Reservation> reservation_;
 };
