@@ -6,7 +6,7 @@
  *  - A write (put, accumulate, atomic) completes twice: locally, when its buffer is free again, and remotely, when a
  *    flush, a fence or a collective returns. It is then visible to everyone, and on a second node.
  *  - One rank's writes to one target apply in the order issued, exactly once, and its later gets see them.
- *  - A get shows another rank's write only once no single crash can take it back.
+ *  - A get shows a write, even the rank's own, only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
  *    Only collectives wait longer, and only for ranks that have not failed.

@@ -23,8 +23,8 @@ faults. The checks could not have seen them.
 The search tries first the order in which operations ended, and so seldom turns back. It gives up after 5,000 dead ends, and the
 campaign prints how often: 46 words of 237 million in 20,000 seeds.
 
-A rank may read its own writes before they are durable, and a failover may then put them in another order. No history need explain
-that get, so in this load it goes through the agent. The older load still makes such gets.
+A rank could once read its own writes before they were durable, and this load avoided that get. That was
+[a bug](bugs/own_write_seen_then_reordered.md), and the load now makes it.
 
 ## Counting work
 

@@ -172,9 +172,8 @@ def _check_never_taken_back(history, cell, sights):
     """No word's version ever falls, so neither does the oldest, the newest or their total."""
     floors = {measure: Floor() for measure in ("oldest", "newest", "total")}
     for sight in sights:
-        if sight.get.rank != cell.writer:  # A rank sees its own writes before they are safe.
-            for measure, floor in floors.items():
-                floor.add(sight.get.end + history.settings.skew, getattr(sight, measure), sight.get)
+        for measure, floor in floors.items():
+            floor.add(sight.get.end + history.settings.skew, getattr(sight, measure), sight.get)
     for sight in sights:
         for measure, floor in floors.items():
             value, earlier = floor.at(sight.get.start)

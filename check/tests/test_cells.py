@@ -40,9 +40,15 @@ class Cells(Story):
         self.read(0, 2, 0)
         self.breaks("own-writes")
 
-    def test_what_another_rank_saw_stays(self):
+    def test_what_the_writer_saw_stays(self):
         self.write(0, 1, version=1)
         self.read(0, 2, 1)
+        self.breaks()
+        self.read(2, 3, 0)
+        self.breaks("taken-back")
+
+    def test_what_another_rank_saw_stays(self):
+        self.write(0, 1, version=1)
         self.read(2, 3, 0)
         self.breaks()
         self.read(1, 4, 0, 1)

@@ -41,7 +41,7 @@ void Model::require(bool promise, const Read& read, const Write& write, const ch
 bool Model::judge(const Read& read, Write& write, bool present, RankSet& later_seen) {
   if (present) {
     require(write.banned_at > read.began_at, read, write, "appeared after its rank was reported as failed");
-    if (write.rank != read.rank) make_visible(write);
+    make_visible(write);
     later_seen |= set_of(write.rank);
   } else if (!write.excused) {
     require(write.visible_at > read.began_at, read, write, "is missing, though it had been confirmed or seen");
@@ -89,7 +89,7 @@ void Model::judge_token(const Read& read, std::uint64_t value) {
   world_.require(holder != nullptr || value == 0, "rank {} found a token {} that nobody wrote", raw(read.rank), value);
   world_.require((holder ? holder->replaced_at : history.zero_replaced_at) > read.began_at,
                  "rank {} found the token {} after it had been replaced", raw(read.rank), value);
-  if (holder == nullptr || holder->rank == read.rank) return;
+  if (holder == nullptr) return;
   const bool compared_unequal = holder->expected && holder->old && holder->expected != holder->old;
   require(!compared_unequal, read, *holder, "shows, though it said that it had no effect");
   make_visible(*holder);

@@ -52,13 +52,10 @@ Task Process::chase(Order order, RankSet holders) {
   }
 }
 
-// A rank may see its own writes before they are durable, and a failover may then put them in another order. So no
-// history need explain such a get, and it is left to the agent.
 Task Process::get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& done) {
   const Action& action = get.action;
   LocalPath path(memory_, get.part.shard, action.segment, reach_of(action, runs), local_rank);
-  const auto is_to_shard = [&](const Slot& slot) { return slot.busy && slot.op->shard == get.part.shard; };
-  if (route_of_get({.served_here = bool(path), .behind_unapplied_write = std::ranges::any_of(slots_, is_to_shard)}) !=
+  if (route_of_get({.served_here = bool(path), .behind_unapplied_write = has_relayed_writes(get.part.shard)}) !=
       GetRoute::shared_memory)
     co_return;
   co_await reach(Point::found_gate);

@@ -39,6 +39,17 @@ TEST_P(Regression, LeaseOfARestartedAgentIsWaitedOutThoughItsPredecessorIsGone) 
   EXPECT_EQ(placement(r0).state, PlacementState::orphaned);
 }
 
+TEST_P(Regression, ARankDoesNotReadItsOwnWriteBeforeTheMirrorHasIt) {
+  start();
+  job->isolate(n0, kLong);
+  issue(r0, accumulate);
+  issue(r0, get);
+  pass(kLease / 16);
+  job->crash(n0, true);
+  await_move();
+  complete(r4, get);
+}
+
 TEST_P(Regression, OutcomeOfANodeThatLeftTheTreeIsIgnored) {
   start({.node_of = {0, 1, 2}});
   issue(r1, allreduce);

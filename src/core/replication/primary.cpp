@@ -341,7 +341,7 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
 
   const StripeSet stripes = stripes_to_lock(write.action, payload.bytes());
   if (!lock(stripes)) return false;
-  gate_.begin_write(stripes, Holder::lane);
+  gate_.begin_write(stripes);
   const Result result = replica_.execute(write.action, payload.bytes());
   gate_.end_write(stripes);
   gate_.unlock(stripes);

@@ -35,7 +35,6 @@ struct SharedRange {
 
 struct alignas(64) Stripe {
   std::atomic<Holder> holder;
-  std::atomic<Holder> author;          // Of all writes that are not yet durable; `lane` if several, or remote.
   std::atomic<std::uint64_t> version;  // Twice the writes made, plus one during a write.
   std::atomic<std::uint64_t> settled;  // Twice the writes that are durable, while the copy has a mirror.
   SharedRange announced;               // The bytes that its holder is changing without a log, if any.
@@ -129,12 +128,9 @@ struct Gate {
   }
 
   // These two bracket a change to locked stripes, for the sake of readers that take no lock.
-  void begin_write(StripeSet set, Holder who) {
-    each(set, [who](Stripe& stripe) {
-      const std::uint64_t version = stripe.version.load(std::memory_order_relaxed);
-      const bool alone = version == stripe.settled.load() || stripe.author.load(std::memory_order_relaxed) == who;
-      stripe.version.store(version + 1, std::memory_order_relaxed);
-      stripe.author.store(alone ? who : Holder::lane, std::memory_order_release);
+  void begin_write(StripeSet set) {
+    each(set, [](Stripe& stripe) {
+      stripe.version.store(stripe.version.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
     });
     std::atomic_thread_fence(std::memory_order_release);
   }

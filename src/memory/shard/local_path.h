@@ -36,14 +36,15 @@ class LocalPath {
 
   // ---- Reading takes no lock: begin_read, copy, end_read, and then may_trust with a time taken after the copy. ----
 
-  // Fails during a write, and while the stripes hold another rank's write that is not durable.
+  // Fails during a write, and while the stripes hold one that is not durable. That goes for the rank's own too: a
+  // failover would apply it again, perhaps after others.
   [[nodiscard]] bool begin_read(StripeSet stripes, bool sealed) {
     reading_ = sealed && gate_->cut_off ? 0 : stripes;
     versions_ = 0;
     bool readable = true;
     gate_->each(reading_, [&](Stripe& stripe) {
       const std::uint64_t version = stripe.version.load(std::memory_order_acquire);
-      readable &= version % 2 == 0 && (mirror_ == kNoNode || stripe.settled == version || stripe.author == me_);
+      readable &= version % 2 == 0 && (mirror_ == kNoNode || stripe.settled == version);
       versions_ += version;
     });
     return readable;
@@ -88,7 +89,7 @@ class LocalPath {
     if (op.action.verb != Verb::put) gather(op.action, payload, base_, write.before);
     op.ticket = advance_ticket();
     if (is_open() && gate_->log.push(op, memory_.place_of(&op))) {
-      gate_->begin_write(locked_, me_);
+      gate_->begin_write(locked_);
       return true;
     }
     advance_ticket();
@@ -102,7 +103,7 @@ class LocalPath {
       unlock();
       return false;
     }
-    gate_->begin_write(locked_, me_);
+    gate_->begin_write(locked_);
     return true;
   }
   void end_write() {
