@@ -32,7 +32,7 @@ namespace wire {
 struct Write {
   ShardId shard{};
   std::uint32_t epoch = 0;
-  std::uint32_t failures = 0;  // View::failures at the origin. No lane that has seen fewer may serve it.
+  std::uint32_t failures = 0;  // View::failures at the origin. Only a lane that has seen just as many serves it.
   std::uint32_t attempt = 0;   // Rises each time the stream starts over.
   std::uint64_t sequence = 0;  // Its number in the stream, from 1.
   std::uint64_t acked = 0;     // The stream was confirmed this far when the write got its number.

@@ -112,7 +112,7 @@ TEST_P(Blame, OnlyTheLargestRepliesAreDamaged) {
   expect_only_failure_of(r0);
 }
 
-// It answers pings and echoes probes, but hears of the failure only once its roles have been repaired away.
+// It answers pings and echoes probes, and hears of the failure only from other nodes.
 TEST_P(Blame, ANodeThatAloneCannotReachTheStoreIsExpelledInTheEnd) {
   start({.node_of = {0, 0, 1, 2, 3}});
   job->store.cut_off(n2, Cluster::kForGood);

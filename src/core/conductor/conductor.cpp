@@ -27,9 +27,10 @@ void Conductor::apply(std::span<const Event> events) {
     const NodeId concerned = event.kind == EventKind::join ? event.author : event.subject;
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
     const std::uint64_t moves_decided = view_.moves_decided();
+    const std::uint32_t failures = view_.failures();
     const bool is_effective = view_.apply(event);
     const bool ends_repair = is_effective && (event.kind == EventKind::repaired || event.kind == EventKind::rejoin);
-    gossip_.record(event, ends_repair || view_.moves_decided() != moves_decided);
+    gossip_.record(event, ends_repair || view_.moves_decided() != moves_decided || view_.failures() != failures);
     if (is_in_job()) expulsions_.on_event(event, is_effective);
     if (!is_effective) continue;
     if ((event.kind == EventKind::move || ends_repair) && published_version_ != 0) {
@@ -223,6 +224,7 @@ bool Conductor::settle_failures(Instant now) {
     published_failures_ = view_.failures();
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank)
       memory_.entry(Rank{rank}).failed_at = view_.failed_at(Rank{rank});
+    memory_.header().failures_cut_off = published_failures_;
   }
   std::erase_if(lingering_, [&](const auto& entry) { return now >= entry.second || view_.node(entry.first).gone; });
   return lingering_.empty();

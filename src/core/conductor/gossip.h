@@ -1,7 +1,8 @@
 // Carries the event log from agent to agent, as far as its last move. Once any node acts on a move, the shard serves
 // only those who know of it, and the store may tell one node and then fail. The end of an invitation counts as a move,
 // since a primary that has proposed one waits for the invited node until it hears of either. So does the end of a
-// repair, which the new mirror records and its primary waits for.
+// repair, which the new mirror records and its primary waits for. So does a failure, since a shard serves only nodes
+// that know of the same failures.
 //
 // Every agent has a prefix of the same log, so it does not matter who delivers an event first. Each ping says how long
 // its sender's prefix is. The two holders of a shard do not wait for a ping, but tell each other at once. Nor

@@ -289,6 +289,12 @@ void Primary::refuse(const Request& request) {
 
 bool Primary::try_request(Request& request) {
   if (!context_.view->is_live(request.from)) return true;  // It failed while this was parked.
+  // A node that has not heard of a failure would still apply a late write of the failed. So its ranks must learn
+  // nothing from those that have, such as that a mutex which was taken over is free again.
+  if (std::visit([](const auto& message) { return message.failures; }, request.message) < context_.view->failures()) {
+    refuse(request);
+    return true;
+  }
   if (const auto* write = std::get_if<wire::Write>(&request.message))
     return try_write(request.from, *write, request.payload);
   return try_get(request.from, std::get<wire::Get>(request.message), request.payload.bytes());

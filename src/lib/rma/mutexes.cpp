@@ -8,19 +8,28 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
   Locker& mine = locker(key);
   if (mine.held) return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
+  if (!mine.won) {
+    mine.warning = win(target, offset, mine);
+    if (!is_done(mine.warning)) return mine.warning;
+    mine.won = true;
+  }
+  if (const Status status = await_lanes()) return status;
+  mine.held = true;
+  if (mine.old == 0) return mine.warning;
+  return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
+    return "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex";
+  });
+}
+
+// Swaps until the word is this rank's.
+Status Mutexes::win(const Target& target, std::size_t offset, Locker& mine) {
   std::int64_t expected = 0, holder = 0;
   Instant held_since{};
   for (Duration nap = 5us;;) {
     const Instant asked = Clock::now();
     const Status status = swap(target, offset, mine, {me(), expected});
     if (!is_done(status)) return status;
-    if (mine.swap.value == me() && mine.old == mine.swap.expected) {
-      mine.held = true;
-      if (mine.old == 0) return status;
-      return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
-        return "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex";
-      });
-    }
+    if (mine.swap.value == me() && mine.old == mine.swap.expected) return status;
     if (mine.old < 0 || mine.old > attachment_.ranks()) return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
     const bool orphaned = mine.old > 0 && attachment_.memory().entry(Rank(mine.old - 1)).failed_at != 0;
     expected = orphaned ? mine.old : 0;
@@ -34,6 +43,17 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
     std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));
     nap = std::min<Duration>(2 * nap, 2ms);
   }
+}
+
+// The swap was served, so this node knows of every failed rank from which the mutex has been taken. But one of its
+// lanes may not yet, and could let a late write of that rank follow the new holder's.
+Status Mutexes::await_lanes() const {
+  const NodeHeader& node = attachment_.memory().header();
+  Timeout timeout = Timeout::usual(attachment_);
+  for (const std::uint32_t failures = node.failures; node.failures_cut_off < failures;
+       std::this_thread::sleep_for(200us))
+    if (const Status status = timeout.check(attachment_)) return status;
+  return FERRY_OK;
 }
 
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
@@ -80,7 +100,8 @@ void Mutexes::let_go(const Key& key) {
   const std::lock_guard lock(mutex_);
   const auto& [segment, shard, offset, thread] = key;
   const auto end = lockers_.lower_bound({segment, shard, offset + 1, {}});
-  for (auto at = lockers_.lower_bound({segment, shard, offset, {}}); at != end; ++at) at->second.held = false;
+  for (auto at = lockers_.lower_bound({segment, shard, offset, {}}); at != end; ++at)
+    at->second.won = at->second.held = false;
 }
 
 }  // namespace ferry

@@ -19,10 +19,14 @@ class Mutexes {
   // One thread's dealings with one mutex.
   struct Locker : Resumable {
     AtomicOperands swap{};
-    std::atomic<bool> held = false;
+    std::atomic<bool> won = false;   // Its swap has taken the word.
+    std::atomic<bool> held = false;  // And ferry_lock has said so.
+    Status warning = FERRY_OK;       // Of that swap.
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::thread::id>;
 
+  Status win(const Target& target, std::size_t offset, Locker& mine);
+  Status await_lanes() const;
   Locker& locker(const Key& key);
   void let_go(const Key& key);
   void forget(const Key& key);
