@@ -57,12 +57,15 @@ target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE get_window_test.cpp news_of_failures_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
-target_sources(sim_scenarios PRIVATE blocks_test.cpp placements_test.cpp)
+target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp)
 # In eight processes, since TSan makes them twenty times as slow.
 set(scenarios sh -c "seq 0 7 | xargs -P 8 -I % env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
   $<TARGET_FILE:sim_scenarios>)
 add_test(NAME sim.scenarios COMMAND ${scenarios})
+add_test(NAME sim.trusted_clock_stands_still
+         COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
+set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
 
 add_test(NAME sim.seeds_with_packed_sums COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.scenarios_with_packed_sums COMMAND ${scenarios})

@@ -28,6 +28,9 @@ const SettingDefinition kDefinitions[] = {
      "Has no effect any more: operations always wait while their memory gets a new mirror."},
     {"FERRY_SHED", &Settings::shed, "on", "",
      "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
+    {"FERRY_TRUST_CLOCK", &Settings::trust_clock, "on", "",
+     "Whether the clock keeps running while the machine is frozen. If off, each get of mirrored memory that is not "
+     "sealed asks the mirror."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",

@@ -21,6 +21,7 @@ struct Settings {
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
   bool lease_was_given;
   bool shed;
+  bool trust_clock;
   bool merge;
   Switch pack;
   bool separate_jobs;

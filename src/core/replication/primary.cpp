@@ -394,15 +394,23 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     Payload data = replica_.read(action, runs);
     if (from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
-    if (stable || is_durable(stripes)) {
+    const bool doubts_lease = is_logged() && context_.memory.header().clock_may_stop;
+    if (stable || (is_durable(stripes) && !doubts_lease)) {
       context_.send(from, reply, std::move(data));
     } else {
+      if (doubts_lease) ask_followers();
       waiting_weight_ += weight_of(data.bytes().size());
       held_.push_back({log_.end(), from, reply, std::move(data).keep()});
     }
   }
   gate_.unlock(stripes);
   return true;
+}
+
+// These entries say nothing new. But a node that acknowledges one had not taken over when it was sent.
+void Primary::ask_followers() {
+  log_.append(wire::LogCutOff{.failures = std::max(failures_marked_, replica_.cut_off())});
+  if (waits_for_third_copy()) third_copy_->log.append(wire::LogCutOff{.failures = replica_.cut_off()});
 }
 
 // A dormant copy serves again only after this node has failed, so membership of the job is then the lease.

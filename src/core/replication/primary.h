@@ -99,6 +99,7 @@ class Primary {
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
                                  Bytes payload);
   bool holds_lease() const;
+  void ask_followers();
   bool has_lease_from(NodeId node) const { return context_.outbox.now() < context_.memory.entry(node).lease.load(); }
   bool is_durable(StripeSet stripes) const;
 

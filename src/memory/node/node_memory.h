@@ -134,6 +134,7 @@ struct NodeHeader {
   std::uint32_t cores;               // This node's share of its machine's, which may be less than one.
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner. It decides who polls.
   std::int32_t agent_pid;
+  bool clock_may_stop;  // A lease then proves nothing: the node may have been frozen for longer than it seems.
   std::atomic<bool> expelled;
   std::atomic<bool> short_of_memory;            // The agent is living on its slack (agent/slack.h).
   std::atomic<bool> unprotected;                // Some RankEntry says so.

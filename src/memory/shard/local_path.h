@@ -58,6 +58,7 @@ class LocalPath {
   // The lease is read before the gate, since a lease that was granted after a takeover comes after the closing.
   template <class Now>
   [[nodiscard]] bool may_trust(Now now) const {
+    if (mirror_ != kNoNode && reading_ != 0 && memory_.header().clock_may_stop) return false;
     const bool leased =
         mirror_ == kNoNode || planted(Bug::no_direct_lease_check) || now() < memory_.entry(mirror_).lease.load();
     return leased && is_open();

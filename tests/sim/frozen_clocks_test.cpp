@@ -1,0 +1,48 @@
+// A node is frozen together with its clock, so it wakes with leases that seem to hold.
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+
+class FrozenClock : public Scenario {
+ protected:
+  // Its rank reads before the node has heard anything, and the model expects the write that was fenced meanwhile.
+  void read_after_waking(bool relayed) {
+    constexpr Duration kFrozenFor = 6 * kLease;
+    const Time wakes_at = job->world.now() + kFrozenFor;
+    job->pause(n0, kFrozenFor);
+    job->isolate(n0, kFrozenFor + kLease);
+    job->store.cut_off(n0, kFrozenFor + kLease);
+    complete(r4, put);
+    ASSERT_LT(job->world.now(), wakes_at);
+    job->machines[raw(n0)].watch.offset -= kFrozenFor;
+    job->process(r0).give({.what = get, .segment = segment, .target = r0, .relayed = relayed});
+    await([&] { return is_idle(r0); });
+  }
+  void start_without_trust() {
+    start();
+    job->agent(n0).memory.header().clock_may_stop = true;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FrozenClock, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(FrozenClock, ARankThatDoesNotTrustItReadsNoOldBytes) {
+  start_without_trust();
+  read_after_waking(false);
+}
+
+TEST_P(FrozenClock, ALaneThatDoesNotTrustItSendsNoOldBytes) {
+  start_without_trust();
+  read_after_waking(true);
+}
+
+// This is expected to fail: see journal/bugs/stale_get_after_frozen_clock.md.
+TEST_P(FrozenClock, DISABLED_ARankThatTrustsItReadsNoOldBytes) {
+  start();
+  read_after_waking(false);
+}
+
+}  // namespace
+}  // namespace ferry::sim
