@@ -1,6 +1,8 @@
 #include "mixed.h"
 
+#include <cmath>
 #include <cstring>
+#include <limits>
 
 #include "chatter.h"
 #include "load.h"
@@ -15,6 +17,7 @@ void add_as(std::byte* to, const std::byte* from, std::size_t bytes) {
     std::memcpy(&sum, to + at, sizeof sum);
     std::memcpy(&term, from + at, sizeof term);
     sum += term;
+    if (std::isnan(sum)) sum = std::numeric_limits<T>::quiet_NaN();  // Every sum that is no number has these bits.
     std::memcpy(to + at, &sum, sizeof sum);
   }
 }
@@ -27,7 +30,7 @@ constexpr Type kTypes[] = {{FERRY_INT32, 4, 4, add_as<std::uint32_t>}, {FERRY_IN
 // Carries and borrows cross from one half of a word to the other.
 Word any_integer(Worker& worker) { return worker.one_in(3) ? Word(worker.below(3)) - 1 : worker.below(SIZE_MAX); }
 
-// Neither as a double nor as two floats is it a NaN, since the sum of two of those is not defined to the bit.
+// Neither as a double nor as two floats is it a NaN, which would hide all that was added before it.
 Word any_finite(Worker& worker) { return worker.below(SIZE_MAX) & ~0x0080'0000'0080'0000; }
 
 }  // namespace
