@@ -66,7 +66,11 @@ class Holders : public Scenario {
   void write_once(NodeId origin, const Action& action, Bytes payload = {}) {
     pass(kLease / 16);
     const Placement shard = placement(r0);
-    const wire::Write write{.shard = shard_of(r0, false), .epoch = shard.epoch, .sequence = 1, .action = action};
+    const wire::Write write{.shard = shard_of(r0, false),
+                            .epoch = shard.epoch,
+                            .failures = job->view().failures(),
+                            .sequence = 1,
+                            .action = action};
     job->agent(shard.primary).lanes[0].lane->on_message(origin, write, Payload(payload).keep());
     pass(kLease / 16);
   }
