@@ -9,7 +9,7 @@
  *  - A get shows a write, even the rank's own, only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
- *    Only collectives wait longer, and only for ranks that have not failed.
+ *    Only collectives wait longer, and only for ranks that have not failed; and a write under the caller's own access.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -159,8 +159,8 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
  * handle of a group's segment that the caller does not have is refused without entering. */
 ferry_status ferry_free(ferry_segment segment);
 /* Collective, and a barrier. A sealed segment refuses writes, so nodes may cache it and read either copy.
- * While any rank has a FERRY_WRITE access to the segment open, sealing it or beginning an accumulate-only phase gives
- * FERRY_ERR_STATE on every rank. */
+ * While any rank has a FERRY_WRITE access to the segment open, sealing it, freeing it or beginning an accumulate-only
+ * phase gives FERRY_ERR_STATE on every rank. */
 ferry_status ferry_seal(ferry_segment segment);
 ferry_status ferry_unseal(ferry_segment segment); /* First waits for the caller's gets from it. */
 /* Collective, and a barrier: the twin of sealing, for sums that many nodes add to. In between, the segment takes only
@@ -368,7 +368,16 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 /* Load and store directly: in place where this node serves the range, otherwise in a private copy.
  * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
  * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
- * If ending returns FERRY_ERR_UNREACHABLE the access is still open: end it again. */
+ * If ending returns FERRY_ERR_UNREACHABLE the access is still open: end it again.
+ *
+ * The rank itself may go on using those bytes, with the same results in place and in a copy:
+ *  - Its gets, accumulates and atomics see its stores, and its writes show in its open accesses when they return. To
+ *    keep that order, such a write waits until it is applied to an access in place, however long that takes.
+ *  - It may open them again, from any thread, and end the accesses in any order. A store reaches the other write
+ *    accesses with the rank's next call on those bytes, and read accesses when its own access ends. Until that call,
+ *    store to an element through one pointer only. Threads that store at once keep to different aligned 8-byte words.
+ *  - FERRY_ERR_STATE refuses an accumulate or an atomic on an element that an access covers only in part, and the
+ *    locking or unlocking of a mutex that lies under a write access. */
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer);
 ferry_status ferry_access_end(void* pointer);
 

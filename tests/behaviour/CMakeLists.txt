@@ -1,7 +1,7 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
-               fills.cpp overlap.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp tearing.cpp transfers.cpp
-               visibility.cpp)
+               fills.cpp nested_accesses.cpp overlap.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp tearing.cpp
+               transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE ..)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
 

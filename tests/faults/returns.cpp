@@ -154,6 +154,42 @@ TEST(Pause, Trap2ADirectAccessOutlastsAMoveAndAReturn) {
   job.on_all(check);
 }
 
+// Only the pages of open accesses are left of the old copy, and nothing is applied to them any more.
+TEST(Pause, AccessesOnAnOldCopyKeepTheirBytesAndShowTheRanksOwnWrites) {
+  constexpr size_t kBytes = 6 * MiB;
+  Job job(ring(3, 2));
+  const ferry_segment segment = job.allocate(kBytes + KiB);
+  const ferry_address read = {segment, 2, 0}, written = {segment, 2, kBytes}, beside = {segment, 2, kBytes + 512};
+  static void *whole, *words;
+  job.on(2, [=] {
+    void* first;
+    put_pattern(read, kBytes, 1), flush(2);
+    await_in_place(read);
+    ASSERT_OK(ferry_access_begin(read, 8, FERRY_READ, &first));
+    ASSERT_OK(ferry_access_begin(read, kBytes, FERRY_READ, &whole));
+    EXPECT_OK(ferry_access_end(first));
+    ASSERT_OK(ferry_access_begin(written, 256, FERRY_WRITE, &words));
+    std::memcpy(words, pattern(256, 1).data(), 256);
+  });
+  job.pause_node(1);
+  job.on(0, [=] { put(beside, 1), flush(2); });
+  job.resume(1);
+  job.await_home(beside, 0);
+  job.on(2, [=] {
+    EXPECT_EQ(std::memcmp(whole, pattern(kBytes, 1).data(), kBytes), 0);
+    add_pattern(read, kBytes, 2), add_pattern(written, 256, 2);
+    EXPECT_EQ(std::memcmp(whole, pattern(kBytes, 3).data(), kBytes), 0);
+    EXPECT_TRUE(holds_pattern(written, 256, 3));
+    EXPECT_OK(ferry_access_end(whole));
+    EXPECT_OK(ferry_access_end(words));
+    flush(2);
+  });
+  const auto check = [=] { EXPECT_TRUE(holds_pattern(read, kBytes, 3) && holds_pattern(written, 256, 3)); };
+  job.on(0, check);
+  job.crash_node(1);
+  job.on(0, check);
+}
+
 // A write waits in the socket of a stopped agent while it is replayed elsewhere, and its segment is freed and replaced.
 TEST(Pause, Trap10ALateMessageFindsNeitherItsEpochNorItsSegment) {
   Job job(ring(3, 2));

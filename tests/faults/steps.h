@@ -44,6 +44,9 @@ void expect_timeout(ferry_status expected, auto call) {
   EXPECT_LT(std::chrono::steady_clock::now() - start, std::chrono::seconds(5));
 }
 
+// Until accesses to this memory of the caller's node are in place. None is before the node has its first lease.
+void await_in_place(ferry_address memory);
+
 uint32_t failed_ranks();  // One bit for each.
 ferry_counters node_counters();
 

@@ -55,6 +55,27 @@ TEST_F(ARankWithoutMemory, IsRefusedAndNotEnded) {
   });
 }
 
+TEST_F(ARankWithoutMemory, KeepsNoHoldOfAnAccessThatWasRefused) {
+  Job pairs({2, 2, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address shared = {pairs.allocate(4 * KiB), 0, 0}, beside = {shared.segment, 0, KiB};
+  static void* pointer;
+  pairs.on(1, [=] {
+    await_in_place(shared);
+    EXPECT_EQ(without_heap([&] { return ferry_access_begin(shared, 8, FERRY_WRITE, &pointer); }), FERRY_ERR_NO_MEMORY);
+  });
+  pairs.on(0, [=] {
+    ASSERT_OK(ferry_access_begin(shared, 8, FERRY_WRITE, &pointer));
+    *static_cast<uint64_t*>(pointer) = 42;
+  });
+  pairs.crash_rank(1);
+  pairs.expect_failures_reported();
+  pairs.on(0, [=] {
+    put(beside, 1), flush(0);  // This waits for whatever is fetched back.
+    EXPECT_OK(ferry_access_end(pointer));
+    EXPECT_EQ(get(shared), 42u);
+  });
+}
+
 TEST_F(ARankWithoutMemory, IsNotToldThatAnAtomicUnderWayDidNothing) {
   const auto add = [word = word] { return ferry_fetch_add(word, FERRY_INT64, 1, nullptr, nullptr); };
   job.on(0, [=] { EXPECT_OK(add()); });

@@ -231,6 +231,7 @@ ferry_status ferry_free(ferry_segment handle) {
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       refuse_while_in_pool(rounds, *segment);
+      refuse_while_writing(client, rounds, *segment);
       const Status status = destroy(client, rounds, *segment);
       if (status != FERRY_OK) return status;
       client.attachment.memory().header().exposed -= mine;

@@ -11,10 +11,14 @@ thread_local RequestId interrupted_atomic;
 // A transfer whose two sides are the same memory must act as if it read all of its source before it wrote anything, as
 // memmove does. Left alone, its result would depend on how it is cut into pieces and on when each is copied, and so on
 // its route. So these two give it a private copy for its local side. So it is with a get whose own rows overlap
-// in the caller's memory, since pieces land in any order.
-[[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, const Target& target, const Patch& patch) {
+// in the caller's memory, since pieces land in any order, and with one that must show the stores of an access.
+[[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, Target target, Patch patch) {
   const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
-  if (const Status status = client.rma.reader.get(target, patch.packed_in(copy.get()), nullptr)) return status;
+  const Patch packed = patch.packed_in(copy.get());
+  const Status status = client.accesses.may_cover_with_stores(target, patch)
+                            ? client.accesses.get(target, packed)
+                            : client.rma.reader.get(target, packed, nullptr);
+  if (status != FERRY_OK) return status;
   patch.cut([next = copy.get()](const Piece& piece) mutable {
     piece.unpack(std::exchange(next, next + piece.bytes));
     return true;
@@ -32,6 +36,52 @@ template <class Issue>
     return true;
   });
   return write(patch.packed_in(copy.get()));
+}
+
+// The writes below are to bytes on which the rank may have an access open, which must show them.
+[[gnu::cold, gnu::noinline]] Status put_under_access(Client& client, Target target, Patch patch) {
+  return client.accesses.write(target, patch, Accesses::Effect::of_put(), [&] {
+    return with_stable_source(client, target, patch,
+                              [&](const Patch& source) { return client.rma.writer.put(target, source); });
+  });
+}
+
+[[gnu::cold, gnu::noinline]] Status fill_under_access(Client& client, Target target, std::uint64_t start,
+                                                      std::uint64_t bytes, Bytes element) {
+  const auto repeat = [&](std::byte* to, const std::byte*, std::uint64_t offset, std::size_t size) {
+    for (std::size_t i = 0; i < size; ++i) to[i] = element[(offset - start + i) % element.size()];
+  };
+  return client.accesses.write(target, Patch(element.data(), start, bytes), {1, repeat},
+                               [&] { return client.rma.writer.fill(target, start, bytes, element); });
+}
+
+[[gnu::cold, gnu::noinline]] Status accumulate_under_access(Client& client, Target target, Patch patch, Action model,
+                                                            Scale factor) {
+  bool in_range = true;
+  const auto add = [&](std::byte* to, const std::byte* from, std::uint64_t, std::size_t bytes) {
+    in_range &= apply_scaled_row(model, factor, to, from, bytes);
+  };
+  const Status status = client.accesses.write(target, patch, {size_of(ferry_type(model.type)), add}, [&] {
+    return with_stable_source(client, target, patch, [&](const Patch& source) {
+      return client.rma.writer.write({target.shard, model, factor}, source);
+    });
+  });
+  // The target may lack the stores that took the sum out of its range.
+  if (!in_range && (status == FERRY_OK || status == FERRY_ERR_TIMEOUT))
+    client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
+  return status;
+}
+
+[[gnu::cold, gnu::noinline]] Status atomic_under_access(Client& client, Target target, Action action,
+                                                        AtomicOperands operands, std::int64_t* old, RequestId& id) {
+  if (const Status status = client.accesses.publish(target, action.offset, action.bytes)) return status;
+  const auto update = [&](std::byte* to, const std::byte*, std::uint64_t, std::size_t) {
+    Action at_start = action;
+    at_start.offset = 0;
+    apply(at_start, bytes_of(operands), to);
+  };
+  return client.accesses.write(target, Patch(&operands, action.offset, action.bytes), {action.bytes, update},
+                               [&] { return client.rma.writer.atomic(target, action, operands, old, id); });
 }
 
 // The short paths below are inlined into each caller, where the form of the patch is known. They hand the long paths
@@ -52,6 +102,7 @@ template <class Issue>
   if (const Status status = client.find(from, FERRY_READ, target)) return status;
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
+  if (client.accesses.may_cover_with_stores(target, patch)) return get_through_copy(client, target, patch);
   if (const auto rows = patch.as_one_run(); rows && client.rma.reader.try_get(target, *rows)) return FERRY_OK;
   return get_by_pieces(client, target, patch, request);
 }
@@ -72,6 +123,8 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
+  if (client.accesses.may_cover(target, patch))
+    return accepted(client, target, put_under_access(client, target, patch), request);
   if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
     return FERRY_OK;
   const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
@@ -88,6 +141,8 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   const Bytes element(value ? static_cast<const std::byte*>(value) : kZero.data(), size_of(type));
   if (const Status status = check(target, Patch(element.data(), to.offset, bytes), element.size(), 1)) return status;
   const Metered metered(CallKind::put, &to, bytes);
+  if (client.accesses.may_cover(target, Patch(element.data(), to.offset, bytes)))
+    return accepted(client, target, fill_under_access(client, target, to.offset, bytes, element), request);
   return accepted(client, target, client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
 
@@ -103,6 +158,8 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   if (model.has(Action::exact))
     model.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
   const Scale factor = scale_of(type, scale);
+  if (client.accesses.may_cover(target, patch) && !target.segment->accumulating && !target.segment->in_pool)
+    return accepted(client, target, accumulate_under_access(client, target, patch, model, factor), request);
   PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
   bool in_range = true;
   const auto add = [&](auto... row) { in_range &= apply_scaled_row(model, factor, row...); };
@@ -127,6 +184,13 @@ Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& ta
   return check(target, Patch(&target, at.offset, bytes), bytes, bytes);
 }
 
+// Ending the access would put back the word as it was, whoever holds the mutex by then.
+Status find_mutex(Client& client, ferry_address at, Target& target) {
+  if (const Status status = find_word(client, at, 8, target)) return status;
+  if (!client.accesses.may_cover_with_stores(target, Patch(&target, at.offset, 8))) return FERRY_OK;
+  return explain(FERRY_ERR_STATE, "this rank has a write access open on the mutex; end it first");
+}
+
 Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
               std::int64_t* old, ferry_request* request) {
   if (request) request->id = 0;
@@ -141,7 +205,9 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
                       .verb = verb,
                       .type = std::uint8_t(type)};
   RequestId id{};
-  Status status = client.rma.writer.atomic(target, action, operands, old, id);
+  Status status = client.accesses.may_cover(target, Patch(&operands, at.offset, action.bytes))
+                      ? atomic_under_access(client, target, action, operands, old, id)
+                      : client.rma.writer.atomic(target, action, operands, old, id);
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
   status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
@@ -251,7 +317,7 @@ ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expec
 ferry_status ferry_lock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
-    const Status status = find_word(client, mutex, 8, target);
+    const Status status = find_mutex(client, mutex, target);
     return status != FERRY_OK ? status : client.mutexes.lock(target, mutex.offset);
   });
 }
@@ -259,7 +325,7 @@ ferry_status ferry_lock(ferry_address mutex) {
 ferry_status ferry_unlock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
-    const Status status = find_word(client, mutex, 8, target);
+    const Status status = find_mutex(client, mutex, target);
     return status != FERRY_OK ? status : client.mutexes.unlock(target, mutex.offset);
   });
 }

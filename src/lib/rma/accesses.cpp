@@ -2,85 +2,181 @@
 
 namespace ferry {
 
-Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer) {
-  Access access{target, target.segment->id, offset, bytes, mode};
-  std::byte* start = bytes > 0 ? open_in_place(access) : nullptr;
-  if (start == nullptr) {
-    access.copy.reset(std::aligned_alloc(64, round_up(bytes + 1, 64)));
-    if (!access.copy) return explain(FERRY_ERR_NO_MEMORY, "no room for a private copy of the range");
-    start = static_cast<std::byte*>(access.copy.get());
-    if (const Status status = rma_.reader.get(target, Patch(start, offset, bytes), nullptr)) return status;
+// ---- Turns ----
+
+Accesses::Turn::Turn(Accesses& accesses, const PartRange& range) : accesses_(accesses), range_(range) {
+  const std::lock_guard lock(accesses_.mutex_);
+  earlier_ = std::exchange(accesses_.last_turn_, this);
+}
+
+Accesses::Turn::~Turn() {
+  const std::lock_guard lock(accesses_.mutex_);
+  Turn** link = &accesses_.last_turn_;
+  while (*link != this) link = &(*link)->earlier_;
+  *link = earlier_;
+  accesses_.turn_ended_.notify_all();
+}
+
+Status Accesses::Turn::await() {
+  std::unique_lock lock(accesses_.mutex_);
+  for (Timeout timeout = Timeout::usual(accesses_.attachment_);;) {
+    const Turn* other = earlier_;
+    while (other != nullptr && !other->range_.overlaps(range_)) other = other->earlier_;
+    if (other == nullptr) return FERRY_OK;
+    const Status status = timeout.check(accesses_.attachment_);
+    if (status == FERRY_ERR_TIMEOUT)
+      return explain_if_possible(FERRY_ERR_UNREACHABLE, [] { return "another thread's call on those bytes is stuck"; });
+    if (status != FERRY_OK) return status;
+    accesses_.turn_ended_.wait_for(lock, timeout.slice());
   }
+}
+
+// ---- Beginning ----
+
+Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer) {
+  std::list<Access> entry;  // Made first, since nothing may fail once a hold is taken.
+  Access& access = entry.emplace_back(Access{target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
+  Turn turn(*this, access.range);
+  if (const Status status = turn.await()) return status;
+  if (bytes == 0 || !open_in_place(access)) {
+    if (const Status status = open_in_copy(access)) return status;
+  }
+
   const std::lock_guard lock(mutex_);
-  const Access& opened = open_.emplace(start, std::move(access))->second;
-  if (opened.hold) ++holds_;
-  if (opened.writes_in_place()) rma_.pieces.count_write_access(+1);
-  *pointer = start;
+  if (access.copy) {
+    share_stores(open_, access.range);
+    bool shares = false;
+    for (Access& other : open_) {
+      if (!access.writes() || !other.writes() || !other.range.overlaps(access.range)) continue;
+      other.begin_sharing();
+      shares = true;
+    }
+    show_stores(access.range, Patch(access.start, offset, bytes));
+    if (shares) access.begin_sharing();
+  }
+  if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
+  open_.splice(open_.end(), entry);
+  ++count_;
+  *pointer = access.start;
   return FERRY_OK;
 }
 
-std::byte* Accesses::open_in_place(Access& access) {
-  auto path = rma_.reader.path_for_access(access.target, access.offset + access.bytes);
-  if (!path) return nullptr;
-  if (is_unmirrored(access.target.shard)) return path->base() + access.offset;  // Never replaced, and never mirrored.
+Status Accesses::open_in_copy(Access& access) {
+  access.copy.reset(std::aligned_alloc(64, round_up(access.range.size() + 1, 64)));
+  if (!access.copy) return explain(FERRY_ERR_NO_MEMORY, "no room for a private copy of the range");
+  access.start = static_cast<std::byte*>(access.copy.get());
+  return rma_.reader.get(access.target, Patch(access.start, access.range.begin, access.range.size()), nullptr);
+}
+
+bool Accesses::open_in_place(Access& access) {
+  const PartRange& range = access.range;
+  auto path = rma_.reader.path_for_access(access.target, range.end);
+  if (!path) return false;
+  access.start = path->base() + range.begin;
+  const auto is_in_the_way = [&](const Access& other) {
+    if (other.start == access.start && other.range != range) return true;  // An end could not tell them apart.
+    return (access.writes() || other.writes()) && other.range.overlaps(range);
+  };
+  if (const std::lock_guard lock(mutex_); std::ranges::any_of(open_, is_in_the_way)) return false;
+  if (is_unmirrored(range.shard)) return true;  // Never replaced, and never mirrored.
 
   const std::uint64_t mark = raw(attachment_.memory().place_of(&path->gate()));
   LocalRank& local_rank = attachment_.memory().local_rank(attachment_.local_rank());
-  for (Hold& hold : local_rank.holds) {
+  for (Access::Hold& hold : local_rank.holds) {
     if (std::uint64_t unused = 0; !hold.compare_exchange_strong(unused, mark)) continue;
     // The hold comes first: either the lane sees it, or we see the gate closed.
-    local_rank.describe(hold, {access.segment, access.offset, access.offset + access.bytes});
+    local_rank.describe(hold, {range.segment, range.begin, range.end});
     // Only now, since the bytes of a dead writer are restored, and those of an earlier access may be another's by now.
     // So may the gate, unless it is still open.
-    if (access.mode == FERRY_WRITE && path->is_open()) hold = mark | LocalRank::kHoldForWriting;
-    const StripeSet stripes = path->is_logged() ? stripes_of(access.segment, access.offset, access.bytes) : 0;
+    if (access.writes() && path->is_open()) hold = mark | LocalRank::kHoldForWriting;
+    const StripeSet stripes = path->is_logged() ? stripes_of(range.segment, range.begin, range.size()) : 0;
     if (path->begin_read(stripes, access.target.segment->sealing != 0) && path->may_trust(Clock::now)) {
       access.hold = &hold;
-      return path->base() + access.offset;
+      access.path.emplace(*path);
+      return true;
     }
     hold = 0;
     break;
   }
-  return nullptr;
+  return false;
 }
 
+// ---- Ending ----
+
 // A refusal must leave the access open, or its stores would be lost, or be on one copy only.
-Status Accesses::put_back(const Access& access, void* pointer) {
+Status Accesses::end(void* pointer) {
+  const auto find = [&] {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::ranges::find(open_, pointer, &Access::start);
+    return found == open_.end() ? std::nullopt : std::optional(std::pair(found, found->range));
+  };
+  auto found = find();
+  std::optional<Turn> turn;
+  if (found) {
+    if (const Status status = turn.emplace(*this, found->second).await()) return status;
+    found = find();  // Another thread may have ended a read of the same range.
+  }
+  if (!found) return explain(FERRY_ERR_ARGUMENT, "that is not the pointer of an open access");
+
+  Access& access = *found->first;
+  if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
+  const Status status = access.writes() ? put_back(access) : FERRY_OK;
+  if (status == FERRY_ERR_UNREACHABLE) {
+    if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
+    return status;
+  }
+  if (access.hold && status == FERRY_ERR_TIMEOUT)
+    rma_.deferred.release_once_issued(access.range.shard, *access.hold);
+  else if (access.hold)
+    *access.hold = 0;
+  const std::lock_guard lock(mutex_);
+  open_.erase(found->first);
+  --count_;
+  return status;
+}
+
+Status Accesses::put_back(Access& access) {
   try {
-    const Status status = rma_.writer.put(access.target, Patch(pointer, access.offset, access.bytes));
+    std::unique_lock lock(mutex_);
+    share_stores(open_, access.range);
+    const std::vector<ferry_piece> pieces = pieces_to_put_back(access);
+    lock.unlock();
+    const Status status = put_stores(access.range, access.start, [&] {
+      if (!access.copy && !access.hold) return FERRY_OK;
+      if (pieces.size() == 1)
+        return rma_.writer.put(access.target, Patch(pieces[0].local, pieces[0].offset, pieces[0].bytes));
+      return rma_.writer.put(access.target, Patch(0, pieces));
+    });
     if (status != FERRY_ERR_NO_MEMORY) return status;
   } catch (const std::bad_alloc&) {
   }
-  return explain(FERRY_ERR_UNREACHABLE, "there is no memory left to end the access with");
+  return explain_if_possible(FERRY_ERR_UNREACHABLE, [] { return "there is no memory left to end the access with"; });
 }
 
-Status Accesses::end(void* pointer) {
-  std::unique_lock lock(mutex_);
-  const auto [first, last] = open_.equal_range(pointer);
-  if (first == last) return explain(FERRY_ERR_ARGUMENT, "that is not the pointer of an open access");
-  auto entry = open_.extract(std::prev(last));
-  lock.unlock();
+// All of it, but for words that only a write access in place has stored to. Another thread may be storing there still,
+// and the put would land on top of that.
+std::vector<ferry_piece> Accesses::pieces_to_put_back(const Access& access) const {
+  const PartRange& range = access.range;
+  std::vector<PartRange> in_place;
+  for (const Access& other : open_)
+    if (&other != &access && other.writes() && !other.copy && other.range.overlaps(range))
+      in_place.push_back(other.range.within(range.begin, range.end));
+  std::ranges::sort(in_place, {}, &PartRange::begin);
 
-  Access& access = entry.mapped();
-  const Segment& segment = *access.target.segment;
-  Status status = FERRY_OK;
-  if (access.writes_in_place()) rma_.pieces.count_write_access(-1);
-  if (access.mode == FERRY_WRITE && segment.id != access.segment)
-    status = explain(FERRY_ERR_ARGUMENT, "the segment was freed during the access");
-  else if (access.mode == FERRY_WRITE && (access.copy || access.hold))
-    status = put_back(access, pointer);
-
-  lock.lock();
-  if (access.hold && status != FERRY_ERR_UNREACHABLE) --holds_;
-  if (access.writes_in_place() && status == FERRY_ERR_UNREACHABLE) rma_.pieces.count_write_access(+1);
-  if (status == FERRY_ERR_UNREACHABLE)
-    open_.insert(std::move(entry));
-  else if (access.hold && status == FERRY_ERR_TIMEOUT)
-    rma_.deferred.release_once_issued(access.target.shard, *access.hold);
-  else if (access.hold)
-    *access.hold = 0;
-  return status;
+  std::vector<ferry_piece> pieces;
+  std::uint64_t next = range.begin;
+  const auto leave_out = [&](const PartRange& gap) {
+    if (next < gap.begin) pieces.push_back({access.at(next), next, gap.begin - next});
+    next = gap.end;
+  };
+  for (const PartRange& other : in_place)
+    for (std::uint64_t word = other.begin - other.begin % Access::kWord; word < other.end; word += Access::kWord)
+      if (!access.stored_words[access.word_of(word)]) leave_out(other.within(word, word + Access::kWord));
+  leave_out(range.within(range.end, range.end));
+  return pieces;
 }
+
+// ---- Questions ----
 
 // Unmirrored memory never moves. Mirrored memory may, but the program can point into it only through an open access.
 bool Accesses::may_overlap(const Target& target, const Patch& patch) {
@@ -88,19 +184,26 @@ bool Accesses::may_overlap(const Target& target, const Patch& patch) {
     const LocalPath path(attachment_.memory(), target.shard, target.segment->id, 0, attachment_.local_rank());
     return path && patch.may_overlap(path.base());
   }
-  if (holds_.load(std::memory_order_relaxed) == 0) return false;
+  if (count_ == 0) return false;
   const std::lock_guard lock(mutex_);
-  for (const auto& [pointer, access] : open_) {
-    const bool same_part = access.target.shard == target.shard && access.segment == target.segment->id;
-    if (access.hold && same_part && patch.may_overlap(static_cast<std::byte*>(pointer) - access.offset)) return true;
-  }
-  return false;
+  return std::ranges::any_of(open_, [&](const Access& access) {
+    const bool same_part = access.range.shard == target.shard && access.range.segment == target.segment->id;
+    return access.hold && same_part && patch.may_overlap(access.start - access.range.begin);
+  });
 }
 
 bool Accesses::is_writing(SegmentId segment) {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(
-      open_, [&](const auto& open) { return open.second.segment == segment && open.second.mode == FERRY_WRITE; });
+  return std::ranges::any_of(open_,
+                             [&](const Access& access) { return access.range.segment == segment && access.writes(); });
+}
+
+bool Accesses::covers(Target target, Patch patch, bool only_for_writing) {
+  const PartRange range = PartRange::of(target, patch);
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(open_, [&](const Access& access) {
+    return (access.writes() || !only_for_writing) && access.range.overlaps(range);
+  });
 }
 
 }  // namespace ferry

@@ -2,11 +2,14 @@
 //
 // An access in place holds no lock. It only names its gate in the rank's LocalRank record, which keeps that copy's
 // memory from being reused, and tells the agent what is damaged if the rank dies.
+//
+// The program must not be able to tell an access in place from one in a copy. So a write access shares its memory with
+// no other, and the rank's own transfers to bytes under an access come through here (under_accesses.cpp).
 #pragma once
 
-#include <map>
+#include <condition_variable>
 
-#include "lib/rma/rma.h"
+#include "lib/rma/access.h"
 
 namespace ferry {
 
@@ -20,26 +23,67 @@ class Accesses {
   bool may_overlap(const Target& target, const Patch& patch);
   bool is_writing(SegmentId segment);
 
- private:
-  using Hold = std::atomic<std::uint64_t>;
-  struct Access {
-    Target target;
-    SegmentId segment;
-    std::size_t offset, bytes;
-    ferry_access mode;
-    Hold* hold = nullptr;
-    std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};
+  // ---- The rank's own transfers ----
 
-    bool writes_in_place() const { return hold != nullptr && mode == FERRY_WRITE; }
+  // Whether the target's side of the patch may lie under any access, or under a write access.
+  bool may_cover(const Target& target, const Patch& patch) { return count_ > 0 && covers(target, patch, false); }
+  bool may_cover_with_stores(const Target& target, const Patch& patch) {
+    return count_ > 0 && covers(target, patch, true);
+  }
+
+  // What a write does to whole elements of a row, which begin at `offset` in the target.
+  struct Effect {
+    std::size_t element;
+    std::function<void(std::byte* to, const std::byte* from, std::uint64_t offset, std::size_t bytes)> apply;
+
+    static Effect of_put();
   };
-  std::byte* open_in_place(Access& access);
-  Status put_back(const Access& access, void* pointer);
+  using Issue = std::function<Status()>;
+  // Calls `issue`. If that is accepted, every access shows its effect when this returns, and nothing lands later.
+  Status write(const Target& target, const Patch& patch, const Effect& effect, const Issue& issue);
+  // A blocking get that shows the stores of write accesses. The patch's local side is in no access.
+  Status get(const Target& target, const Patch& patch);
+  // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.
+  Status publish(const Target& target, std::uint64_t offset, std::size_t bytes);
+
+ private:
+  // Calls on the same bytes go one at a time, in the order of their arrival. So no access that overlaps a turn's range
+  // begins or ends during it, and mutex_ need not be held while waiting for a target.
+  class Turn {
+   public:
+    Turn(Accesses& accesses, const PartRange& range);
+    Turn(const Turn&) = delete;
+    ~Turn();
+    Status await();  // Gives FERRY_ERR_UNREACHABLE if an earlier call is stuck.
+
+   private:
+    Accesses& accesses_;
+    const PartRange range_;
+    Turn* earlier_;
+  };
+
+  // These need a turn.
+  bool open_in_place(Access& access);
+  Status open_in_copy(Access& access);
+  Status put_back(Access& access);
+  // For stores that all write accesses have already. `issue` puts them.
+  Status put_stores(const PartRange& range, const std::byte* stores, const Issue& issue);
+  Status write_in_turn(const PartRange& range, const Patch& patch, const Effect& effect, const Issue& issue,
+                       const std::byte* stores);  // As in put_stores, or null.
+  Status await_applied(ShardId shard);
+  // These need mutex_ too.
+  void show_stores(const PartRange& range, const Patch& patch);
+  std::vector<ferry_piece> pieces_to_put_back(const Access& access) const;
+
+  bool covers(Target target, Patch patch, bool only_for_writing);
 
   const Attachment& attachment_;
   Rma& rma_;
   std::mutex mutex_;
-  std::multimap<void*, Access> open_;
-  std::atomic<std::uint32_t> holds_ = 0;  // Open accesses that have a hold.
+  std::condition_variable turn_ended_;
+  Turn* last_turn_ = nullptr;
+  std::list<Access> open_;  // Oldest first. Two have the same pointer only if they read the same range.
+  std::atomic<std::size_t> count_ = 0;
 };
 
 }  // namespace ferry

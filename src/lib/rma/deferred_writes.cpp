@@ -107,7 +107,8 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
     if (status != FERRY_OK) return status;
     ++pieces_issued_;
     if (entry->issued == entry->copy.size()) {
-      for (auto* hold : entry->holds) *hold = 0;
+      for (auto* hold : entry->holds)
+        if (hold != nullptr) *hold = 0;
       entries_.erase(entry);
       --size_;
     }
@@ -120,7 +121,7 @@ void DeferredWrites::release_once_issued(ShardId destination, std::atomic<std::u
   if (last == entries_.rend())
     hold = 0;
   else
-    last->holds.push_back(&hold);
+    *std::ranges::find(last->holds, nullptr) = &hold;
 }
 
 }  // namespace ferry

@@ -4,10 +4,10 @@
 // hold only if the copy cannot fail, so the room for it is reserved before the first piece is issued.
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <list>
 #include <mutex>
-#include <vector>
 
 #include "lib/rma/piece_writer.h"
 #include "lib/rma/spill.h"
@@ -56,7 +56,8 @@ class DeferredWrites {
     ShardId destination{};
     std::uint64_t issued = 0;  // The position of the next piece.
     bool taken = false;        // A thread is issuing that piece.
-    std::vector<std::atomic<std::uint64_t>*> holds;
+    // Null where unused. There is room for all of the rank's, since a write that is accepted must not fail here.
+    std::array<std::atomic<std::uint64_t>*, LocalRank::kHolds> holds{};
   };
   Status issue_next(Entry& entry);
 

@@ -1,0 +1,59 @@
+#include "lib/rma/access.h"
+
+namespace ferry {
+namespace {
+
+// Other threads may be storing meanwhile. So each byte is read once, and only those that have changed are written.
+// A store that is caught halfway is completed by the next sharing.
+[[gnu::no_sanitize_thread]] void share_word(std::list<Access>& open, Access& from, const PartRange& word) {
+  std::byte now[Access::kWord];
+  unsigned changed = 0;
+  for (std::uint64_t i = 0; i < word.size(); ++i) {
+    now[i] = *static_cast<volatile std::byte*>(from.at(word.begin + i));
+    changed |= unsigned(now[i] != *from.agreed_at(word.begin + i)) << i;
+  }
+  if (changed == 0) return;
+  from.stored_words[from.word_of(word.begin)] = true;
+  for (Access& to : open) {
+    if (&to == &from || !to.writes() || !to.range.overlaps(word)) continue;
+    const PartRange common = to.range.within(word.begin, word.end);
+    const auto has_changed = [&](std::uint64_t offset) { return (changed >> (offset - word.begin) & 1) != 0; };
+    bool both_stored = false;  // Then the word is taken whole, so as not to mix two values.
+    for (std::uint64_t offset = common.begin; offset < common.end; ++offset)
+      both_stored |= has_changed(offset) && *to.at(offset) != *to.agreed_at(offset);
+    for (std::uint64_t offset = common.begin; offset < common.end; ++offset)
+      if (both_stored || has_changed(offset)) *to.at(offset) = *to.agreed_at(offset) = now[offset - word.begin];
+  }
+  std::memcpy(from.agreed_at(word.begin), now, word.size());
+}
+
+}  // namespace
+
+PartRange PartRange::of(const Target& target, const Patch& patch) {
+  PartRange range{target.shard, target.segment->id, UINT64_MAX, 0};
+  patch.cut([&](const Piece& piece) {
+    const ByteRange some = piece.range(range.segment);
+    range.begin = std::min(range.begin, some.begin);
+    range.end = std::max(range.end, some.end);
+    return true;
+  });
+  return range;
+}
+
+void Access::begin_sharing() {
+  if (!agreed.empty()) return;
+  stored_words.resize(word_of(range.end - 1) + 1);
+  agreed.assign(start, start + range.size());
+}
+
+void share_stores(std::list<Access>& open, const PartRange& range) {
+  for (auto next = open.rbegin(); next != open.rend(); ++next) {  // The newest wins where two have stored.
+    Access& from = *next;
+    if (from.agreed.empty() || !from.range.overlaps(range)) continue;
+    const PartRange common = from.range.within(range.begin, range.end);
+    for (std::uint64_t word = common.begin - common.begin % Access::kWord; word < common.end; word += Access::kWord)
+      share_word(open, from, common.within(word, word + Access::kWord));
+  }
+}
+
+}  // namespace ferry
