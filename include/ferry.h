@@ -75,7 +75,7 @@ typedef enum ferry_access { FERRY_READ, FERRY_WRITE } ferry_access;
 
 typedef struct ferry_segment {
   uint64_t id;
-} ferry_segment; /* the same value on every rank, and never reused */
+} ferry_segment; /* the same value on every rank, and never reused, even by the process's later jobs */
 typedef struct ferry_request {
   uint64_t id;
 } ferry_request; /* an id of 0 is a request that has completed */

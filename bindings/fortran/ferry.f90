@@ -5,15 +5,17 @@
 !    So do the calls of a pool of tasks, which also go on if ranks have failed. The next save then gives FERRY_ERR_NOT_SAVED,
 !    so a program that is to survive passes `stat` to its saves, and repeats them.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
-!    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one.
+!    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one, but for the faults below.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section
 !    of it that begins at the address.
 !  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be a variable that
 !    could be assigned to, and should be declared `asynchronous`.
 !    gfortran passes a packed copy of components such as atoms%charge, so their request completes before it is returned.
-!  - Three faults of gfortran 12 remain. It cannot compile z%im as the array of a call: use an associate name. A pointer
+!  - Four faults of gfortran 12 remain. It cannot compile z%im as the array of a call: use an associate name. A pointer
 !    to components that was set in another procedure may arrive with a wrong address, so it gives FERRY_ERR_ARGUMENT:
 !    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size.
+!    The fourth is silent: an associate name for such a pointer, or for a section of it, stands for the wrong elements, in
+!    plain Fortran too. No call can tell, so it moves those. Never make such a name.
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.
 !  - A save's state is an array of bytes, and its segments count from 1, as in the array that was saved (saves.f90).
 module ferry

@@ -1,4 +1,4 @@
-// What the agent writes into the node's memory for observers alone (memory/telemetry/telemetry.h).
+// What the agent writes into the node's memory for observers (memory/telemetry/telemetry.h).
 #pragma once
 
 #include "core/view/view.h"

@@ -33,6 +33,30 @@ TEST(Lifetime, CallsOutsideAJobAreRefused) {
   expect_no_job();
 }
 
+TEST(Lifetime, AHandleOfAnEarlierJobNamesNothing) {
+  struct Handles {
+    ferry_segment segment, of_group;
+    ferry_tasks pool;
+  } old, fresh;
+  const auto begin_job = [](Handles& handles) {
+    const int me = 0;
+    EXPECT_OK(ferry_init());
+    EXPECT_OK(ferry_alloc(8, nullptr, &handles.segment));
+    EXPECT_OK(ferry_alloc_group(&me, 1, 8, nullptr, &handles.of_group));
+    EXPECT_OK(ferry_tasks_begin(0, nullptr, 0, &handles.pool));
+  };
+  begin_job(old);
+  EXPECT_OK(ferry_tasks_end(old.pool));
+  EXPECT_OK(ferry_finalize());
+  begin_job(fresh);
+  std::int64_t word = 0;
+  EXPECT_STATUS(ferry_put({old.segment, 0, 0}, &word, 8, nullptr), FERRY_ERR_ARGUMENT);
+  EXPECT_STATUS(ferry_put({old.of_group, 0, 0}, &word, 8, nullptr), FERRY_ERR_ARGUMENT);
+  EXPECT_STATUS(ferry_tasks_next(old.pool, &word), FERRY_ERR_ARGUMENT);
+  EXPECT_OK(ferry_tasks_end(fresh.pool));
+  EXPECT_OK(ferry_finalize());
+}
+
 // Otherwise a child that runs its parent's exit handlers would finalize the parent's rank.
 TEST(Lifetime, AForkedChildIsOutsideTheJob) {
   EXPECT_OK(ferry_init());

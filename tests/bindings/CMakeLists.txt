@@ -30,6 +30,10 @@ add_test(NAME Bindings.PythonLoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferr
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Loss)
 add_test(NAME Bindings.PythonLossBeforeAPool COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py LossBeforeAPool)
+foreach(case LossWhileAPoolBegins LossBeforeAFill)
+  add_test(NAME Bindings.Python${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
+    -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py ${case})
+endforeach()
 add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
 add_test(NAME Bindings.PythonArrays COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LikeNumPy)
 add_test(NAME Bindings.PythonPools COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/pool_test.py)
@@ -45,7 +49,8 @@ add_test(NAME Bindings.PythonProperties COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOU
 add_test(NAME Bindings.PythonCrashAnywhere COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_anywhere_test.py 4)
 set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
-  Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool PROPERTIES
+  Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool
+  Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktemp -d) && "$@" && rm -r "$SCRATCH"]] sh

@@ -222,6 +222,40 @@ class LikeNumPy(unittest.TestCase):
             a + 3
             self.assertRaises(ferry.ArgumentError, part.get)
 
+    def test_inexact_comes_after_the_work(self):
+        def in_a_block(a):
+            with a.local_tiles(write=True) as tiles:
+                for _, tile in tiles:
+                    tile[...] = 7
+
+        def in_a_pool(a):
+            for task in ferry.tasks(8, outputs=[a]):
+                a.accumulate(task, 7)
+
+        def result_of(call):
+            sums.accumulate(0, 1e30)
+            with self.assertRaises(ferry.Inexact) as caught:
+                call()
+            return caught.exception.result
+
+        with ferry.zeros(1, sums="exact") as sums:
+            for work in (lambda a: a.fill(7), lambda a: a.assign(7), lambda a: operator.iadd(a, 7),
+                         lambda a: a.fill_tiles(lambda _: 7), in_a_block, in_a_pool):
+                a = ferry.zeros(8)
+                result_of(lambda: work(a))
+                assert_array_equal(a, np.full(8, 7))
+            for call in a.copy, a.transpose, lambda: a * 1, lambda: a @ np.eye(8), lambda: ferry.array([7] * 8):
+                assert_array_equal(result_of(call), np.full(8, 7))
+            self.assertEqual((result_of(a.sum), result_of(a.norm)), (56, np.sqrt(392)))
+            self.assertIs(result_of(lambda: ferry.agree(True)), True)
+
+            sums.accumulate(0, 1e30)
+            self.assertRaises(ValueError, a.fill, ferry.rank())
+            self.assertRaises(ferry.Inexact, ferry.fence)
+
+            ferry.tasks(0)  # Its end is left to the next collective.
+            self.assertEqual(result_of(lambda: ferry.allreduce(1)), 4)
+
     def test_gets_that_do_not_block(self):
         model = np.arange(1200.0).reshape(30, 40)
         with ferry.array(model, tile=(1, 3)) as a:  # More tiles than are under way at a time.

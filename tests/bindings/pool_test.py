@@ -99,13 +99,15 @@ class Pools(unittest.TestCase):
             self.total.accumulate(0, 1)
         self.assertEqual(self.total[0], 100)
 
-    def test_a_warning_at_the_start_leaves_no_pool_open(self):
+    def test_a_warning_at_the_start_comes_at_the_end_and_leaves_no_pool_open(self):
         sums = ferry.zeros(1, sums="exact")
         sums.accumulate(0, 1e12)
-        self.assertRaises(ferry.Inexact, ferry.tasks, 5, outputs=[sums])
+        with self.assertRaises(ferry.Inexact):
+            for _ in ferry.tasks(5, outputs=[sums, self.total]):
+                self.total.accumulate(0, 10)
         for _ in ferry.tasks(5, outputs=[self.total]):
             self.total.accumulate(0, 1)
-        self.assertEqual(self.total[0], 5)
+        self.assertEqual(self.total[0], 55)
 
     def test_one_bar_shows_the_whole_job(self):
         bars = []

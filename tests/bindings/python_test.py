@@ -4,6 +4,7 @@ import pathlib
 import signal
 import threading
 import unittest
+from unittest import mock
 
 import ferry
 import numpy as np
@@ -192,6 +193,33 @@ class LossBeforeAPool(unittest.TestCase):
             os.killpg(agent, signal.SIGKILL)
             self.assertRaises(ferry.Lost, ferry.tasks, 3)
             self.assertRaises(ferry.Inexact, ferry.fence)
+
+
+class LossWhileAPoolBegins(unittest.TestCase):
+    def test_hides_no_inexact_sum(self):
+        def write_and_begin(*arguments, begin=ferry._c.lib.ferry_tasks_begin):  # As another thread may.
+            agent = stop_node_of_rank_1()
+            segment[0].accumulate(2.0**60)
+            segment[1].put(1)
+            os.killpg(agent, signal.SIGKILL)
+            return begin(*arguments)
+
+        with ferry.session():
+            segment = ferry.alloc(1, mirrored=False, sums="exact", quantum=1)
+            with mock.patch.object(ferry._c.lib, "ferry_tasks_begin", write_and_begin):
+                self.assertRaises(ferry.Lost, ferry.tasks, 3)
+            self.assertRaises(ferry.Inexact, ferry.fence)
+
+
+class LossBeforeAFill(unittest.TestCase):
+    def test_is_raised_after_it(self):
+        with ferry.session():
+            segment, a = ferry.alloc(1, mirrored=False), ferry.zeros(4)
+            agent = stop_node_of_rank_1()
+            segment[1].put(1)
+            os.killpg(agent, signal.SIGKILL)
+            self.assertRaises(ferry.Lost, a.fill, 7)
+            assert_array_equal(a, [7] * 4)
 
 
 class Communicator(unittest.TestCase):

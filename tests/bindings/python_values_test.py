@@ -1,6 +1,7 @@
 """Whatever Python or NumPy does with a remote view gives the true answer, or raises. Runs on two nodes of two ranks."""
 import contextlib
 import copy
+import functools
 import operator
 import pickle
 import unittest
@@ -166,6 +167,34 @@ class Values(unittest.TestCase):
     def test_rows_that_do_not_fit_another_ranks_part(self):
         with ferry.alloc((1, 5 + ferry.rank())) as uneven:
             self.assertRaises(ValueError, lambda: uneven[(ferry.rank() + 1) % 4])
+
+    def test_nothing_is_pickled_without_its_data(self):
+        with ferry.zeros(3) as a:
+            for handle in a, self.segment, self.remote, self.remote.get(wait=False):
+                for protocol in 0, pickle.HIGHEST_PROTOCOL:
+                    self.assertRaises(TypeError, pickle.dumps, {"state": handle}, protocol)
+
+    def test_shape_and_type_cannot_be_set(self):
+        with ferry.zeros(6) as a:
+            for handle in a, self.segment, self.remote[...]:
+                for name, value in ("shape", (3, 2)), ("dtype", np.dtype("f4")), ("strides", (8, 8)), ("flat", 1), ("real", 1):
+                    self.assertRaises(AttributeError, setattr, handle, name, value)
+
+    def test_compiled_code_cannot_update_an_element_in_place(self):
+        """map() makes the calls that Cython would, with no Python frame between them."""
+        def compiled(*calls):
+            return list(map(operator.call, (functools.partial(*call) for call in calls)))
+
+        with ferry.zeros((4, 2)) as a:
+            first, second = (ferry.rank(), 0), (ferry.rank(), 1)
+            read, other_read = (operator.getitem, a, first), (operator.getitem, a, second)
+            write = operator.setitem, a, (ferry.rank(), -2), 1
+            self.assertRaisesRegex(TypeError, "accumulate", compiled, read, write)
+            self.assertRaisesRegex(TypeError, "accumulate", compiled, read, other_read, write)
+            compiled((a.get, second), (operator.setitem, a, second, 5))
+            a[second] = a[second] + 1
+            compiled(other_read, write)
+            assert_array_equal(a[ferry.rank()], [1, 6])
 
     def test_handles_are_not_values(self):
         request = self.remote[0, 0].get(wait=False)

@@ -167,11 +167,12 @@ open_pools: list = []
 def _after_ending_pools(collective):
     def call(*arguments):
         while open_pools:
-            open_pools[-1].close()
+            open_pools[-1]._close()
         return collective(*arguments)
     return call
 
 
-for _name in ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
-              "save_all", "restore", "tasks_begin", "barrier", "allreduce"):
+COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
+               "save_all", "restore", "tasks_begin", "barrier", "allreduce")
+for _name in COLLECTIVES:
     setattr(lib, "ferry_" + _name, _after_ending_pools(getattr(lib, "ferry_" + _name)))

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from . import scratch, survival
+from .late_warnings import after_the_work
 from .reading import Reading
 from .selection import Selection
 from .tiling import blocks_of
@@ -78,6 +79,7 @@ class Arithmetic(NoValue):
         """The sum of conj(self) * other, for arrays of one shape. For real arrays, that is Global Arrays' dot."""
         return self._total("vdot", np.vdot, self, other)
 
+    @after_the_work
     def norm(self) -> Any:
         """The Euclidean or Frobenius norm."""
         def squares(block):
@@ -86,6 +88,7 @@ class Arithmetic(NoValue):
 
         return np.sqrt(self._total("norm", squares, self))
 
+    @after_the_work
     def _total(self, name, function, *operands):
         operands = list(map(_array, operands))
         if any(x.shape != self.shape for x in operands):
@@ -105,12 +108,14 @@ class Arithmetic(NoValue):
         self._require_room(values)
         self._compute(_describe("assign", values), lambda block: _parts([values], block)[0])
 
+    @after_the_work
     def copy(self, **options: Any) -> Any:
         """The options are those of zeros(), with the same defaults, but for the tile, which stays as it is."""
         result = self._zeros(self.shape, self.dtype, **{"tile": self.tile, **options})
         result.assign(self)
         return result
 
+    @after_the_work
     def transpose(self, *axes: Any) -> Any:
         """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
         order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
@@ -125,6 +130,7 @@ class Arithmetic(NoValue):
 
     T = property(transpose)
 
+    @after_the_work
     def _elementwise(self, ufunc, *operands, dtype=None):
         operands = [x if isinstance(x, numbers.Number) else _array(x) for x in operands]
         if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the result's type.
@@ -136,6 +142,7 @@ class Arithmetic(NoValue):
         result._compute(_describe(ufunc.__name__, *operands), lambda block: ufunc(*_parts(operands, block)))
         return result
 
+    @after_the_work
     def _in_place(self, ufunc, other):
         """Goes through a second array. Otherwise nobody could tell which elements a failed rank had changed."""
         self._require_room(other)
@@ -143,6 +150,7 @@ class Arithmetic(NoValue):
             self.assign(result)
         return self
 
+    @after_the_work
     def _product(self, left, right):
         left, right = _array(left), _array(right)
         if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:

@@ -13,11 +13,13 @@ import numpy as np
 from . import files, job, survival
 from .errors import DiskError
 from .global_array import GlobalArray, zeros
+from .late_warnings import after_the_work
 from .tiling import Tiling
 
 PIECE_BYTES = 32 << 20
 
 
+@after_the_work
 def from_dataset(source: Any, **options: Any) -> GlobalArray:
     """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
     which every rank has opened for itself. Each reads only its own tiles. The options are zeros()'s."""
@@ -36,6 +38,7 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
     return result
 
 
+@after_the_work
 def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     """Collective, and needs the package zarr. Writes a new Zarr array in a folder that all machines share. The options,
     such as `chunks` and `compressor`, go to Zarr. Each chunk is written by one rank, and again if that rank fails.
@@ -78,6 +81,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     survival.share_out(1, lambda _: _publish(draft, path))
 
 
+@after_the_work
 def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) -> None:
     """Collective, and needs the package h5py. Writes a new HDF5 file with one dataset of that name. The options, such
     as `chunks` and `compression`, go to h5py.

@@ -1,5 +1,8 @@
 """One class for each ferry_status. Each says what became of the operation."""
 
+from __future__ import annotations
+
+import threading
 import warnings
 
 from ._c import lib
@@ -48,7 +51,8 @@ class RanksFailed(Error):
 
 
 class Lost(Error):
-    """Every copy of the target's memory is gone."""
+    """Every copy of the target's memory is gone. A collective that meets this in earlier writes is still carried out,
+    unless it needs that memory. But nothing is saved, and no pool is begun."""
 
 
 class Expelled(Error):
@@ -72,14 +76,24 @@ _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachabl
 UNREACHABLE = _BY_STATUS.index(Unreachable)
 
 
+class _Held(threading.local):
+    warnings: dict | None = None  # By class, while the thread is in a call of several steps: see late_warnings.py.
+
+
+held = _Held()
+
+
 def check(status, result=None):
     """Returns `result`, or raises what `status` stands for."""
     kind = _BY_STATUS[status]
     if kind is None:
         return result
-    error = kind(lib.ferry_last_error().decode(errors="replace"))
+    error = kind(getattr(status, "message", None) or lib.ferry_last_error().decode(errors="replace"))
     if kind is Unprotected:
-        warnings.warn(error, stacklevel=3)
+        if held.warnings is None:
+            warnings.warn(error, stacklevel=3)
+        else:  # A filter may make an exception of it.
+            held.warnings[kind] = error
         return result
     if kind in (Inexact, RanksFailed, Lost):  # Only collectives pass a result, and Lost does not stop those.
         error.result = result

@@ -11,14 +11,14 @@ from typing import Any, Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, job, segment, survival, unused
+from . import _c, job, segment, statements, survival, unused
 from .arithmetic import Arithmetic
-from .errors import RanksFailed
+from .errors import Inexact, Lost, RanksFailed
+from .late_warnings import after_the_work, hold, postpone
 from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection
-from .statements import caller_updates_in_place
 from .tiling import Tiling, even_tile
 from .values import converted, unmasked
 
@@ -84,15 +84,18 @@ class GlobalArray(Arithmetic):
         return reading.wait() if wait else reading
 
     def __getitem__(self, index: Any) -> Any:
-        if caller_updates_in_place():
-            raise TypeError("arithmetic in place would lose other ranks' updates: use a.accumulate(index, values)")
-        result = self.get(index)
+        statements.refuse_update_in_place()
+        selection = Selection(index, self.shape)
+        result = Reading(self, selection).wait()
+        if not isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
+            statements.note_read((self._name, *selection.ranges))
         if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
             return read_only(np.array(result))[()]
         return read_only(result) if isinstance(result, np.ndarray) else result
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
+        statements.refuse_writing_back((self._name, *selection.ranges))
         block = selection.block_of(np.asarray(_local(values), self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.put, block[part]))
@@ -120,7 +123,13 @@ class GlobalArray(Arithmetic):
         writes made at the end of the block, and the arrays must not be used after it. A block cannot be run again, so
         if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles() finishes the work instead.
         """
-        survival.require_agreement("local_tiles", self._name)
+        loss = None
+        try:
+            survival.require_agreement("local_tiles", self._name)
+        except Inexact as warning:
+            postpone(warning)
+        except Lost as warning:
+            loss = warning
         workers = survival.workers_of(self._owners)
         with contextlib.ExitStack() as accesses:
             tiles = []
@@ -131,6 +140,12 @@ class GlobalArray(Arithmetic):
                     accesses.callback(tile.setflags, write=False)
                     tiles.append((region, tile))
             yield tiles
+        self._end_block(workers, loss)
+
+    @after_the_work
+    def _end_block(self, workers: Sequence[int], loss: Lost | None) -> None:
+        if loss:
+            hold(loss)
         survival.collective(job.barrier)
         if failed := sorted(set(workers) - set(survival.survivors())):
             raise RanksFailed(f"the ranks {failed} failed inside local_tiles(), with any part of their work done")
@@ -209,6 +224,7 @@ def _local(values: Any) -> Any:
     return values
 
 
+@after_the_work
 def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int] | None = None,
           mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> GlobalArray:
     """Collective. A global array of zeros. Without a `tile` shape, each rank gets about one tile.
@@ -237,6 +253,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
         survival.collective(memory.free)
 
 
+@after_the_work
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
     whole = np.asarray(_local(values), dtype)

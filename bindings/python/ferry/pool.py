@@ -9,8 +9,9 @@ from typing import Callable, Iterator, Sequence
 
 from . import _c, job, survival
 from ._c import lib
-from .errors import RanksFailed, StateError, TaskError, check, class_of, persist
+from .errors import Inexact, RanksFailed, StateError, TaskError, check, class_of, persist
 from .global_array import GlobalArray
+from .late_warnings import OK, postpone, with_postponed
 from .segment import Segment
 
 
@@ -32,15 +33,19 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     handle = _c.Handle()
-    survival.collective(job.barrier)  # Or the end below would swallow an inexact sum that a loss has outranked.
     try:
         survival.collective(
             lambda: check(lib.ferry_tasks_begin(_c.integer(count, ctypes.c_int64), handles, len(handles), handle)))
+    except Inexact as warning:  # The pool's end raises it.
+        postpone(warning)
     except Exception:
         if handle.id:  # It was only a warning, which every rank has got. But nobody will be given this pool.
             lib.ferry_tasks_stop(handle)
-            if class_of(persist(lib.ferry_tasks_end, handle)) is RanksFailed:
+            kind = class_of(persist(lib.ferry_tasks_end, handle))
+            if kind is RanksFailed:
                 survival.pass_over()
+            elif kind is Inexact:
+                postpone(Inexact(Inexact.__doc__))
         raise
     pool = Pool(handle)
     if progress is not None and job.rank() == survival.survivors()[0]:
@@ -115,9 +120,11 @@ class Pool:
         _c.open_pools.remove(self)
         self._holders.clear()
         try:
-            check(persist(lib.ferry_tasks_end, handle))
-        except RanksFailed:
-            survival.pass_over()
+            try:
+                check(persist(lib.ferry_tasks_end, handle))
+            except RanksFailed:
+                survival.pass_over()
+                check(with_postponed(OK))
         except Exception as failure:
             self._failure = failure
             raise
@@ -128,10 +135,18 @@ class Pool:
 
     def close(self) -> None:
         """Collective. Ends the pool, unless it has ended."""
+        self._close()
+        check(with_postponed(OK))
+
+    def _close(self) -> None:
+        """Also on behalf of another collective, which is not done yet and so must not raise Inexact."""
         with self._changed:
             if any(holder.is_alive() and holder is not threading.current_thread() for holder in self._holders):
                 raise StateError("another thread is still in a loop over the pool")
             unnoticed = bool(self._holders)
-            self._end()
+            try:
+                self._end()
+            except Inexact as warning:
+                postpone(warning)
         if unnoticed:  # Whatever it has added since was taken for a part of that task.
             raise StateError("a loop over the pool was neither finished nor closed, so the sums are not to be trusted")

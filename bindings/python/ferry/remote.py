@@ -27,8 +27,7 @@ class RemoteArray(RemoteValues):
     """
 
     def __init__(self, address, dtype, shape, strides):
-        self._address = address
-        self.dtype, self.shape, self.strides = dtype, shape, strides
+        vars(self).update(_address=address, dtype=dtype, shape=shape, strides=strides)
 
     rank = property(lambda self: self._address.rank)
     ndim = property(lambda self: len(self.shape))

@@ -18,7 +18,7 @@ from .remote import strides_of
 from .segment import Segment
 from .selection import Selection
 from .tiling import Tiling
-from .values import NoValue
+from .values import FixedAttributes, NoValue
 
 OPTIONAL, ALONE = 1, 2  # The flags of ferry_saved_open.
 MOST_AT_ONCE = 4 << 20  # Bytes, the gaps between the elements included.
@@ -50,7 +50,7 @@ class SavedArray(NoValue):
 
     def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
         self._saved, self._index, self._tiling, self._owners = saved, index, tiling, owners
-        self.dtype, self.shape, self.ndim, self.size = dtype, tiling.shape, len(tiling.shape), math.prod(tiling.shape)
+        vars(self).update(dtype=dtype, shape=tiling.shape, ndim=len(tiling.shape), size=math.prod(tiling.shape))
 
     def __repr__(self) -> str:
         return f"<ferry.SavedArray of {self.dtype} {self.shape}>"
@@ -89,11 +89,11 @@ class SavedArray(NoValue):
         return {"mirrored": not options.unmirrored, "sums": _c.SUMS[options.sums], "quantum": options.quantum}
 
 
-class SavedSegment:
+class SavedSegment(FixedAttributes):
     """segment[r] is the SavedArray of rank r of the job that saved it, and len(segment) is that job's size."""
 
     def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, shape: tuple[int, ...]) -> None:
-        self._saved, self._index, self.dtype, self._shape = saved, index, dtype, shape
+        vars(self).update(_saved=saved, _index=index, dtype=dtype, _shape=shape)
 
     def __len__(self) -> int:
         return self._saved.ranks

@@ -20,6 +20,7 @@ from ._c import lib
 from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .global_array import GlobalArray
+from .late_warnings import after_the_work
 from .read_only import ReadOnlyArray
 from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment
@@ -42,6 +43,7 @@ def save(path: str | os.PathLike, /, **items: Any) -> None:
     write(path, items)
 
 
+@after_the_work
 def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     """Collective, in a job of any size. The dict of items that save() wrote, or the array that a.save() wrote.
 

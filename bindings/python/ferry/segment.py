@@ -25,9 +25,7 @@ class Segment(NoValue):
     _advice = "segment[rank] is that rank's array"
 
     def __init__(self, shape, dtype):
-        self._handle = _c.Handle()
-        self._shape = shape
-        self.dtype = dtype
+        vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype)
 
     def __getitem__(self, rank: int) -> RemoteArray:
         rank, nbytes = _c.integer(rank), ctypes.c_size_t()

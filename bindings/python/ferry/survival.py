@@ -10,7 +10,8 @@ import numpy as np
 
 from . import job
 from ._c import lib
-from .errors import RanksFailed, Timeout, Unreachable, check, class_of, persist, status_of
+from .errors import Error, Inexact, Lost, RanksFailed, Timeout, Unreachable, check, class_of, persist, status_of
+from .late_warnings import after_the_work, hold
 
 
 def survivors():
@@ -19,6 +20,7 @@ def survivors():
     return [rank for rank in range(job.size()) if rank not in failed]
 
 
+@after_the_work
 def collective(call, *arguments, **options):
     """The result of a collective among the survivors. One that timed out has not been entered."""
     while True:
@@ -26,11 +28,16 @@ def collective(call, *arguments, **options):
             return call(*arguments, **options)
         except Timeout:
             continue
+        except (Inexact, Lost) as warning:
+            if (handle := getattr(warning.result, "_handle", None)) and not handle.id:
+                raise  # It was the new segment itself that was lost.
+            return hold(warning)
         except RanksFailed as failure:
             pass_over()
             result = failure.result
             break
-    return check(persist(lib.ferry_fence), result)  # A collective that reports failed ranks leaves Inexact to this.
+    # A collective that reports failed ranks leaves Inexact to this.
+    return collective(lambda: check(persist(lib.ferry_fence), result))
 
 
 def pass_over():
@@ -62,6 +69,7 @@ def workers_of(owners):
     return [alive[item % len(alive)] if owner in failed else owner for item, owner in enumerate(owners)]
 
 
+@after_the_work
 def share_out(count, work, *, owners=None, description=(), dtype=None):
     """Collective. Calls work(i) for each i below `count`, on owners[i] if it lives, and again if its rank fails.
 
@@ -82,6 +90,9 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
                     value = work(item)
                     if itemsize:
                         mine[1:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
+        except Inexact as warning:  # From a fence in the program's own function, which it has cut short.
+            hold(warning)
+            mine[0], error = 1, Error("a share of this call was cut short by an earlier sum that was inexact")
         except Exception as raised:
             mine[0], error = 1, raised
         results += collective(job.allreduce, mine)  # Each byte comes from one survivor, or from none.
@@ -93,6 +104,7 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
     return results[1:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
 
 
+@after_the_work
 def require_agreement(*description):
     """Collective. Ranks with different ideas of one call would each do a share of it, and none would see an error."""
     mine = zlib.crc32(repr(description).encode())
@@ -108,6 +120,7 @@ def fingerprint(values):
     return values.dtype, values.shape, zlib.crc32(np.ascontiguousarray(values).reshape(-1).view(np.uint8))
 
 
+@after_the_work
 def agree(condition: bool) -> bool:
     """Collective. Whether the condition holds on every survivor, so that all of them take the same branch."""
     return bool(collective(job.allreduce, int(bool(condition)), "min"))

@@ -11,7 +11,16 @@ import numpy as np
 from .read_only import read_only
 
 
-class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
+class FixedAttributes:
+    """An ndarray acts on `x.shape = ...`, `x.real = ...` and the like. Here that would change a name and not the data."""
+
+    def __setattr__(self, name, value):
+        if name in {"shape", "dtype", "strides", "ndim", "size", "data", "flat", "real", "imag"}:
+            raise AttributeError(f"the attribute {name!r} of a {type(self).__name__} cannot be set")
+        object.__setattr__(self, name, value)
+
+
+class RemoteValues(FixedAttributes, np.lib.mixins.NDArrayOperatorsMixin):
     """For a view of remote memory. Each use as a value gets the data anew, and acts as NumPy does on that copy."""
 
     __hash__ = None  # type: ignore[assignment]
@@ -71,6 +80,11 @@ class RemoteValues(np.lib.mixins.NDArrayOperatorsMixin):
 
     __deepcopy__ = __copy__
 
+    def __reduce_ex__(self, protocol=None):
+        raise TypeError("a pickle of a remote view would hold none of its data: use get()")
+
+    __reduce__ = __reduce_ex__
+
 
 def _on_copies(operation):
     return (lambda view, other: operation(view.get(), _fetched(other)), lambda view, other: operation(other, view.get()))
@@ -115,7 +129,7 @@ def _fetched(operand):
     return operand.get() if isinstance(operand, RemoteValues) else operand
 
 
-class NoValue:
+class NoValue(FixedAttributes):
     """For a handle, which stands for data without being it. It can be compared only with its own kind, and None."""
 
     _advice = ""
@@ -123,7 +137,7 @@ class NoValue:
     def _refuse(self, *_, **__):
         raise TypeError(f"a {type(self).__name__} is not a value: {self._advice}")
 
-    __bool__ = __array__ = __contains__ = __copy__ = __deepcopy__ = _refuse
+    __bool__ = __array__ = __contains__ = __copy__ = __deepcopy__ = __reduce__ = __reduce_ex__ = _refuse
     __hash__ = object.__hash__
 
     def __eq__(self, other):

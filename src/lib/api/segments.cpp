@@ -12,6 +12,7 @@ namespace {
 
 constexpr double kDefaultQuantum = 0x1p-30;
 constexpr std::uint64_t kGroupMark = std::uint64_t{0b0110} << 60, kMarkBits = std::uint64_t{0b1111} << 60;  // In ids.
+constexpr std::uint64_t kSerials = (std::uint64_t{1} << 60) / kSegmentSlots;  // That fit between those and the slot.
 
 Status read_options(const ferry_alloc_options* given, ferry_alloc_options& options) {
   options = {.quantum = kDefaultQuantum};
@@ -27,20 +28,27 @@ Status read_options(const ferry_alloc_options* given, ferry_alloc_options& optio
   return FERRY_OK;
 }
 
+// A handle may outlast its job, so every job counts from a start of its own. All its ranks find the same.
+std::uint64_t first_serial(const Client& client) {
+  return client.attachment.memory().header().agent.fingerprint % (kSerials / 2) + 1;
+}
+
 // A slot that no member uses, and an id that has never been used. `id` stays empty if there is no such slot.
 Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id) {
   constexpr std::uint32_t kHalf = SegmentTable::kFirstGroupSlot;
   if (team.id == client.world.id) {
+    const std::uint64_t serial = first_serial(client) + client.history.world_round;
     for (std::uint32_t slot = 0; slot < kHalf && id == SegmentId{}; ++slot)
-      if (!client.segments.is_used(slot)) id = SegmentId{(client.history.world_round + 1) * kSegmentSlots + slot};
+      if (!client.segments.is_used(slot)) id = SegmentId{serial * kSegmentSlots + slot};
     return FERRY_OK;
   }
   std::array<std::uint64_t, kHalf / 64> used{};
   for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
   const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
+  const std::uint64_t serial = scramble(scramble(first_serial(client)) + team.id + rounds.number());
   for (std::uint32_t i = 0; i < kHalf && id == SegmentId{}; ++i)
     if ((used[i / 64] >> i % 64 & 1) == 0)
-      id = SegmentId{((scramble(team.id + rounds.number()) * kSegmentSlots + kHalf + i) & ~kMarkBits) | kGroupMark};
+      id = SegmentId{((serial * kSegmentSlots + kHalf + i) & ~kMarkBits) | kGroupMark};
   return status;
 }
 

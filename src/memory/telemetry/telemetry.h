@@ -36,7 +36,7 @@ enum class Ailment : std::uint32_t { none, stuck_lane, no_descriptors, moves_no_
 struct AgentInfo {
   std::atomic<std::uint64_t> layout;  // NodeMemory::kLayout, once the rest is valid.
   Label<128> job;
-  std::uint64_t fingerprint;  // Tells apart jobs of one name. It gives nothing away about their secrets.
+  std::uint64_t fingerprint;  // Tells apart jobs, and the ids of their segments. It gives away nothing of the secret.
   Instant started;
   Duration lease;
   alignas(64) std::atomic<Instant> heartbeat;  // Many times in each lease.

@@ -1,0 +1,82 @@
+"""An exception that says "done" comes after the work.
+
+Every collective of the library reports what earlier writes have met. A call here may be many collectives, so it holds
+those warnings until its end. What it cannot raise then is postponed: the next fence or collective reports it.
+"""
+
+import functools
+import warnings
+
+from ._c import COLLECTIVES, lib
+from .errors import Inexact, Lost, RanksFailed, Unprotected, held, status_of
+
+OK, UNPROTECTED, RANKS_FAILED = 0, status_of(Unprotected()), status_of(RanksFailed())
+
+_postponed: dict = {}  # By class: what the library has reported, and the program has not heard of.
+
+
+def after_the_work(call):
+    """Decorates a call of several steps. Only the outermost raises."""
+    @functools.wraps(call)
+    def whole(*arguments, **options):
+        if held.warnings is not None:
+            return call(*arguments, **options)
+        met = {}
+        try:
+            held.warnings = met
+            result = call(*arguments, **options)
+            worst = met.pop(Lost, None) or met.pop(Inexact, None)
+        except Lost:
+            met.pop(Lost, None)
+            raise
+        finally:
+            held.warnings = None
+            for kind in met.keys() - {Unprotected}:  # The library repeats that one.
+                postpone(met[kind])
+        if worst:
+            worst.result = result
+            raise worst
+        if Unprotected in met:
+            warnings.warn(met[Unprotected], stacklevel=2)
+        return result
+    return whole
+
+
+def hold(warning):
+    """Inside such a call. Gives the result of the step that raised the warning."""
+    held.warnings[type(warning)] = type(warning)(*warning.args)
+    return warning.result
+
+
+def postpone(warning):
+    _postponed[type(warning)] = type(warning)(*warning.args)
+
+
+class _StatusWithMessage(int):
+    message = ""
+
+
+def with_postponed(status, outranked=(OK, UNPROTECTED)):
+    """The status of a fence or collective, had the library kept those warnings itself."""
+    if status in outranked and (warning := _postponed.pop(Lost, None) or _postponed.pop(Inexact, None)):
+        status = _StatusWithMessage(status_of(warning))
+        status.message = str(warning)
+    return status
+
+
+def _reporting_postponed(call):
+    return lambda *arguments: with_postponed(call(*arguments))
+
+
+def _finalize(call=lib.ferry_finalize):
+    """There is no later call, so an inexact sum comes before failed ranks, as it does in C."""
+    status = with_postponed(call(), (OK, UNPROTECTED, RANKS_FAILED))
+    if lib.ferry_rank() < 0:
+        _postponed.clear()
+    return status
+
+
+# After a save, Lost would say that nothing was saved.
+for _name in {*COLLECTIVES, "fence", "tasks_end"} - {"finalize", "save", "save_all", "tasks_begin"}:
+    setattr(lib, "ferry_" + _name, _reporting_postponed(getattr(lib, "ferry_" + _name)))
+lib.ferry_finalize = _finalize

@@ -1,0 +1,19 @@
+# An associate name for a dummy pointer to components has the wrong elements (K22)
+
+**How it showed.** With gfortran 12, a procedure is given a pointer `p` to `atoms%charge`, and says `associate (q => p(2:3))` or
+`associate (q => p)`. A put of `q` sends other components with `stat` 0, and a get overwrites them.
+
+**Cause.** The compiler steps through `q` by the size of an element, and not by that of an atom. `print *, q(1)` is wrong too.
+
+**Fix.** None is possible in ferry. The code that gfortran makes for the call sets the span to the constant 8, so the true span never
+leaves the caller. We printed all eight words of the descriptor that arrives for `q`. They are the same, address included, as those
+for `atoms(1)%place(1:2)`, which is a right call on other elements. No procedure can refuse one and serve the other, whatever its
+interface, since `q` already is those other elements before any call. Nor does an option help that `pkg-config` could pass on:
+`-O0`, `-O2`, `-fcheck=all`, `-frepack-arrays`, `-finline-arg-packing`, `-fno-frontend-optimize`, `-fcoarray=single` and `-std=f2018`
+all gave the same descriptor.
+
+`ferry.f90` no longer claims that any associate name will do, and it and the guide name the case. Pass the components themselves.
+
+**Test.** None can pass with this compiler.
+
+**Cost.** None.
