@@ -9,7 +9,9 @@
  *  - A get shows a write, even the rank's own, only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
- *    Only collectives wait longer, and only for ranks that have not failed; and a write under the caller's own access.
+ *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
+ *    failed, and for mirrored memory until its silent node is back or expelled. So does a write under the caller's
+ *    own access.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -233,7 +235,8 @@ ferry_status ferry_resume(ferry_request* request);  /* the request of this threa
 
 /* ---- Completion ---- */
 
-/* On FERRY_OK every earlier write of this rank to the target is visible to everyone, and mirrored. A warning, or
+/* On FERRY_OK every earlier write of this rank to the target is visible to everyone, and in two whole copies. So the
+ * call waits for a repair of that memory, or for a silent node if no other has room. A warning, or
  * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. Flushes,
  * fences and collectives go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again. */
 ferry_status ferry_flush(int rank);

@@ -26,11 +26,10 @@ def check(history: History):
         struck = set() if fault.effect == "drain" else history.nodes_of(fault)
         spared = (rank for rank in history.ranks if history.node_of[rank] not in struck)
         others = {rank for rank in spared if not history.doomed(rank, fault.healed)}
-        for target in history.ranks if others else ():
+        for target in history.ranks if others and not _has_held_writes(history, fault) else ():
             served = [get for get in gets[target] if get.rank in others and fault.struck < get.end < fault.healed]
             what = _unread(history, fault, target, served)
-            must_write = proofs is not None and not _may_hold_writes(history, fault)
-            if not what and must_write and not any(get.status == "LOST" for get in served):
+            if not what and proofs is not None and not any(get.status == "LOST" for get in served):
                 what = _unwritten(history, fault, target, others, proofs)
             if what and not _may_silence_only_copy(history, fault, target, gets[target]):
                 yield Violation("carry-on", f"nobody else could {what} rank {target}'s mirrored memory", (fault,))
@@ -47,9 +46,12 @@ def check_expulsions(history: History):
                 yield Violation("carry-on", "its ranks were not reported in time", (fault,))
 
 
-def _may_hold_writes(history, fault) -> bool:
-    """Where no other node has room for a mirror, writes wait for the silent one."""
-    return fault.effect in UNHEARD and not has_room(history, history.down_at(fault.start) | set(fault.nodes))
+def _has_held_writes(history, fault) -> bool:
+    """Where no other node has room for a mirror, writes wait for the silent one, and their ranks and gets with them."""
+    if fault.effect not in UNHEARD or has_room(history, history.down_at(fault.start) | set(fault.nodes)):
+        return False
+    writes = (w for target in history.ranks for w in mirrored_writes(history, target, fault.start - SLACK))
+    return any(write.start < fault.healed for write in writes)
 
 
 def _unread(history, fault, target, gets) -> str | None:

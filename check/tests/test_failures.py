@@ -50,6 +50,7 @@ class Failures(Story):
         self.breaks()
 
     def test_the_warning_lasts_while_there_is_no_mirror(self):
+        self.faults[0]["little_memory"] = True  # A silence alone excuses no warning.
         self.crash(2, 1)
         self.crash(3, 1)
         self.faults.append({"note": "last_two", "t": 2e9})

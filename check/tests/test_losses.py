@@ -13,7 +13,7 @@ class Losses(Story):
         self.call(0, "fence", 3, 3.5, "UNPROTECTED")
         self.crash(3, 5)
         self.lose(6)
-        self.breaks("needless-loss")
+        self.breaks("needless-loss", "unprotected")
 
     def test_nor_two_crashes_of_the_same_node(self):
         self.crash(3, 1)

@@ -27,14 +27,13 @@ class Repairs(Story):
         self.fault("restart", 2, 3, nodes=[3])
         self.breaks("repair")
 
-    def test_little_memory_excuses_a_warning_only_while_a_node_is_away(self):
+    def test_little_memory_excuses_a_warning_only_after_a_crash(self):
         self.use_little_memory()
         self.fault("hamper", 1, 5, nodes=[2])
-        self.note("repaired", 6)
         self.call(0, "fence", 4, 5, "UNPROTECTED")
-        self.breaks()
-        self.call(0, "fence", 17, 18, "UNPROTECTED")
         self.breaks("unprotected")
+        self.crash(3, 2)
+        self.breaks()
 
     def test_and_a_refused_allocation_only_once_shards_may_have_moved(self):
         self.use_little_memory()

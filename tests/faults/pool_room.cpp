@@ -85,6 +85,24 @@ void work(ferry_segment output) {
   for (int64_t task; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) add_to_all(output);
 }
 
+// Each node has room for one more copy, and 64 KiB.
+TEST(Room, APoolLeavesTheRoomThatARepairNeeds) {
+  Job job({3, 1, {"FERRY_MEMORY=12352KiB", "FERRY_PHASE_NODES=8"}});
+  const ferry_segment output = job.allocate(4 * MiB);
+  job.on_all([=] { ASSERT_EQ(ferry_tasks_begin(1, &output, 1, &pool), FERRY_OK) << ferry_last_error(); });
+  job.crash_node(2);
+  job.on(0, [=] {
+    int64_t task;
+    EXPECT_OK(ferry_tasks_next(pool, &task));
+    add_to_all(output);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.on_all([=] {
+    work(output);
+    EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_RANKS_FAILED);
+  });
+}
+
 // Node 1 has 32 KiB left for its two copies, and the threads are on node 0, which has plenty.
 TEST(Room, AThreadIsRefusedIfAnotherNodeHasNoRoomForItsReceipts) {
   constexpr int kTooMany = 32 * KiB / 2 / 56 + 1;

@@ -70,6 +70,7 @@ void AgentThread::ring() { wake_at(around_.world.now() + around_.world.random.up
 void AgentThread::propose(Event event) {
   event.author = agent_.node;
   event.incarnation = agent_.incarnation;
+  agent_.around.store.on_proposal(event);
   agent_.conductor.log.append(event);
 }
 

@@ -99,7 +99,7 @@ bool Cluster::has_room(NodeId node, Rank rank) {
 }
 
 // A shard has a mirror if any node has room for one. As far as there is room, its copies are where they began, and
-// on no node that is vacating.
+// on no node that is vacating, and on two machines.
 bool Cluster::is_at_rest(Rank rank) {
   const Placement shard = view().placement(shard_of(rank, false));
   const NodeId home = view().layout().home(rank);
@@ -120,6 +120,9 @@ bool Cluster::is_at_rest(Rank rank) {
   if (could_come(home) || (shard.primary == home && could_mirror(view().buddy(rank)))) return false;
   for (NodeId node{0}; raw(node) < nodes() && view().is_vacating(shard.mirror); node = NodeId{raw(node) + 1})
     if (could_mirror(node)) return false;
+  for (NodeId node{0}; raw(node) < nodes() && !view().are_apart(shard.mirror, shard.primary);
+       node = NodeId{raw(node) + 1})
+    if (could_come(node) && view().are_apart(node, shard.primary)) return false;
   return true;
 }
 

@@ -129,6 +129,14 @@ TEST_P(Background, TheOldCopyOutlastsTheNewMirrorsPause) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+TEST_P(Background, APrimaryWithoutTheStoreHearsThatItsRepairHasEnded) {
+  start_slowly();
+  job->crash(n1, true);
+  await_copying();
+  job->store.cut_off(n0, kLong);
+  complete(r0, put);
+}
+
 TEST_P(Background, ADrainedNodeGivesUpEveryRoleAndTakesThemBack) {
   start_slowly();
   job->drain(n0, true);

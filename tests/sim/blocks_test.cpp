@@ -1,4 +1,7 @@
 // One repair at a time, with the real sizes of blocks and chunks. The test stands in for the primary and the network.
+#include <sys/mman.h>
+
+#include <csignal>
 #include <ctime>
 
 #include "core/lane/holding.h"
@@ -242,6 +245,26 @@ TEST_P(Blocks, SettingWritesAsideTakesTimeInProportionToThem) {
   }
   EXPECT_EQ(origin.sent.size(), 32u);
   EXPECT_LT(cpu_seconds() - start, 2);  // The default lease.
+}
+
+// As a rank in a write access might, this turns the first byte from 0 into the value of all others after it has been
+// read.
+TEST(Zeros, AStoreIntoOneWordHidesNoOther) {
+  static const std::size_t kPage = sysconf(_SC_PAGESIZE);
+  static std::byte* pages;
+  pages = static_cast<std::byte*>(mmap(nullptr, 2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  std::memset(pages + kPage, 0xff, kPage);
+  mprotect(pages + kPage, kPage, PROT_NONE);
+  struct sigaction store {
+  }, before;
+  store.sa_handler = [](int) {
+    pages[kPage - 1] = std::byte{0xff};
+    mprotect(pages + kPage, kPage, PROT_READ);
+  };
+  sigaction(SIGSEGV, &store, &before);
+  EXPECT_FALSE(is_all_zero({pages + kPage - 1, kPage}));
+  sigaction(SIGSEGV, &before, nullptr);
+  munmap(pages, 2 * kPage);
 }
 
 // For a second, one rank asks for so many bytes, `gap` after each answer. Returns whether repairs are then held back.

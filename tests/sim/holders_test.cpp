@@ -108,6 +108,14 @@ TEST_P(Holders, APausedNodesCopyServesAgainIfTheOtherWasOnlyReadBeforeItCrashed)
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+TEST_P(Holders, GetsGoOnWhileTheNodeThatIsBackLacksTheStore) {
+  start({.node_of = {0, 1}});
+  job->pause(n1, 4 * kLease);
+  job->store.cut_off(n1, kLong);
+  pass(6 * kLease);
+  complete(r0, get);
+}
+
 TEST_P(Holders, AGetAfterAFailureCostsNoCopy) {
   start_full();
   const NodeId alone = pause_a_holder(8 * kLease);

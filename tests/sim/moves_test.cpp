@@ -53,9 +53,15 @@ class Moves : public Scenario {
 
   // The primary loses the store just too late to know. Both other nodes follow its log until the store is back.
   void leave_proposal_hanging(Duration outage) {
-    strike_ = [=, this] { job->store.cut_off(n0, outage); };
+    strike_ = [=, this] {
+      job->store.on_proposal = [=, this, done = false](const Event& event) mutable {
+        if (event.kind == EventKind::move && event.rank == r0 && !std::exchange(done, true))
+          job->store.cut_off(n0, outage);
+      };
+    };
     is_prompt_ = true;
     move_until(n1, 1);
+    pass(kLease / 2);
     pass(kLease);
   }
   // The move lands, but n0 and `companion` hear of nothing more. They are expelled, and still answer each other.
@@ -130,6 +136,19 @@ TEST_P(Moves, AHolderMayFailAtAnyStepWhileOthersLackTheStore) {
 
 TEST_P(Moves, AnOldPrimaryAnswersNoGetAfterASwapThatItMissed) { expect_no_stale_get(n0, 1, n0); }
 TEST_P(Moves, AnOldMirrorsLeaseIsNotEnoughOnceItMayHaveBeenReplaced) { expect_no_stale_get(n1, 2, n1); }
+
+// The store hangs before the third copy is whole, and that copy's node dies unreported before the store is back.
+TEST_P(Moves, NoMirrorIsGivenUpForANodeThatHasDiedWhileTheStoreHung) {
+  strike_ = [this] { job->store.cut_off(n0, 3 * kLease / 4); };
+  is_prompt_ = true;
+  move_until(n1, 1);
+  pass(kLease / 2);
+  job->crash(third_, false);
+  pass(kLease / 2);
+  job->crash(n0, true);
+  complete(r1, get);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
 
 TEST_P(Moves, AProposalThatLandsLateFindsEveryFencedWriteInTheThirdCopy) {
   leave_proposal_hanging(2 * kLease);

@@ -56,6 +56,21 @@ TEST_P(Room, ASmallCopyMakesWayForALargeOneOnceAllNodesAreBack) {
   EXPECT_FALSE(job->agent(n3).memory.header().unprotected);
 }
 
+// The other node of the dead one's machine has room only later.
+TEST_P(Room, AMirrorLeavesItsPrimarysMachineThoughItsFirstNodeIsDead) {
+  start({.node_of = {0, 1, 2, 3},
+         .nodes_per_machine = 2,
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
+  const NodeId buddy = placement(r0).mirror, other{raw(buddy) ^ 1};
+  auto& allowance = job->agent(other).memory.header().allowance;
+  const std::uint64_t room = allowance.get();
+  allowance.set(0);
+  job->crash(buddy, true);
+  await([&] { return placement(r0).serves() && placement(r0).mirror == n1; });
+  allowance.set(room);
+  await([&] { return placement(r0).serves() && placement(r0).mirror == other; });
+}
+
 TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
   start_with_pages({2, 3, 3}, false);
   job->pause(n0, 3 * kLease);
@@ -128,6 +143,20 @@ TEST_P(Room, APauseCostsNoRoomAfterwards) {
   segment.id = SegmentId{kSegmentSlots + 2};
   all(Order::alloc);
   EXPECT_EQ(job->process(r0).allocations().size(), 2);
+}
+
+// Each of the others seems to have room, and fails all the same.
+TEST_P(Room, CopiesThatKeepFailingAreTriedEverMoreRarely) {
+  Config config{.node_of = {0, 1, 2, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}};
+  start(config);
+  for (const int node : {2, 3}) job->machines[node].full_until = job->world.now() + 40 * kLease;
+  job->crash(n1, true);
+  pass(16 * kLease);
+  const std::uint32_t epoch = placement(r0).epoch;
+  complete(r0, put);
+  pass(10 * kLease);
+  EXPECT_LE(placement(r0).epoch, epoch + 6);
+  pass(14 * kLease);
 }
 
 TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {

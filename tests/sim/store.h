@@ -39,6 +39,7 @@ class Store {
 
   const View& view() const { return view_; }  // The truth, which every agent's view lags behind.
   std::function<void(const Event&, const View& before)> on_change;
+  std::function<void(const Event&)> on_proposal = [](const Event&) {};  // Before an agent sends it.
 
   void cut_off(NodeId node, Duration duration);
   bool is_cut_off(NodeId node) const { return world_.now() < cut_until_[raw(node)]; }

@@ -7,6 +7,7 @@
 namespace ferry {
 
 void Failover::on_view() {
+  moves_.on_view();
   shards_.clear();
   sole_holders_.clear();
   const auto known = std::exchange(standing_by_, {});

@@ -4,6 +4,12 @@
 
 namespace ferry {
 
+void Moves::on_view() {
+  has_other_machines_ = false;
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
+    has_other_machines_ |= view_.is_live(node) && view_.are_apart(node, self_);
+}
+
 void Moves::consider(Rank rank, const Placement& shard, Instant now) {
   if (view_.should_swap(rank) || shard.giver != kNoNode) return;  // The lane sees to those.
   const NodeId buddy = view_.buddy(rank);
@@ -15,6 +21,8 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
     node = buddy;
   else if (view_.is_vacating(shard.mirror))
     node = choose_replacement(rank, shard.mirror, now);
+  else if (!view_.are_apart(shard.mirror, self_))
+    node = choose_apart(rank, now);
   if (node == kNoNode || is_room_needed(node)) return;
 
   Attempt& attempt = attempts_[rank];
@@ -29,7 +37,7 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
 
 void Moves::review(Rank rank, const Placement& shard, Instant now) {
   const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
-                           view_.is_vacating(shard.mirror);
+                           view_.is_vacating(shard.mirror) || !view_.are_apart(shard.mirror, self_);
   if (has_purpose && !view_.is_vacating(shard.invited) && !liveness_.is_silent(shard.invited, now)) return;
   if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
   outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.transfer(), .status = kOutOfTouch});
@@ -56,6 +64,13 @@ bool Moves::is_ready(NodeId node, Rank rank, Instant now) const {
 NodeId Moves::choose_replacement(Rank rank, NodeId mirror, Instant now) const {
   return view_.choose_mirror(rank, self_, [&](NodeId node) {
     return protects_as_well(node, mirror) && !view_.is_vacating(node) && can_take(node, rank, now);
+  });
+}
+
+NodeId Moves::choose_apart(Rank rank, Instant now) const {
+  if (!has_other_machines_) return kNoNode;
+  return view_.choose_mirror(rank, self_, [&](NodeId node) {
+    return view_.are_apart(node, self_) && !view_.is_vacating(node) && can_take(node, rank, now);
   });
 }
 

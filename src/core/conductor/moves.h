@@ -1,5 +1,5 @@
 // Decides on the moves that nothing forces: a shard or its mirror goes back to where it began, or leaves a node that
-// is vacating.
+// is vacating, or a mirror leaves its primary's machine.
 //
 // The primary invites a node and makes a third copy there, while the mirror follows the log as ever. So a move that
 // fails costs nothing. When that copy is whole, it replaces the mirror. A primary that should leave swaps roles with
@@ -20,6 +20,7 @@ class Moves : ConductorPart {
   Moves(const ConductorPart& part, const Liveness& liveness, const SoleHolders& sole_holders)
       : ConductorPart(part), liveness_(liveness), sole_holders_(sole_holders) {}
 
+  void on_view();
   // Both are for a shard that this node serves with a whole mirror: the first without an invitation, the other with.
   void consider(Rank rank, const Placement& shard, Instant now);
   void review(Rank rank, const Placement& shard, Instant now);
@@ -40,12 +41,14 @@ class Moves : ConductorPart {
   };
 
   bool is_ready(NodeId node, Rank rank, Instant now) const;
+  NodeId choose_apart(Rank rank, Instant now) const;
   bool protects_as_well(NodeId node, NodeId mirror) const;
   bool is_room_needed(NodeId node) const;
 
   const Liveness& liveness_;
   const SoleHolders& sole_holders_;
   std::map<Rank, Attempt> attempts_;
+  bool has_other_machines_ = false;
 };
 
 }  // namespace ferry

@@ -42,6 +42,13 @@ Result apply_in_part(const Action& write, Bytes payload, Result result, std::uin
 
 }  // namespace
 
+bool is_all_zero(Bytes bytes) {
+  static constexpr std::byte kZeros[4 * KiB] = {};
+  for (std::size_t at = 0; at < bytes.size(); at += sizeof kZeros)
+    if (std::memcmp(&bytes[at], kZeros, std::min(sizeof kZeros, bytes.size() - at)) != 0) return false;
+  return true;
+}
+
 bool PartialCopy::lacks_bytes_of(const Action& write, Bytes payload) const {
   bool lacks = false;
   if (touches_bytes(write.verb))

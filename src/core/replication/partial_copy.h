@@ -28,8 +28,7 @@ class PartialCopy {
 
 inline std::uint64_t cell_of(const Action& claim) { return claim.offset + claim.bytes - sizeof(std::int64_t); }
 
-inline bool is_all_zero(Bytes bytes) {
-  return bytes.empty() || (bytes[0] == std::byte{0} && std::memcmp(&bytes[0], &bytes[0] + 1, bytes.size() - 1) == 0);
-}
+// A rank may be storing into some of the bytes. Each is compared with a constant, so that hides none of the others.
+bool is_all_zero(Bytes bytes);
 
 }  // namespace ferry

@@ -2,6 +2,7 @@
 
 #include "base/debug/check.h"
 #include "base/debug/plant.h"
+#include "core/liveness/liveness.h"
 
 namespace ferry {
 namespace {
@@ -61,6 +62,7 @@ bool Primary::poll() {
   } else {
     if (waits_for_third_copy()) abandon_third_copy();  // It would go on refusing allocations, which nobody could undo.
     move_ = {};
+    wants_move_since_ = kNever;
     open_to_ranks();
   }
   return worked || (!held_acks_.empty() && !waits_for_third_copy());
@@ -161,6 +163,7 @@ void Primary::abandon_third_copy() {
 }
 
 void Primary::drop_third_copy() {
+  wants_move_since_ = kNever;
   if (move_.to_third_copy) move_ = {};
   third_copy_.reset();
 }
@@ -170,13 +173,22 @@ bool Primary::should_move() const {
   return placement_.giver == kNoNode && (has_third_copy() || context_.view->should_swap(owner_of(shard_)));
 }
 
+// A proposal cannot be taken back, and gives up the mirror whenever it lands. So none goes to a store that hangs
+// already: first the store must answer, and after that the third copy's node.
+bool Primary::store_has_answered_lately() {
+  wants_move_since_ = std::min(wants_move_since_, context_.outbox.now());
+  return context_.memory.header().in_job_until.load() >= wants_move_since_ + trusted_part(context_.view->rules().lease);
+}
+
 // With the gate closed, no write access can begin once none has been seen.
 void Primary::prepare_move() {
   using enum Move::Step;
   gate_.opening = 0;
   if (move_.step == none) {
-    if (replica_.has_writer()) return;
-    move_ = {.step = marked, .to_third_copy = !context_.view->should_swap(owner_of(shard_))};
+    const bool to_third_copy = !context_.view->should_swap(owner_of(shard_));
+    if (replica_.has_writer()) return void(wants_move_since_ = kNever);
+    if (to_third_copy && !store_has_answered_lately()) return;
+    move_ = {.step = marked, .to_third_copy = to_third_copy};
     // Without the mark a third copy could answer no sealed get until its own mirror had been heard from.
     takers_log().append(wire::LogCutOff{.failures = move_.to_third_copy ? replica_.cut_off() : failures_marked_});
     move_.due = takers_log().end();

@@ -79,6 +79,7 @@ class Primary {
   void drop_third_copy();
   bool has_third_copy() const { return third_copy_ && third_copy_->repair.is_complete(); }
   bool should_move() const;
+  bool store_has_answered_lately();
   void prepare_move();
   void end_log();
   bool is_handing_over() const { return move_.step >= Move::Step::draining; }
@@ -168,6 +169,7 @@ class Primary {
     Payload listed;
   };
   std::deque<HeldAck> held_acks_;
+  Instant wants_move_since_ = kNever;
   Backoff move_backoff_{20us, 20ms};
   Instant poll_at_ = kNever;
 };

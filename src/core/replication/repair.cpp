@@ -132,12 +132,13 @@ void Repair::send(const Entry& entry, Payload payload) {
   in_flight_ += cost_of(entry);
 }
 
-// The bytes are copied, since they may have changed by the time that the entry is sent again.
+// The bytes are copied, since they may have changed by the time that the entry is sent again, and an open access
+// may change them even while they are packed.
 void Repair::send_chunk(const ByteRange& blocks) {
   if (!still_exists(blocks)) return;
   wire::LogChunk chunk{.range = blocks};
   Payload bytes = read(blocks);
-  if (is_all_zero(bytes.bytes())) bytes = {};
+  bytes = is_all_zero(bytes.bytes()) ? Payload() : std::move(bytes).keep();
   if (bytes.bytes().size() >= limits_.pack_images_from)
     bytes = wire::pack_image(std::move(bytes), replica_.quantum_of(blocks.segment), chunk.format);
   send(chunk, std::move(bytes));

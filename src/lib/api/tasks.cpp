@@ -70,7 +70,7 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
   SegmentKind kind{.unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored), .sums = FERRY_SUMS_SERIAL};
   kind.has_tallies = !kind.unmirrored && !plan.outputs.empty();
-  plan.cells = Ledger::affordable_cells(client.attachment, kind.has_tallies);
+  plan.cells = Ledger::affordable_cells(client.attachment, client.segments, kind.has_tallies);
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&plan.cells, 1)))) return status;
   if (const Status status = create_segment_that_fits(client, rounds, kind, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.

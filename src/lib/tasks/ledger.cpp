@@ -3,15 +3,39 @@
 #include "memory/pages/pages.h"
 
 namespace ferry {
+namespace {
 
-// Tallies get only a sixteenth of what the node has left, since a repair may need the rest; but at least two cells for
+// What each copy may grow by, so that as many more copies of any shard fit into `left` as do now. A crash brings a node
+// no more copies than it has `held`. One share is for the pool's counter and cells.
+std::uint64_t growth_that_spares_repairs(SegmentTable& segments, std::uint32_t ranks, std::uint64_t held,
+                                         std::uint64_t left) {
+  std::uint32_t slots = 0;
+  for (std::uint32_t slot = 0; slot < SegmentTable::kFirstGroupSlot; ++slot)
+    if (segments.is_used(slot)) slots = slot + 1;
+  std::uint64_t growth = left;
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    std::uint64_t bytes = 0;
+    for (std::uint32_t slot = 0; slot < slots; ++slot)
+      if (segments.is_used(slot) && !segments.entry(slot).unmirrored)
+        bytes += round_up(segments.entry(slot).sizes.of(Rank{rank}), kPageBytes);
+    const std::uint64_t more = bytes == 0 ? 0 : std::min(left / bytes, held);
+    growth = std::min(growth, (left - more * bytes) / (held + more + 1));
+  }
+  return growth - growth % kPageBytes;
+}
+
+}  // namespace
+
+// Tallies get only a sixteenth of what the node has left, and none that a repair would need; but at least two cells for
 // each rank. This is only an offer: the allocation that follows decides whether it fits.
-std::uint64_t Ledger::affordable_cells(const Attachment& attachment, bool with_tallies) {
+std::uint64_t Ledger::affordable_cells(const Attachment& attachment, SegmentTable& segments, bool with_tallies) {
   const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
   if (!with_tallies) return most;
   const NodeMemory& memory = attachment.memory();
   const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
-  const std::uint64_t for_each_copy = std::max(left / 16 / (2 * memory.shape().local_ranks), 2 * ranks * kTallyRoom);
+  const std::uint64_t held = 2 * memory.shape().local_ranks;
+  const std::uint64_t growth = std::min(left / 16 / held, growth_that_spares_repairs(segments, ranks, held, left));
+  const std::uint64_t for_each_copy = std::max(growth, 2 * ranks * kTallyRoom);
   return std::min(most, round_up(for_each_copy, kPageBytes) / kTallyRoom);
 }
 

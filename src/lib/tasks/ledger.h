@@ -22,7 +22,7 @@ class Ledger {
   };
 
   // How many cells this rank's node would let a pool have. The pool takes the least that any rank says.
-  static std::uint64_t affordable_cells(const Attachment& attachment, bool with_tallies);
+  static std::uint64_t affordable_cells(const Attachment& attachment, SegmentTable& segments, bool with_tallies);
   Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells);
 
   // How receipts name a task, so that none is taken for one of an earlier pool.

@@ -1,0 +1,12 @@
+# A chunk of equal bytes passed for zeros
+
+**How it showed.** A new mirror got zeros in place of fenced data, while a rank stored into a neighbouring word in a write access.
+
+**Cause.** The test for zeros read the first byte, and then compared each with the next. A store in between made any run of equal bytes
+pass.
+
+**Fix.** Each byte is compared with a constant. A chunk is also copied before it is packed.
+
+**Test.** `Zeros.AStoreIntoOneWordHidesNoOther`, which makes the store at a page fault.
+
+**Cost.** One more copy of the chunks of exact segments. Not measured.

@@ -1,0 +1,13 @@
+# A long repair ended every rank's loop over a pool
+
+**How it showed.** K28. A repair outlasted `FERRY_TIMEOUT`, `ferry_tasks_next` timed out everywhere, and the sums came out short.
+
+**Cause.** Only finished operations counted as progress.
+
+**Fix.** A stream that waits for a repair asks the primary how far it has come, and news restarts its ranks' timeouts for that shard.
+Collectives and `ferry_tasks_next` wait without limit for mirrored memory that awaits a holder, since that ends with an expulsion at
+the latest. Transfers and fences that wait for a silent node time out as before.
+
+**Test.** `Background.ARepairThatAdvancesIsNewsForThoseWhoWait` and `Pause.OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd`.
+
+**Cost.** Two new messages, 32 times in a lease for each stream that waits. Speed was not measured.
