@@ -7,6 +7,9 @@
 **Fix.** Only the log expels. When the links come back one by one, each node gives way to the others for `FERRY_EXPEL`. Without a
 launcher, agents wait ten times `FERRY_EXPEL` for a node 0 that has not exited.
 
+Launchers too gave up after twice `FERRY_EXPEL` without the log. They now do so only if the keepers' machines say that those processes
+have ended, and otherwise wait ten times `FERRY_EXPEL`. `lifetimes.blackout` shows that.
+
 **Test.** The simulator's `WholeMachines.ABlackoutCostsOnlyTime`, `SoDoesOneThatLeavesAMachineWithTheStore` and
 `AJobThatIsResumedOneByOneLosesNoData`; and `lifetimes.Unlaunched.TheOthersWaitLongerForAFirstAgentThatIsOnlyPaused`.
 

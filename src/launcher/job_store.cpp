@@ -162,10 +162,14 @@ bool JobStore::is_needed_by_others(const View& view) {
 bool JobStore::is_lost() {
   if (!own_ || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
   asked_at_ = Clock::now();
-  // Only the last two questions come with calls, which wait in a queue at a keeper that is paused.
-  const int most = 1 + own_->silence_limit() / kAskEvery;
-  if (++unanswered_ >= most && own_->are_keepers_only_paused(roster_)) unanswered_ = 0;
-  is_given_up_ = unanswered_ > most;
+  // Only the last questions come with calls, which wait in a queue at a keeper that is paused.
+  using enum OwnStore::Fate;
+  const auto most_for = [this](OwnStore::Fate fate) { return 1 + own_->silence_limit(fate) / kAskEvery; };
+  if (++unanswered_ >= most_for(dead)) {
+    const OwnStore::Fate fate = own_->fate_of_keepers(roster_);
+    if (fate == paused) unanswered_ = 0;
+    is_given_up_ = unanswered_ > most_for(fate);
+  }
   log_->confirm(Instant{});  // The server's own rounds count from 1, so this answer tells it nothing.
   return is_given_up_;
 }

@@ -86,12 +86,6 @@ std::string write_file(const std::string& path, const std::string& contents) {
   return path;
 }
 
-bool is_connected(const Fd& socket) {
-  sockaddr_storage peer;
-  socklen_t size = sizeof peer;
-  return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
-}
-
 }  // namespace
 
 OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& scratch, const MeetingTerms& terms)
@@ -134,24 +128,29 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
 
 Endpoint OwnStore::embedded() const { return {interface_address(keepers_.front().address), keepers_.front().port}; }
 
-Duration OwnStore::silence_limit() const { return 2 * plan_.settings.expel + (etcd_ ? kLongestElection : 0s); }
+Duration OwnStore::silence_limit(Fate fate) const {
+  const int expels = fate == Fate::dead ? kExpelsInDoubt : kExpelsForLastCopies;
+  return expels * plan_.settings.expel + (etcd_ ? kLongestElection : 0s);
+}
 
 std::string OwnStore::loss() const {
   return fmt::format("the job's log is kept by {}{}{}, and has been out of reach for {:g} s; this machine cannot go on",
                      etcd_ ? "a majority of " : "", names_of(keepers_), spares_.empty() ? "" : " or their successors",
-                     silence_limit() / 1.0s);
+                     silence_limit(fate_) / 1.0s);
 }
 
 // The kernel of a paused process still accepts.
-bool OwnStore::are_keepers_only_paused(const Roster& roster) {
-  const std::size_t accepted = std::ranges::count_if(calls_to_keepers_, is_connected);
-  const bool are_enough = accepted > std::max(calls_to_keepers_.size(), keepers_.size()) / 2;
+OwnStore::Fate OwnStore::fate_of_keepers(const Roster& roster) {
+  const std::size_t all = std::max(calls_to_keepers_.size(), keepers_.size());
+  const std::size_t accepted = std::ranges::count_if(calls_to_keepers_, &Probe::was_accepted);
+  const std::size_t possible = calls_to_keepers_.size() - std::ranges::count_if(calls_to_keepers_, &Probe::was_reset);
+  fate_ = accepted > all / 2 ? Fate::paused : possible > all / 2 ? Fate::unreachable : Fate::dead;
   calls_to_keepers_.clear();
   for (const auto* some : {&keepers_, &spares_})
     for (const Keeper& one : *some)
       if (!etcd_ || roster.seat(one.machine) == Seat::member)
-        calls_to_keepers_.push_back(dial_tcp({interface_address(one.address), one.port}));
-  return are_enough;
+        calls_to_keepers_.emplace_back(Endpoint{interface_address(one.address), one.port});
+  return fate_;
 }
 
 std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& view) const {
@@ -209,13 +208,14 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, bool may_retire
 // The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.
 bool OwnStore::is_needed_by_others(const View& view) {
   if (Clock::now() - called_at_ >= kCallEvery) {
-    unanswered_calls_ = std::ranges::any_of(calls_, is_connected) ? 0 : unanswered_calls_ + 1;
+    unanswered_calls_ = std::ranges::any_of(calls_, &Probe::was_accepted) ? 0 : unanswered_calls_ + 1;
+    fate_of_others_ = std::ranges::all_of(calls_, &Probe::was_reset) ? Fate::dead : Fate::unreachable;
     called_at_ = Clock::now();
     calls_.clear();
     for (std::uint32_t node = 0; node < plan_.all_nodes(); ++node)
-      if (view.is_live(NodeId{node})) calls_.push_back(dial_tcp(view.node(NodeId{node}).endpoint));
+      if (view.is_live(NodeId{node})) calls_.emplace_back(view.node(NodeId{node}).endpoint);
   }
-  return unanswered_calls_ <= 1 + silence_limit() / kCallEvery;
+  return unanswered_calls_ <= 1 + silence_limit(fate_of_others_) / kCallEvery;
 }
 
 void OwnStore::close(const View& view, bool has_job_ended) {

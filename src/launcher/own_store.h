@@ -11,6 +11,7 @@
 #include "launcher/launcher.h"
 #include "launcher/membership.h"
 #include "launcher/roster.h"
+#include "net/probe.h"
 #include "store/meeting.h"
 
 namespace ferry {
@@ -29,11 +30,14 @@ class OwnStore {
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
   bool is_kept_here() const { return etcd_ ? membership_ && membership_->is_needed() : is_keeper_; }
 
-  // After this much silence from the keepers, the job cannot go on, for this reason.
-  Duration silence_limit() const;
+  // What has become of keepers that are silent. Those that are unreachable may be dead, or behind a network that is
+  // down.
+  enum class Fate { paused, unreachable, dead };
+  // Asked again and again while they are silent. Goes by their answers to the calls of the last time.
+  Fate fate_of_keepers(const Roster& roster);
+  // After this much silence from keepers that are not just paused, the job cannot go on, for this reason.
+  Duration silence_limit(Fate fate) const;
   std::string loss() const;
-  // Asked again and again while they are silent. Whether enough of them had accepted the calls of the last time.
-  bool are_keepers_only_paused(const Roster& roster);
 
   // Whether keepers are leaving, and too few members of etcd stay to outlive another.
   bool should_move(const Roster& roster, const View& view) const;
@@ -65,8 +69,9 @@ class OwnStore {
   std::uint32_t moves_ = 0;
   std::future<void> note_;  // From a thread, because a shared folder may hang.
 
-  std::vector<Fd> calls_to_keepers_;
-  std::vector<Fd> calls_;  // To the other machines' agents.
+  Fate fate_ = Fate::dead, fate_of_others_ = Fate::dead;
+  std::vector<Probe> calls_to_keepers_;
+  std::vector<Probe> calls_;  // To the other machines' agents.
   Instant called_at_;
   std::uint32_t unanswered_calls_ = 0;  // Rounds in a row in which no agent accepted.
 };

@@ -21,4 +21,10 @@ bool Probe::was_reset() const {
   return error == ECONNREFUSED && recvmsg(socket_.get(), &report, MSG_ERRQUEUE) < 0;
 }
 
+bool Probe::was_accepted() const {
+  sockaddr_in peer;
+  socklen_t size = sizeof peer;
+  return getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+}
+
 }  // namespace ferry

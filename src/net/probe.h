@@ -13,6 +13,7 @@ class Probe {
  public:
   explicit Probe(Endpoint to);
   bool was_reset() const;  // Ask once, when the answer has had time to come.
+  bool was_accepted() const;
 
  private:
   Fd socket_;

@@ -16,4 +16,6 @@ add_dependencies(lifetimes_test ferry_cli ferry_agent barriers stale_reader unla
 add_test(NAME lifetimes.firewall COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> reject)
 add_test(NAME lifetimes.forged_resets
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> "reject with tcp reset")
-set_tests_properties(lifetimes.firewall lifetimes.forged_resets PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+add_test(NAME lifetimes.blackout
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/blackout.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
+set_tests_properties(lifetimes.blackout lifetimes.firewall lifetimes.forged_resets PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
