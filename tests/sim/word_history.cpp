@@ -1,5 +1,7 @@
 #include "sim/word_history.h"
 
+#include <cmath>
+#include <limits>
 #include <numeric>
 #include <set>
 
@@ -16,7 +18,10 @@ template <class T>
 std::uint64_t sum_as(std::uint64_t word, std::uint64_t terms) {
   using Elements = std::array<T, 8 / sizeof(T)>;
   auto sums = std::bit_cast<Elements>(word);
-  for (std::size_t i = 0; i < sums.size(); ++i) sums[i] += std::bit_cast<Elements>(terms)[i];
+  for (std::size_t i = 0; i < sums.size(); ++i) {
+    sums[i] += std::bit_cast<Elements>(terms)[i];
+    if (std::isnan(sums[i])) sums[i] = std::numeric_limits<T>::quiet_NaN();  // As every sum that is no number.
+  }
   return std::bit_cast<std::uint64_t>(sums);
 }
 
