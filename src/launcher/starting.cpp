@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/config/other_launchers.h"
 #include "base/sys/programs.h"
@@ -13,7 +12,7 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kRetryDelay = 5s;  // After an agent could not be started again.
+constexpr Duration kRetryDelay = 5s;     // After an agent could not be started again.
 constexpr Duration kLongestStep = 1s;    // A longer one means that this launcher was suspended.
 constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
 
@@ -154,8 +153,12 @@ void Supervisor::write_pid_file() {
   nlohmann::json records = nlohmann::json::array();
   for (const auto& [id, record] : pid_records_) records.push_back(record);
 
+  // Another user may be able to write to the folder, so the draft must be a new file, and never a link.
   const std::string draft = janitor_.pid_file_draft();
-  if (!(std::ofstream(draft) << nlohmann::json{{"launcher", janitor_.mark()}, {"nodes", records}} << std::endl) ||
+  const std::string text = nlohmann::json{{"launcher", janitor_.mark()}, {"nodes", records}}.dump() + '\n';
+  unlink(draft.c_str());
+  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
       std::rename(draft.c_str(), plan_.pid_file.c_str()) != 0)
     spdlog::warn("cannot write {}: {}", plan_.pid_file, std::strerror(errno));
 }

@@ -1,6 +1,5 @@
 #include "net/acceptor.h"
 
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "net/socket.h"
@@ -9,13 +8,6 @@ namespace ferry {
 namespace {
 
 constexpr Duration kPatience = 20s;
-
-// Strangers must not use up the descriptors. An agent of the job that is pushed out with them dials again.
-std::size_t most_callers() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<std::size_t>(limit.rlim_cur / 4, 4096);
-}
 
 }  // namespace
 
@@ -72,7 +64,7 @@ void Acceptor::tidy(Instant now) {
   }
   if (callers_.empty()) return;
   callers_.remove_if([](const Caller& caller) { return !caller.socket; });
-  const std::size_t most = most_callers();
+  const std::size_t most = most_strangers(4);
   while (!callers_.empty() && (callers_.size() > most || now - callers_.front().since > kPatience)) {
     poller_.close(callers_.front().socket);
     callers_.pop_front();

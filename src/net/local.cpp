@@ -27,7 +27,14 @@ Fd listen_for_ranks(const std::string& name) {
   return listener;
 }
 
-Fd connect_to_agent(const std::string& name) { return socket_at(name, connect, "cannot reach this node's agent"); }
+Fd connect_to_agent(const std::string& name) {
+  Fd fd = socket_at(name, connect, "cannot reach this node's agent");
+  ucred listener{};
+  socklen_t size = sizeof listener;
+  if (getsockopt(fd.get(), SOL_SOCKET, SO_PEERCRED, &listener, &size) != 0 || listener.uid != geteuid())
+    throw std::system_error(EACCES, std::generic_category(), "another user listens in the place of this node's agent");
+  return fd;
+}
 
 std::pair<Fd, Fd> make_lifeline() {
   int ends[2];

@@ -14,7 +14,7 @@ inline constexpr int kLifelineFd = 3, kRankListenerFd = 4;
 
 // The name is abstract, and is given without the leading NUL.
 Fd listen_for_ranks(const std::string& name);
-Fd connect_to_agent(const std::string& name);
+Fd connect_to_agent(const std::string& name);  // Anybody can take such a name, so this trusts only the same user.
 
 std::pair<Fd, Fd> make_lifeline();  // Its two ends.
 

@@ -20,7 +20,7 @@ namespace {
 using namespace log_wire;
 
 constexpr auto kHandshakeLimit = 10s;
-constexpr std::size_t kMostStrangers = 1024, kMostQuestions = 64, kEventsPerSend = 256;
+constexpr std::size_t kMostQuestions = 64, kEventsPerSend = 256;
 // After telling n clients the news, the server gathers more for n times this. Otherwise n joins cost n * n wake-ups.
 constexpr auto kGatherPerClient = 50us;
 constexpr auto kFarewellPatience = 250ms;
@@ -112,7 +112,7 @@ class LogServer::Loop {
         has_callers_ = false;
         return;
       }
-      const bool crowded = !fd || strangers_.size() == kMostStrangers;
+      const bool crowded = !fd || strangers_.size() >= most_strangers(8);
       if (crowded && !strangers_.empty()) drop(strangers_.begin()->first);
       if (!fd) return;
       const Key key = next_key_++;

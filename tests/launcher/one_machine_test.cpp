@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "launcher/rig.h"
+#include "net/local.h"
 
 namespace ferry::test {
 namespace {
@@ -139,6 +140,36 @@ TEST(Run, LetsFiltersOfTheOutputFinish) {
   Launcher job("", fmt::format("bash -c 'n=1; exec 3> >({0}); n=2; exec 4> >(setsid {0})'", filter));
   job.expect_end(0, "filter 1 is done");
   EXPECT_THAT(job.output(), HasSubstr("filter 2 is done"));
+}
+
+// The file is written again when an agent is restarted, and it names its own draft.
+TEST(Run, FollowsNoLinkInPlaceOfThePidFilesDraft) {
+  const Barriers program;
+  const Scratch scratch;
+  const std::string precious = scratch.write("precious", "unchanged");
+  Launcher job("--nodes 3 --survive --restart-agents", program.command());
+  await_ranks(job, 0, 2);
+  const auto agent = job.node(2)["agent"];
+  const std::string file =
+      shell(fmt::format("tr '\\0' '\\n' </proc/{}/cmdline | grep /pids$ | tr -d '\\n'", job.pid()));
+  std::filesystem::create_symlink(precious,
+                                  file + '.' + nlohmann::json::parse(read_file(file))["launcher"].get<std::string>());
+  job.signal_node(2, SIGKILL);
+  await("a new agent", [&] { return job.node(2)["agent"] != agent; });
+  EXPECT_EQ(read_file(precious), "unchanged");
+  program.finish();
+  job.expect_end(0);
+}
+
+TEST(Run, ARankRefusesTheSocketOfAnotherUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can be two users";
+  const std::string name = fmt::format("stranger-{}", getpid());
+  ASSERT_EQ(seteuid(4002), 0);
+  const Fd listener = listen_for_ranks(name);
+  ASSERT_EQ(seteuid(0), 0);
+  Child rank(fmt::format("FERRY_CONNECT=0@{} exec {}", name, Barriers().command()));
+  EXPECT_EQ(rank.wait(), 7);
+  EXPECT_THAT(rank.output(), HasSubstr("another user"));
 }
 
 TEST(Run, ExplainsMistakes) {

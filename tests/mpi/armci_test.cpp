@@ -219,6 +219,23 @@ TEST(Armci, MpiMakesProgressInCollectives) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+TEST(Armci, MpiMakesProgressThoughAMessageWaitsUnread) {
+  std::vector<char> large(1 << 24, me);
+  char note = 1;
+  int length;
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (me == 0) armci_msg_snd(5, &note, 1, 3);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (me == 3) MPI_Irecv(large.data(), large.size(), MPI_CHAR, 0, 0, MPI_COMM_WORLD, &request);
+  if (me == 0) {
+    usleep(200'000);
+    MPI_Send(large.data(), large.size(), MPI_CHAR, 3, 0, MPI_COMM_WORLD);
+  }
+  ARMCI_Barrier();
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (me == 3) armci_msg_rcv(5, &note, 1, &length, 0);
+}
+
 // Each round adds to a place of its own, so a lost accumulate and a doubled one cannot cancel.
 void accumulate_and_count(int rounds, const std::function<void(int round)>& before) {
   constexpr int kBlock = 1024;

@@ -1,6 +1,7 @@
 #include <poll.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <deque>
 #include <future>
 #include <random>
@@ -151,6 +152,22 @@ TEST_F(Embedded, StrangersNeitherReadNorWriteNorDelay) {
   EXPECT_EQ(member.confirm(), 1u);
   EXPECT_EQ(member.events()[0], numbered(0, 0));
   EXPECT_EQ(other_job.size(), 0u);
+}
+
+TEST(EmbeddedServer, LeavesMostDescriptorsToItsProcess) {
+  rlimit usual;
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{256, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  const LogServer server({kLoopback, 0}, kSecret,
+                         [](EventLog::Listener listener) { return make_memory_log(listener); });
+  std::vector<Fd> silent;
+  for (int i = 0; i < 80; ++i) {
+    silent.push_back(connect_raw(server.endpoint()));
+    EXPECT_TRUE(becomes(POLLIN, silent.back(), 1min));
+  }
+  EXPECT_LE(std::ranges::count_if(silent, [](const Fd& call) { return !becomes(POLLRDHUP, call, 0s); }), 256 / 4);
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 // As at the port of a keeper that has died, on another machine.
