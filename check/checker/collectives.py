@@ -43,7 +43,9 @@ def check(history: History):
                 yield from _check_results(history, call, entered, failed_before.get(call.rank, set()))
                 yield from _check_half_done(history, call, entered, failed_before.get(call.rank, set()))
                 if call.name == "save" and call.status in DONE and failed_before.get(call.rank, set()) - known:
-                    yield from _check_hidden(history, call, failed_before[call.rank] - known)
+                    hidden = failed_before[call.rank] - known
+                    message = f"it went ahead, though no status had said that ranks {hidden} had failed"
+                    yield Violation("save", message, (call,))
                 failed_before[call.rank] = set(call.failed)
                 if call.status in ("RANKS_FAILED", "NOT_SAVED"):
                     told[call.rank] = set(call.failed)
@@ -83,13 +85,6 @@ def _check_half_done(history, call, entered, before):
     if call.name == "save" and call.status in DONE:
         for rank in (history.whole & set(call.failed)) - before - set(entered):
             yield Violation("save", f"it went ahead, though nobody knew that rank {rank} had failed before it", (call,))
-
-
-def _check_hidden(history, save, hidden):
-    """Another status has outranked the news of these ranks. A group's collective may have given it since."""
-    since = min(first_reports(history)[rank].start for rank in hidden)
-    if not any(c.status == "RANKS_FAILED" and since < c.end and c.start < save.start for c in history.of("group")):
-        yield Violation("save", f"it went ahead, though no status had said that ranks {hidden} had failed", (save,))
 
 
 def _check_participants(history, call, entered):
