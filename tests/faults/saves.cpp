@@ -67,10 +67,12 @@ extern "C" [[gnu::visibility("default")]] int remove(const char* path) noexcept 
 static std::string unseen_folder;
 // What happens when this rank next begins an attempt, which only the first survivor does.
 static bool stops_before_beginning, fills_disk_by_beginning;
+static std::string leaves_no_room_for_folders;  // A file, as long as it exists.
 
 extern "C" [[gnu::visibility("default")]] int mkdir(const char* path, mode_t mode) noexcept {
   if (std::exchange(stops_before_beginning, false)) std::raise(SIGSTOP);
   if (fills_disk_by_beginning) disk = Disk::full;
+  if (access(leaves_no_room_for_folders.c_str(), F_OK) == 0) return errno = ENOSPC, -1;
   if (!unseen_folder.empty()) rename(std::exchange(unseen_folder, "").c_str(), path);
   return mkdirat(AT_FDCWD, path, mode);
 }
@@ -472,6 +474,27 @@ TEST_F(Saves, GiveTheirRoomBackWhenTheDiskFillsAtTheManifest) {
   });
   EXPECT_THAT(names_in("save-1"), testing::ElementsAre("ferry-1.begun"));
   EXPECT_EQ(fs::file_size(file("save-1/ferry-1.begun")), 0u);
+}
+
+TEST_F(Saves, MakeRoomOnADiskThatAKilledJobHasFilled) {
+  {
+    Job killed({.nodes = 1, .ranks_per_node = 1});
+    const ferry_segment segment = allocate(killed);
+    write(killed, segment, 10);
+    EXPECT_EQ(save(killed, segment), FERRY_OK);
+  }
+  fs::create_directory(file("save-2"));
+  for (const char* name : {"save-2/ferry-2.begun", "save-2/rank-0", "other"}) std::ofstream{file(name)};
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 20);
+  job.on(0, [path = path] { leaves_no_room_for_folders = path.text + std::string("/save-2/rank-0"); });
+  EXPECT_PRED1(is_done, save(job, segment));
+  EXPECT_THAT(names_in(""), testing::ElementsAre("other", "save-3"));
+
+  job.on(0, [path = path] { leaves_no_room_for_folders = path.text + std::string("/other"); });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  expect_restored(job, 20);
 }
 
 // Each rank's working folder stands for the disk of a machine. The first save leaves save-1 on one of them.

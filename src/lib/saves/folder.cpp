@@ -170,6 +170,14 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
   // What is left takes room until the next save, and does no other harm.
 }
 
+// Its folder stays, since it has the highest number.
+void SaveFolder::make_room(std::uint64_t attempt) const noexcept try {
+  remove_obsolete(attempt);
+  if (empty_out(attempt, false)) fs::resize_file(proof(attempt, "discarded"), 0);
+} catch (const std::exception&) {
+  // The next attempt finds the disk as full as before, and says so.
+}
+
 // After a sync has failed, a second one may succeed and write nothing. So a manifest whose sync failed must not stay,
 // or the next attempt would discard the earlier save for it. Its parts stay until no power cut can bring it back.
 // The room is given back now, since the next attempt needs some before it can tidy up.
@@ -193,19 +201,25 @@ void SaveFolder::remove_parts(std::uint64_t attempt) const {
 
 // The state changes first, so that nobody can commit the attempt, or take it for a save, while it is half removed.
 // Unless a higher one is saved, it stays if it has been committed meanwhile: others may have discarded the lower ones.
-void SaveFolder::discard(std::uint64_t attempt, bool is_outranked) const {
-  if (fs::is_symlink(folder_of(attempt))) return;  // The user has moved it elsewhere.
+bool SaveFolder::empty_out(std::uint64_t attempt, bool is_outranked) const {
+  if (fs::is_symlink(folder_of(attempt))) return false;  // The user has moved it elsewhere.
   const fs::path discarded = proof(attempt, "discarded");
   std::error_code ignored;
   fs::rename(proof(attempt, "begun"), discarded, ignored);
   if (is_outranked) fs::rename(manifest(attempt), discarded, ignored);
-  if (!fs::exists(discarded)) return;  // It stays, or it is a stranger's.
+  if (!fs::exists(discarded)) return false;  // It stays, or it is a stranger's.
   sync_folder(folder_of(attempt));
   remove_parts(attempt);
+  return true;
+}
+
+void SaveFolder::discard(std::uint64_t attempt, bool is_outranked) const {
+  if (!empty_out(attempt, is_outranked)) return;
+  std::error_code ignored;
   const auto is_part = [](const fs::path& file) { return number_in(file, "rank-").has_value(); };
   if (std::ranges::any_of(entries_of(folder_of(attempt)), is_part)) return;  // Keep the proof for them.
   if (fs::exists(proof(attempt, "identity"))) return;
-  fs::remove(discarded, ignored);
+  fs::remove(proof(attempt, "discarded"), ignored);
   fs::remove(folder_of(attempt), ignored);  // Only if nobody else has put anything there.
 }
 

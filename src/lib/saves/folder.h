@@ -41,22 +41,24 @@ class SaveFolder {
   std::uint64_t newest_save() const;  // 0 if there is none. Throws if the only one has lost its manifest.
   std::optional<std::uint64_t> identity_of(std::uint64_t attempt) const;
 
+  std::uint64_t highest_number() const;  // Of any attempt; 0 if there is none.
   std::uint64_t begin_attempt() const;
   void write_identity(std::uint64_t attempt, std::uint64_t identity) const;
   // Every part must have been synced. Once this returns, the attempt is the save, whatever happens.
   void commit(std::uint64_t attempt, Bytes manifest) const;
   // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
-  // two at any later time, so a round of the collective must have shown that `attempt` was the job's current one.
+  // three at any later time, so a round of the collective must have shown that `attempt` was the job's latest.
   void remove_obsolete(std::uint64_t attempt) const noexcept;
-  void withdraw(std::uint64_t attempt) const noexcept;  // One that has failed, even if its manifest is in place.
+  void make_room(std::uint64_t attempt) const noexcept;  // Also removes this one's parts, unless it is saved.
+  void withdraw(std::uint64_t attempt) const noexcept;   // One that has failed, even if its manifest is in place.
 
  private:
   std::filesystem::path folder_of(std::uint64_t attempt) const;
   std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
   std::set<std::uint64_t> numbers() const;  // Of everything called save-N, with a proof or without.
-  std::uint64_t highest_number() const;
   bool has_lost_manifest(std::uint64_t attempt) const;
-  void remove_parts(std::uint64_t attempt) const;  // And the identity.
+  void remove_parts(std::uint64_t attempt) const;                  // And the identity.
+  bool empty_out(std::uint64_t attempt, bool is_outranked) const;  // Gives false if it stays.
   void discard(std::uint64_t attempt, bool is_outranked) const;
 
   std::filesystem::path path_;

@@ -9,7 +9,18 @@ namespace {
 
 struct Attempt {
   std::uint64_t number = 0, identity = 0;
+  std::uint64_t lacks_room = 0;  // It has not begun, and `number` is that of the last one.
 };
+
+// A job that was killed while it saved may have left no room even for a folder.
+Attempt begin_attempt(const SaveFolder& folder, bool may_lack_room) try {
+  std::random_device entropy;
+  return {folder.begin_attempt(), std::uniform_int_distribution<std::uint64_t>()(entropy)};
+} catch (const std::system_error& error) {
+  const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+  if (!is_full || !may_lack_room || !std::filesystem::exists(folder.path())) throw;
+  return {.number = folder.highest_number(), .lacks_room = 1};
+}
 
 void append_part(Rma& rma, const Segment& segment, std::size_t index, Rank rank, const Manifest& manifest, File& file) {
   const Target part{&segment, shard_of(rank, segment.unmirrored), manifest.size(index, rank)};
@@ -45,17 +56,20 @@ Manifest describe(std::span<const Segment* const> segments, Bytes state, std::ui
 Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, const Team& team,
                      std::span<const Segment* const> segments, Bytes state, const SaveFolder& folder) {
   Steps steps(attachment, rounds, team);
-  for (;;) {
+  for (bool has_made_room = false;;) {
     steps.deal();
     Attempt attempt;
     Status status = steps.together([&] {
-      if (!steps.is_first()) return;
-      std::random_device entropy;
-      attempt = {folder.begin_attempt(), std::uniform_int_distribution<std::uint64_t>()(entropy)};
+      if (steps.is_first()) attempt = begin_attempt(folder, !has_made_room);
     });
     if (status == FERRY_OK) status = steps.spread(std::as_writable_bytes(std::span(&attempt, 1)));
     if (status != FERRY_OK) return status;
     if (steps.must_deal_again()) continue;
+    if (attempt.lacks_room) {
+      if ((status = steps.by_first([&] { folder.make_room(attempt.number); })) != FERRY_OK) return status;
+      has_made_room = true;
+      continue;
+    }
 
     // Every survivor waits for this, so that a rank which sleeps through it finds nothing left to withdraw.
     const auto give_up = [&](Status reason) {
