@@ -3,30 +3,17 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
-#include <thread>
-#include <utility>
 
 #include "base/data/bytes.h"
-#include "base/time/clock.h"
+#include "base/sys/wait_for_memory.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {
 
 constexpr std::size_t kBlockBytes = MiB;  // Small enough to be found again in a heap that is in pieces.
-constexpr Duration kRetryDelay = 10ms;
-constexpr int kMostTries = 1min / kRetryDelay;
 
 std::atomic<Slack*> in_force;
-
-// Another thread may free something. To the other nodes this is a pause, which they know how to bear.
-bool wait_for_memory() {
-  thread_local int tries = 0;
-  thread_local Instant last_try{};
-  if (const Instant now = Clock::now(); now - std::exchange(last_try, now) > 1s) tries = 0;
-  std::this_thread::sleep_for(kRetryDelay);
-  return ++tries < kMostTries;
-}
 
 // This leaves no core file, as an exception would.
 [[noreturn]] void leave() {

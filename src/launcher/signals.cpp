@@ -28,8 +28,8 @@ Signals::Signals() {
   fd_ = Fd(or_throw(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
 
   // Blocked and not ignored, so that children start with the defaults. The calls that would raise them fail instead.
-  sigaddset(&set, SIGPIPE);
-  sigaddset(&set, SIGTTIN);
+  // SIGXCPU is a warning for the ranks, which need their nodes to act on it.
+  for (int number : {SIGPIPE, SIGTTIN, SIGXFSZ, SIGXCPU}) sigaddset(&set, number);
   sigprocmask(SIG_BLOCK, &set, nullptr);
 }
 

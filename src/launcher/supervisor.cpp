@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include "base/sys/wait_for_memory.h"
 #include "inspect/words.h"
 
 namespace ferry {
@@ -22,6 +23,11 @@ void wait_for(int one, int other) {
   poll(fds, 2, kTick / 1ms);
 }
 
+// Once there are nodes, their memory would end with this process.
+void on_failed_allocation() {
+  if (!wait_for_memory()) throw std::bad_alloc();
+}
+
 }  // namespace
 
 int Supervisor::run() {
@@ -30,6 +36,7 @@ int Supervisor::run() {
   } catch (const std::exception& error) {
     abort_job(1, error.what(), {.rank = kNoRank});
   }
+  std::set_new_handler(on_failed_allocation);
   for (step(); has_work(); step()) wait_for(signals_.fd(), store_.fd());
   if (store_.own() && store_.own()->is_kept_here() && !is_finished())
     end_here(1, "no other machine answers, so what became of the job is not known here");

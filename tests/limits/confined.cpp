@@ -166,12 +166,13 @@ void run_out_of_addresses() {
 }
 
 // A survivor's node takes over a shard whose gate and memory the survivor has never mapped.
-void outlive_a_node() {
+void outlive_a_node(int signal_for_launcher = 0) {
   join();
   ferry_segment segment;
   OK(ferry_alloc(16 * MiB, nullptr, &segment));
   const std::int64_t mark = me + 1;
   OK(ferry_put({segment, me, 16 * MiB - 8}, &mark, 8, nullptr));
+  if (me == 0) REQUIRE(kill(getppid(), signal_for_launcher) == 0);
   OK(ferry_barrier());
   if (me == ranks - 1) kill(0, SIGKILL);
   REQUIRE(ferry_barrier() == FERRY_ERR_RANKS_FAILED);
@@ -250,6 +251,24 @@ void write_during_a_pause(bool takes_addresses) {
   check_marks(segment);
 }
 
+// Of three nodes, the second stands still, and the others write to every part.
+void write_everywhere_during_a_pause() {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(MiB, nullptr, &segment));
+  OK(ferry_put({segment, me, 0}, &me, sizeof me, nullptr));
+  OK(ferry_barrier());
+  if (me == ranks / 3) {
+    kill(getpgrp(), SIGSTOP);
+    sleep(2);
+    kill(getpgrp(), SIGCONT);
+  }
+  const std::vector<char> data(MiB / 2, 1);
+  for (int i = 0; me * 3 / ranks != 1 && i < ranks; ++i)
+    OK(ferry_put({segment, (me + 7 * i) % ranks, MiB / 2}, data.data(), data.size(), nullptr));
+  check_marks(segment);
+}
+
 void look_from_outside() {
   join();
   if (me == 0) REQUIRE(std::system(("$STATUS local-" + std::to_string(getppid())).c_str()) == 0);
@@ -263,7 +282,10 @@ const std::map<std::string, void (*)()> kScenes{{"fit", fit},
                                                 {"lock-put", lock_and_put},
                                                 {"give-back", give_addresses_back},
                                                 {"no-addresses", run_out_of_addresses},
-                                                {"outlive", outlive_a_node},
+                                                {"outlive", [] { outlive_a_node(); }},
+                                                {"outlive-with-sigwinch", [] { outlive_a_node(SIGWINCH); }},
+                                                {"outlive-with-sigxcpu", [] { outlive_a_node(SIGXCPU); }},
+                                                {"crowded-pause", write_everywhere_during_a_pause},
                                                 {"fill-and-put", fill_and_put},
                                                 {"tables", fill_with_tables},
                                                 {"pause", [] { write_during_a_pause(false); }},

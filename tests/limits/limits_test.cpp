@@ -89,6 +89,27 @@ TEST(AgentsOutlive, TheLastOfTheirAddresses) {
   run(std::string(kPatiently) + "prlimit --as=$((2 << 30))", "pause-without-addresses", "--nodes 8 --ranks-per-node 4");
 }
 
+TEST(AgentsOutlive, APauseAmongManyRanksUnderALimitOnData) {
+  run("env FERRY_LEASE=1min FERRY_TIMEOUT=1min FERRY_LANES=1 prlimit --data=$((48 << 20))", "crowded-pause",
+      "--nodes 3 --ranks-per-node 16");
+}
+
+// It keeps the log, and takes every node of its machine with it.
+constexpr char kSurviving[] = "--nodes 3 --ranks-per-node 1 --survive";
+
+TEST(LaunchersOutlive, AllocationsThatFail) {
+  run("env LD_PRELOAD=" FAILING_MALLOC, "outlive-with-sigwinch", kSurviving);
+}
+
+TEST(LaunchersOutlive, ALimitOnTime) { run("", "outlive-with-sigxcpu", kSurviving); }
+
+// The launcher says that a node has died, at the end of a file that may grow no more.
+TEST(LaunchersOutlive, AFullLogFile) {
+  run("sh -c 'log=$(mktemp); truncate -s 200M $log; exec 2>>$log; rm $log; exec \"$@\"' - "
+      "prlimit --fsize=$((200 << 20))",
+      "outlive", kSurviving);
+}
+
 TEST(AddressSpace, StatusNeedsLittle) {
   EXPECT_THAT(run("env STATUS='prlimit --as=200000000 " FERRY_PROGRAM " status'", "status"), HasSubstr("2 up"));
 }

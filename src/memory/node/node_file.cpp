@@ -47,7 +47,8 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   // Buffers and the cache only save time, so where room is short each kind gets a sixteenth of it.
   const std::uint64_t share = room / 16;
   // A local rank's bounce buffers take whole huge pages, and one more that is lent from.
-  const std::uint64_t staging_pages = share / local_ranks / kHugePageBytes;
+  // The agent copies from them whatever a socket does not take at once, so they must fit its own memory too.
+  const std::uint64_t staging_pages = std::min(share, working_memory() / 2) / local_ranks / kHugePageBytes;
   const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : MiB;
   NodeShape shape{.node = node,
                   .ranks = layout.ranks(),
