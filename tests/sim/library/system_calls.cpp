@@ -189,6 +189,11 @@ int clock_gettime(clockid_t, timespec* time) noexcept {
 
 int socket(int, int, int) noexcept { return kAgentSocket; }
 int connect(int, const sockaddr*, socklen_t) { return 0; }
+int getsockopt(int, int, int option, void* value, socklen_t*) noexcept {
+  FERRY_CHECK(option == SO_PEERCRED);
+  *static_cast<ucred*>(value) = {.uid = geteuid()};
+  return 0;
+}
 ssize_t send(int, const void*, size_t bytes, int) { return bytes; }
 int close(int) { return 0; }
 
