@@ -190,7 +190,7 @@ int clock_gettime(clockid_t, timespec* time) noexcept {
 int socket(int, int, int) noexcept { return kAgentSocket; }
 int connect(int, const sockaddr*, socklen_t) { return 0; }
 int getsockopt(int, int, int option, void* value, socklen_t*) noexcept {
-  FERRY_CHECK(option == SO_PEERCRED);
+  if (option != SO_PEERCRED) return errno = ENOPROTOOPT, -1;
   *static_cast<ucred*>(value) = {.uid = geteuid()};
   return 0;
 }
