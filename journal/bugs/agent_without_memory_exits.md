@@ -15,3 +15,8 @@ minute. A machine or control group that runs out of memory is not covered: there
 
 **Cost.** Under those two limits windows are smaller: with 2 GiB and four ranks a node, a shard's quota is 5.5 MiB and not 32.
 Speed was not measured. Without a limit nothing changes.
+
+**Attack.** A reviewer who did not write it failed one `malloc` in 30 to 300 of every agent at random, and took all further
+addresses from every agent, during a crash and during a pause. The sums were right. But [many ranks under `ulimit
+-d`](many_ranks_exhaust_agent.md) still stopped healthy agents, and [the launcher](launcher_dies_of_a_limit.md) died of one
+failed `malloc`. Both are now fixed.

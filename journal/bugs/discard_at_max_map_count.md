@@ -10,3 +10,5 @@ check.
 **Test.** `limits.SharedReservation.CanBeDiscardedWhileLockedAndOutOfMappings`.
 
 **Cost.** In that case, more of the node's memory is unlocked than was given back.
+
+**Attack.** A reviewer who did not write it read it, and ran its test four times on two busy cores. Nothing came of it.

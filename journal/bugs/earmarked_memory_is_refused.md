@@ -11,3 +11,5 @@ allocations take what was earmarked.
 **Test.** The scenario `Room.WhatIsEarmarkedCanBeTakenAndByNobodyElse`.
 
 **Cost.** On a nearly full machine, `ferry_alloc` may be refused during a repair where it used to take the repair's room.
+
+**Attack.** A reviewer who did not write it only read it, and found nothing.

@@ -11,3 +11,7 @@ and its rename.
 
 **Cost.** On a file system with neither, a rank that dies between the claim and the rename leaves an empty file and the whole
 draft, and the call raises.
+
+**Attack.** A reviewer who did not write it only read it. No file is replaced. On a file system that has neither links nor
+`RENAME_NOREPLACE`, a rank that dies between claiming the name and renaming leaves an empty file there; the call then raises,
+and the draft stays.

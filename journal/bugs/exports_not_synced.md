@@ -12,3 +12,6 @@ above it afterwards.
 Zarr 2; the names of Zarr 3's chunks are covered by reading only.
 
 **Cost.** One sync for each chunk, and an export waits for the disk. Not measured.
+
+**Attack.** A reviewer who did not write it only read the names of chunks for both separators, and what a repeated step
+syncs, and found nothing.

@@ -11,3 +11,6 @@ emptied. A folder in which no proof could be made is removed at once.
 **Test.** `Saves.GiveTheirRoomBackWhenTheDiskFillsAtTheManifest`. The folder without a proof has no test.
 
 **Cost.** One more round in a save that fails.
+
+**Attack.** A reviewer who did not write it tried a disk that a killed job had filled, where nobody withdraws. That [still
+failed for good](killed_save_fills_disk.md), and is now fixed.

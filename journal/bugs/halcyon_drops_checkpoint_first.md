@@ -10,3 +10,5 @@ left.
 **Test.** `HalcyonCheckpoint.IsNotOverwrittenByAJobThatDoesNotResume`.
 
 **Cost.** To begin afresh, the user must remove the folder.
+
+**Attack.** A reviewer who did not write it read the order of the saves, and ran the reproducer. Nothing came of it.

@@ -9,3 +9,6 @@
 **Test.** `HalcyonCheckpoint.IsMirroredAsTheJobThatResumesAsks`.
 
 **Cost.** The input is read a block at a time, each with its own `open`. Not measured.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and resumed with parts of 0.45 MiB on fewer ranks than had
+saved. Every run verified.

@@ -12,3 +12,6 @@ start. A `malloc` that fails is [no longer fatal](agent_without_memory_exits.md)
 **Test.** `limits.AgentsOutlive.ALimitOnStacksAsLargeAsThatOnAddresses`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and tests of real jobs under the thread sanitizer, which
+takes its own share of the small stacks. Nothing came of it.

@@ -15,3 +15,7 @@ and one flag for `ferry_refuse_next_save`, for the whole job and all groups.
 
 **Cost.** A program may get one more `FERRY_ERR_NOT_SAVED` for each team. A rank keeps a few words for each team that has
 been told of a failure.
+
+**Attack.** A reviewer who did not write it read how groups, held-over warnings and the Python and Fortran bindings tell of
+failures, ran the reproducer, and found no way round. The replaced test is stricter than the old one. The history check no
+longer excuses a save after a group has heard.

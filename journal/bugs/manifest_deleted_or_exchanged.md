@@ -12,3 +12,6 @@ and so neither check.
 **Test.** `Checkpoints.WhoseManifestIsDeletedOrExchangedAreDamaged`.
 
 **Cost.** Opening a save reads one more small file. Not measured.
+
+**Attack.** A reviewer who did not write it only read it, looking for a moment at which a sound folder seems to have lost its
+manifest, and found none without a power cut.

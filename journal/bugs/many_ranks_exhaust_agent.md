@@ -10,6 +10,6 @@ under `ulimit -v`, but not under `ulimit -d`. And a shard's quota never fell bel
 **Fix.** The bounce buffers of a node get at most half of the agent's working memory, but 1 MiB for each rank. A quota has no
 floor, since one write is always admitted. In the case above an agent now holds 8 MiB, where it held 58.
 
-**Test.** `limits.AgentsOutlive.APauseAmongManyRanksUnderALimitOnData`.
+**Test.** `limits.AgentsOutlive.APauseAmongManyRanksUnderALimitOnData`. Without the fix it hung in most runs, not all.
 
 **Cost.** Fewer writes are under way under a tight `ulimit -d`, or `ulimit -v` with many ranks. Not measured.

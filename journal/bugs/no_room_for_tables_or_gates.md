@@ -12,3 +12,6 @@ was too late to refuse.
 **Test.** `limits.AgentsOutlive.MoreTablesThanFit`, and the scenario `Room.ANodeWithoutRoomForAGateDeclinesACopy`.
 
 **Cost.** In a job of 32 ranks or more, each node keeps 8 bytes of addresses for each rank ready.
+
+**Attack.** A reviewer who did not write it had two groups of 24 ranks allocate uneven segments at once in a full heap until
+they were refused, free them, do it again, and then lose a node. The sizes were right, and no agent ended.

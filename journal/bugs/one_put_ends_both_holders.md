@@ -12,3 +12,7 @@ once more; for the other two see [no_room_for_tables_or_gates](no_room_for_table
 **Test.** `limits.CrampedHeap.ReceivingMakesDoWhenGapsHaveTakenItsRoom`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it filled heaps under `ulimit -v` with parts of 1 MiB, 3 MiB and just over 2 MiB,
+and then with ever smaller ones, on nodes of 8 to 32 ranks. All wrote to all while a node crashed or paused. No agent ended,
+and the sums were right.

@@ -9,3 +9,5 @@
 **Test.** `Checkpoints.StayOpenWhenTheProgramChangesItsFolder`.
 
 **Cost.** Messages name the whole path.
+
+**Attack.** A reviewer who did not write it only read it, and found nothing.

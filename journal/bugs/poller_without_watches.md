@@ -10,3 +10,6 @@
 **Test.** `limits.Poller.WatchesADescriptorOnceTheKernelHasRoom`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it listed who adds and closes watched descriptors, and ran its test four times on
+two busy cores. Nothing came of it.

@@ -13,3 +13,6 @@ a stream is closed between the filling and the opening of a save's file, that sa
 `test_hdf5_is_synced_and_takes_nothing_that_is_printed` in `saves_test.py`. The deferred write's file has no test.
 
 **Cost.** Three `fcntl` calls for each file, and for each look for a dialled socket. Not measured.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and ran its test four times on two busy cores. Nothing came
+of it.

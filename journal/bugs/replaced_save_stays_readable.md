@@ -10,3 +10,5 @@ it.
 **Test.** `Checkpoints.AreWholeAfterACrashAtEachStep` now also demands that the earlier save has gone.
 
 **Cost.** None without a failure.
+
+**Attack.** A reviewer who did not write it only read it, and found nothing.

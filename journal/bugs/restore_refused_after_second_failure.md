@@ -10,3 +10,6 @@
 **Test.** `Saves.AreRestoredOnFullNodesWhenOneRankHasFailedAndAnotherFails`.
 
 **Cost.** One small message for each failed rank.
+
+**Attack.** A reviewer who did not write it read whether the drop can meet a part that counts, and ran its test four times on
+two busy cores. Nothing came of it.

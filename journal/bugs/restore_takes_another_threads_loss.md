@@ -11,3 +11,6 @@ reported, with the segment made.
 **Test.** `Saves.AreRestoredWhileAnotherThreadLosesAWrite`.
 
 **Cost.** One get for each part.
+
+**Attack.** A reviewer who did not write it read whether a loss can slip past the get, and ran its test four times on two
+busy cores. Nothing came of it.

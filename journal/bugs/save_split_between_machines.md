@@ -12,3 +12,6 @@ there before it writes, whether it has parts or not.
 
 **Cost.** The format has one more file; saves without it are still read. A save has one more sync, and each rank reads 8
 bytes. Not measured.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and read what happens when the first rank dies or the folders
+are copies. Nothing came of it. No network file system was tried.

@@ -12,3 +12,6 @@ are kept in `malloc`'s memory, within the shards' quotas.
 **Test.** `limits.CrampedHeap.ReceivingIsBoundedBesideSmallSegments`.
 
 **Cost.** Beyond 64 MiB for each local rank, a received write is copied on its way to the mirror. Not measured.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and paused a node for 4 s under writes of 64 KiB to 1 MiB
+from every rank. The pool gave no trouble.

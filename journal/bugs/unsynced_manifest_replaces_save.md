@@ -12,3 +12,7 @@ sync fails and its rank also dies before it can say so, the survivors still trus
 **Test.** `Saves.LeaveTheEarlierOneWhenTheManifestCannotBeSynced`.
 
 **Cost.** One more round in a save that fails.
+
+**Attack.** A reviewer who did not write it read what a rank does that wakes at each line of `withdraw`, and ran its test
+four times on two busy cores. Nothing came of it. The case that the fix leaves open, a failed sync whose rank dies at once,
+is still open.

@@ -12,3 +12,7 @@ agents died of it. So did the agent of a program under `nohup`, of `SIGHUP`.
 
 **Cost.** An agent whose ranks are ended by such a signal now outlives them by the few seconds that it takes to see that the job
 is over.
+
+**Attack.** A reviewer who did not write it sent the process group of a job without a launcher every signal that a program
+can catch, but for those of faults and of stopping. `SIGPROF`, `SIGIO` and `SIGSTKFLT` still ended the agent, and are now
+ignored too. The [launcher](launcher_dies_of_a_limit.md) died of two others.

@@ -20,7 +20,8 @@ namespace {
 // An agent ends with its job. A batch system's warning, a closed terminal, or a limit on time or on the size of a log
 // file is for the ranks to act on, and they may need their memory to do so.
 void ignore_warnings() {
-  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGPWR, SIGXCPU, SIGXFSZ, SIGPIPE})
+  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGSTKFLT, SIGPWR,
+                           SIGXCPU, SIGXFSZ, SIGPIPE})
     std::signal(number, SIG_IGN);
   for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) std::signal(number, SIG_IGN);
 }

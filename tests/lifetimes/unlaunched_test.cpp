@@ -111,7 +111,7 @@ TEST_F(Unlaunched, AgentsWithoutRanksStayForAPausedNode) {
 
 TEST_F(Unlaunched, AgentsOutliveWarnings) {
   start(2);
-  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGXFSZ, SIGRTMIN})
+  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGXFSZ, SIGPROF, SIGIO, SIGRTMIN})
     for (int rank : {0, 1}) signal_agent(rank, number);
   tell(0, "read");
   EXPECT_EQ(ranks[0].wait(), 0);
