@@ -177,7 +177,8 @@ ferry_status ferry_accumulate_end(ferry_segment segment);
 ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
 
 /* Optional local buffers that the agent can reach. They are aligned to 4096 bytes, and a get into whole pages of one
- * saves the copy through a bounce buffer. */
+ * saves the copy through a bounce buffer. One that outlasts the job keeps its address and bytes, as ordinary memory,
+ * and can still be freed. */
 ferry_status ferry_buffer_alloc(size_t bytes, void** buffer);
 ferry_status ferry_buffer_free(void* buffer);
 
@@ -383,6 +384,9 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
  *    locking or unlocking of a mutex that lies under a write access. */
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer);
 ferry_status ferry_access_end(void* pointer);
+/* For languages that cannot take a pointer back. The access is always a copy, in ordinary memory of the caller's that
+ * is aligned as by malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. */
+ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, ferry_access access, void* copy);
 
 /* A pointer that lasts until the segment is freed. The segment must be unmirrored, since no mirror would hear of the
  * stores, and the rank must be on the caller's node. Order loads and stores with collectives. */

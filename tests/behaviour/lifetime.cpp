@@ -57,6 +57,17 @@ TEST(Lifetime, AHandleOfAnEarlierJobNamesNothing) {
   EXPECT_OK(ferry_finalize());
 }
 
+TEST(Lifetime, ABufferOutlastsItsJob) {
+  char* buffer;
+  EXPECT_OK(ferry_init());
+  ASSERT_EQ(ferry_buffer_alloc(8, reinterpret_cast<void**>(&buffer)), FERRY_OK);
+  buffer[7] = 7;
+  EXPECT_OK(ferry_finalize());
+  EXPECT_EQ(buffer[7], 7);
+  EXPECT_OK(ferry_buffer_free(buffer));
+  EXPECT_STATUS(ferry_buffer_free(buffer), FERRY_ERR_STATE);
+}
+
 // Otherwise a child that runs its parent's exit handlers would finalize the parent's rank.
 TEST(Lifetime, AForkedChildIsOutsideTheJob) {
   EXPECT_OK(ferry_init());

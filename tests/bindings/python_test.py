@@ -2,6 +2,7 @@
 import os
 import pathlib
 import signal
+import sys
 import threading
 import unittest
 from unittest import mock
@@ -108,6 +109,59 @@ class Interface(unittest.TestCase):
                 assert_array_equal(mine, [[0] * 3, [self.me] * 3])
                 self.assertFalse(mine.flags.writeable)
             assert_array_equal(unmirrored[self.next], [[0, self.next, 0]] * 2)
+
+    def test_an_array_keeps_its_values_after_its_block(self):
+        with ferry.alloc(512) as segment:
+            remote = segment[self.next]
+            with remote.access(write=True) as array:
+                array[:] = 1
+                view = array[1:]
+            remote.fill(2)
+            with remote.access() as later:
+                assert_array_equal(later, 2)
+            assert_array_equal(view, 1)
+            self.assertRaises(ValueError, array.fill, 3)
+
+    def test_an_array_in_place_keeps_its_values_after_its_segment(self):
+        with ferry.alloc(100_000, mirrored=False) as segment:
+            array = segment[self.me].in_place()
+            array[:] = np.arange(100_000)
+            segment[self.me][2::2].put(array[:49_999])
+            model = np.arange(100_000)
+            model[2::2] = np.arange(49_999)
+            self.assertTrue(np.shares_memory(array, segment[self.me][7:].in_place()))
+        with ferry.alloc(100_000, mirrored=False) as segment:
+            segment[self.me].in_place()[:] = -1
+            assert_array_equal(array, model)
+            self.assertRaises(ValueError, array.fill, 3)
+
+    def test_an_interruption_leaves_no_mutex_held_and_no_access_open(self):
+        def interrupt(frame, event, _):
+            """Python runs a signal's handler at the first bytecode after the call that it arrived in."""
+            frame.f_trace_opcodes = True
+            if event == "opcode" and has_happened():
+                raise KeyboardInterrupt
+            return interrupt
+
+        def interrupted(block):
+            with self.assertRaises(KeyboardInterrupt):
+                sys.settrace(interrupt)
+                with block():
+                    self.fail()
+
+        with ferry.alloc(1, np.int64) as segment:
+            mine = segment[self.me]
+            has_happened = mine.get
+            for block in mine.locked, mine.lock:
+                interrupted(block)
+                self.assertEqual(mine.get(), 0)
+
+            def has_happened():  # An atomic on half an access is refused.
+                return ferry._c.lib.ferry_fetch_add(mine._address, 1, 0, np.empty(1).ctypes, None) != 0
+
+            half = ferry.RemoteArray(mine._address, np.dtype(np.int32), (1,), (4,))
+            interrupted(lambda: half.access(write=True))
+            segment.seal()
 
     def test_errors(self):
         with ferry.alloc(4, np.int64) as segment:
@@ -244,6 +298,21 @@ class Communicator(unittest.TestCase):
             new[:] = 1
             del old
             assert_array_equal(new, 1)
+
+    def test_arrays_keep_their_values_after_their_job(self):
+        def arrays_of(value):
+            with ferry.session(self):
+                arrays = ferry.buffer(512), ferry.alloc(512, mirrored=False)[0].in_place()
+                for array in arrays:
+                    array[:] = value
+                return arrays
+
+        assert_array_equal([*arrays_of(1), *arrays_of(2)], np.repeat([[1], [1], [2], [2]], 512, 1))
+
+    def test_a_store_into_a_kept_copy_is_reported_at_the_end(self):
+        with self.assertRaises(ValueError), ferry.session(self):
+            kept = np.asarray(ferry.zeros(3))
+            np.add.at(kept, 0, 1)
 
 
 if __name__ == "__main__":

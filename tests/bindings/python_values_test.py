@@ -8,6 +8,7 @@ import unittest
 
 import ferry
 import numpy as np
+import scipy.sparse
 from ferry import saves
 from numpy.testing import assert_array_equal
 
@@ -195,6 +196,23 @@ class Values(unittest.TestCase):
             a[second] = a[second] + 1
             compiled(other_read, write)
             assert_array_equal(a[ferry.rank()], [1, 6])
+
+    def test_a_sparse_matrix_compares_truly_or_raises(self):
+        with ferry.array(self.model) as a:
+            for kind in scipy.sparse.csr_matrix, scipy.sparse.coo_matrix, scipy.sparse.dok_matrix, scipy.sparse.csc_array:
+                for compare in operator.eq, operator.ne:
+                    sparse = kind(self.model % 5)
+                    assert_array_equal(compare(sparse, self.remote), compare(self.model % 5, self.model), strict=True)
+                    self.assertRaises(TypeError, compare, sparse, a)
+            self.assertNotIsInstance(a, np.ndarray)
+
+    def test_a_store_that_ignores_the_read_only_flag_is_reported(self):
+        with ferry.array(self.model) as a:
+            for target in a, self.remote:
+                with self.assertRaises(ValueError):
+                    np.add.at(np.asarray(target), (0, 0), 1)
+                    target.get()
+                assert_array_equal(target, self.model)
 
     def test_handles_are_not_values(self):
         request = self.remote[0, 0].get(wait=False)

@@ -43,11 +43,10 @@ def choice(name, names):
     return names.index(name)
 
 
-def array_at(address, shape, dtype, strides=None, nbytes=None):
-    """An array over memory that the library owns."""
-    if nbytes is None:
-        nbytes = int(np.prod(shape)) * dtype.itemsize
-    return np.ndarray(shape, dtype, (ctypes.c_char * nbytes).from_address(address or 0), strides=strides)
+def array_at(address, shape, dtype):
+    """An array over memory that it does not own. Its `base` lives as long as any view of it."""
+    nbytes = int(np.prod(shape)) * dtype.itemsize
+    return np.ndarray(shape, dtype, (ctypes.c_char * nbytes).from_address(address or 0))
 
 
 class Handle(Structure):
@@ -148,7 +147,7 @@ _PARAMETERS = {
     "barrier": [],
     "allreduce": [c_void_p, c_size_t, c_int, c_int],
     "rank_failed": [c_int],
-    "access_begin": [Address, c_size_t, c_int, _pointer],
+    "access_begin_copy": [Address, c_size_t, c_int, c_void_p],
     "access_end": [c_void_p],
     "pointer": [Address, _pointer],
     "lock": [Address],

@@ -73,7 +73,8 @@ class NotSaved(Error):
 
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
               RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved]
-UNREACHABLE = _BY_STATUS.index(Unreachable)
+OK, UNREACHABLE, TIMEOUT, UNPROTECTED, RANKS_FAILED = map(
+    _BY_STATUS.index, (None, Unreachable, Timeout, Unprotected, RanksFailed))
 
 
 class _Held(threading.local):
@@ -83,12 +84,24 @@ class _Held(threading.local):
 held = _Held()
 
 
+class _Status(int):
+    message = ""
+
+
+def with_message(status, message=None):
+    """The status, with a message that no later call can replace. By default that is the last call's."""
+    if not isinstance(status, _Status):
+        status = _Status(status)
+        status.message = message or lib.ferry_last_error().decode(errors="replace")
+    return status
+
+
 def check(status, result=None):
     """Returns `result`, or raises what `status` stands for."""
     kind = _BY_STATUS[status]
     if kind is None:
         return result
-    error = kind(getattr(status, "message", None) or lib.ferry_last_error().decode(errors="replace"))
+    error = kind(with_message(status).message)
     if kind is Unprotected:
         if held.warnings is None:
             warnings.warn(error, stacklevel=3)

@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, job, segment, statements, survival, unused
+from . import _c, job, lost_stores, segment, statements, survival, unused
 from .arithmetic import Arithmetic
 from .errors import Inexact, Lost, RanksFailed
 from .late_warnings import after_the_work, hold, postpone
@@ -110,18 +110,17 @@ class GlobalArray(Arithmetic):
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
         if copy is False:
             raise ValueError("a global array cannot be read without a copy")
-        whole = np.asarray(self.get(), dtype)
-        return whole if copy else read_only(whole)
+        return lost_stores.as_array(self.get(), dtype, copy)
 
     # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
     @contextlib.contextmanager
     def local_tiles(self, write: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
-        """Yields this rank's tiles as pairs: an index into the whole array, and those elements, normally in place.
+        """Yields this rank's tiles as pairs: an index into the whole array, and an array of those elements.
 
         Every tile is local to one survivor, since they share out those of the ranks that have failed. Stores count as
-        writes made at the end of the block, and the arrays must not be used after it. A block cannot be run again, so
-        if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles() finishes the work instead.
+        writes made at the end of the block, and after it the arrays are read-only copies. A block cannot be run again,
+        so if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles() finishes the work instead.
         """
         loss = None
         try:

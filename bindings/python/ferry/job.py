@@ -10,7 +10,7 @@ from typing import Any, Iterator
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c
+from . import _c, lost_stores
 from ._c import lib
 from .errors import RanksFailed, check, persist
 from .values import unmasked
@@ -50,6 +50,7 @@ def _init_with(comm):
 def finalize() -> None:
     """Collective. Frees every segment. A rank that exits without it has failed."""
     check(lib.ferry_finalize())
+    lost_stores.raise_any(check_all=True)
 
 
 @contextlib.contextmanager
@@ -59,6 +60,7 @@ def session(comm: Any = None) -> Iterator[None]:
     yield
     with contextlib.suppress(RanksFailed):
         check(persist(lib.ferry_finalize))
+    lost_stores.raise_any(check_all=True)
 
 
 def rank() -> int:

@@ -8,9 +8,7 @@ import functools
 import warnings
 
 from ._c import COLLECTIVES, lib
-from .errors import Inexact, Lost, RanksFailed, Unprotected, held, status_of
-
-OK, UNPROTECTED, RANKS_FAILED = 0, status_of(Unprotected()), status_of(RanksFailed())
+from .errors import OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, Unprotected, held, status_of, with_message
 
 _postponed: dict = {}  # By class: what the library has reported, and the program has not heard of.
 
@@ -52,15 +50,10 @@ def postpone(warning):
     _postponed[type(warning)] = type(warning)(*warning.args)
 
 
-class _StatusWithMessage(int):
-    message = ""
-
-
 def with_postponed(status, outranked=(OK, UNPROTECTED)):
     """The status of a fence or collective, had the library kept those warnings itself."""
     if status in outranked and (warning := _postponed.pop(Lost, None) or _postponed.pop(Inexact, None)):
-        status = _StatusWithMessage(status_of(warning))
-        status.message = str(warning)
+        return with_message(status_of(warning), str(warning))
     return status
 
 

@@ -9,9 +9,9 @@ from typing import Callable, Iterator, Sequence
 
 from . import _c, job, survival
 from ._c import lib
-from .errors import Inexact, RanksFailed, StateError, TaskError, check, class_of, persist
+from .errors import OK, Inexact, RanksFailed, StateError, TaskError, check, class_of, persist
 from .global_array import GlobalArray
-from .late_warnings import OK, postpone, with_postponed
+from .late_warnings import postpone, with_postponed
 from .segment import Segment
 
 

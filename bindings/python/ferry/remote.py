@@ -10,12 +10,15 @@ from typing import Any, Iterator
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c
+from . import _c, windows
 from ._c import lib
-from .errors import UNREACHABLE, RanksFailed, check, persist
+from .attempts import Attempts
+from .errors import RANKS_FAILED, TIMEOUT, UNREACHABLE, check
 from .read_only import read_only
 from .request import run
 from .values import RemoteValues, converted, unmasked
+
+_accessed: dict = {}  # By id: the arrays of open accesses, which the library may still write to.
 
 
 class RemoteArray(RemoteValues):
@@ -78,13 +81,13 @@ class RemoteArray(RemoteValues):
 
     def _get_into(self, out, *, wait):
         """`out` may have gaps, but no axis that runs backwards."""
-        arguments = (out.ctypes.data, self._address, self._patch(out.strides))
+        arguments = (self._pointer(out), self._address, self._patch(out.strides))
         return run(lib.ferry_get_strided, arguments, out, returns=True, wait=wait)
 
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         """Stores `values`, which are broadcast to this view's shape."""
         data = self._operand(values, self.shape)
-        arguments = (self._address, data.ctypes.data, self._patch())
+        arguments = (self._address, self._pointer(data), self._patch())
         return run(lib.ferry_put_strided, arguments, data, returns=False, wait=wait)
 
     def fill(self, value: ArrayLike, *, wait: bool = True) -> Any:
@@ -101,7 +104,7 @@ class RemoteArray(RemoteValues):
     def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
         """Adds scale * values, exactly once, and atomically for each element."""
         data = self._operand(unmasked(values), self.shape)
-        arguments = (self._address, data.ctypes.data, self._patch(), _c.type_of(self.dtype), self._scale(scale))
+        arguments = (self._address, self._pointer(data), self._patch(), _c.type_of(self.dtype), self._scale(scale))
         return run(lib.ferry_accumulate_strided, arguments, data, returns=False, wait=wait)
 
     # ---- Scattered elements: `indices` is an integer array for each axis, which may repeat, or one mask ----
@@ -139,7 +142,13 @@ class RemoteArray(RemoteValues):
         """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank, and Unreachable, with
         nothing taken, if one holder keeps it for FERRY_TIMEOUT. After Timeout, call it again.
         locked() waits through both."""
-        check(lib.ferry_lock(self._word(8)))
+        locking = Attempts(lib.ferry_lock, self._word(8))
+        try:
+            status = locking.repeat_while(None)
+        except BaseException:
+            self._give_back(locking)
+            raise
+        check(status)
 
     def unlock(self) -> None:
         """Begins with a fence."""
@@ -148,44 +157,53 @@ class RemoteArray(RemoteValues):
     @contextlib.contextmanager
     def locked(self) -> Iterator[bool]:
         """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank."""
-        taken_over = False
+        locking = Attempts(lib.ferry_lock, self._word(8))
         try:
-            check(persist(lib.ferry_lock, self._word(8)))
-        except RanksFailed:
-            taken_over = True
-        try:
+            taken_over = locking.repeat_while(None, UNREACHABLE, TIMEOUT) == RANKS_FAILED
+            if not taken_over:
+                check(locking.status)
             yield taken_over
         finally:
-            check(persist(lib.ferry_unlock, self._word(8)))
+            self._give_back(locking)
+
+    def _give_back(self, locking):
+        try:
+            locking.insist_while(TIMEOUT)  # That attempt may take the mutex yet.
+        finally:
+            if locking.is_done:
+                check(Attempts(lib.ferry_unlock, self._address).insist_while(None, UNREACHABLE, TIMEOUT))
 
     # ---- Direct access ----
 
     @contextlib.contextmanager
     def access(self, write: bool = False) -> Iterator[np.ndarray]:
-        """Yields this contiguous view as an array, in place if this node serves it. Do not use it after the block."""
+        """Yields this contiguous view as an array. Stores count as a put at the end of the block. After that the array
+        is a read-only copy, with the values that it had then."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
-        pointer = ctypes.c_void_p()
-        check(lib.ferry_access_begin(self._address, self.size * self.dtype.itemsize, bool(write), pointer))
-        array = _c.array_at(pointer.value, self.shape, self.dtype)
-        if not write:
-            array = read_only(array)
+        array = np.empty(self.shape, self.dtype)  # A view of it may outlast the block, so NumPy must own the memory.
+        beginning = Attempts(lib.ferry_access_begin_copy, self._address, array.nbytes, bool(write), array.ctypes.data)
+        ending = Attempts(lib.ferry_access_end, array.ctypes.data)
         try:
-            yield array
+            _accessed[id(array)] = array
+            check(beginning.repeat_while(None))
+            yield array if write else read_only(array)
         finally:
+            if beginning.is_done:
+                ending.insist_while(None, UNREACHABLE)
             array.flags.writeable = False
-            while (status := lib.ferry_access_end(pointer)) == UNREACHABLE:
-                pass
-            check(status)
+            _accessed.pop(id(array), None)
+            if beginning.is_done:
+                check(ending.status)
 
     def in_place(self) -> np.ndarray:
-        """An array over an unmirrored segment on this node, valid until the segment is freed."""
+        """An array over an unmirrored segment on this node. Once the segment is freed it is a read-only copy, with the
+        values that it had when free() was called."""
         if self.size == 0:
             return np.empty(self.shape, self.dtype)
         pointer = ctypes.c_void_p()
         check(lib.ferry_pointer(self._address, pointer))
-        extent = self.dtype.itemsize + sum((length - 1) * stride for length, stride in zip(self.shape, self.strides))
-        return _c.array_at(pointer.value, self.shape, self.dtype, self.strides, extent)
+        return windows.array_in_place(self._address, pointer.value, self.shape, self.dtype, self.strides)
 
     # ---- Translation ----
 
@@ -206,6 +224,9 @@ class RemoteArray(RemoteValues):
             raise ValueError(f"a transfer can have at most {_c.DIMENSIONS - 1} strides")
         return _c.Shape(len(counts), tuple(counts), tuple(local), tuple(remote))
 
+    def _pointer(self, local):
+        return windows.pointer_for(self._address, local)
+
     def _operand(self, values, shape):
         return np.ascontiguousarray(np.broadcast_to(converted(values, self.dtype), shape))
 
@@ -223,7 +244,7 @@ class RemoteArray(RemoteValues):
 
     def _pieces(self, offsets, local):
         pieces = np.empty((offsets.size, 3), np.uintp)  # Each row is a ferry_piece.
-        pieces[:, 0] = local.ctypes.data + np.arange(offsets.size) * self.dtype.itemsize
+        pieces[:, 0] = self._pointer(local) + np.arange(offsets.size) * self.dtype.itemsize
         pieces[:, 1] = offsets.ravel()
         pieces[:, 2] = self.dtype.itemsize
         return self._address, pieces.ctypes, len(pieces)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import ctypes
 from typing import Any
 
-from . import _c
+from . import _c, lost_stores
 from ._c import lib
 from .errors import Error, StateError, Timeout, check
 from .values import NoValue
@@ -63,6 +63,7 @@ class Request(NoValue):
 
 def run(call, arguments, local, *, returns, wait):
     """Issues an operation on the array `local`, and returns its result, or its Request if `wait` is false."""
+    lost_stores.raise_any()
     request = Request(local, returns)
     if wait and not returns:  # A write that has timed out has been copied, and leaves nothing to wait for.
         return check(call(*arguments, None))

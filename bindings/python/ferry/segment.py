@@ -12,7 +12,7 @@ from typing import Iterator, Sequence
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _c, job
+from . import _c
 from ._c import lib
 from .errors import check
 from .remote import RemoteArray, strides_of
@@ -112,15 +112,10 @@ def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTyp
 
 
 def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:
-    """A local array that the agent can reach, which saves a copy as the `out` of a get. It ends with the job."""
+    """A local array that the agent can reach, which saves a copy as the `out` of a get. It may outlast the job."""
     shape, dtype, nbytes = layout(shape, dtype)
     pointer = ctypes.c_void_p()
     check(lib.ferry_buffer_alloc(max(nbytes, 1), pointer))
     array = _c.array_at(pointer.value, shape, dtype)
-    weakref.finalize(array.base, _free_buffer, pointer, job.jobs_joined).atexit = False
+    weakref.finalize(array.base, lib.ferry_buffer_free, pointer).atexit = False
     return array
-
-
-def _free_buffer(pointer, jobs_joined):
-    if jobs_joined == job.jobs_joined:  # A later job may have given the same address to another buffer.
-        lib.ferry_buffer_free(pointer)

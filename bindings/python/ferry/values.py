@@ -4,11 +4,12 @@ Python's defaults would give neither. By them any object is true, differs from e
 """
 
 import operator
+import sys
 from collections.abc import Sequence
 
 import numpy as np
 
-from .read_only import read_only
+from . import lost_stores
 
 
 class FixedAttributes:
@@ -20,7 +21,20 @@ class FixedAttributes:
         object.__setattr__(self, name, value)
 
 
-class RemoteValues(FixedAttributes, np.lib.mixins.NDArrayOperatorsMixin):
+class SeenBySciPy:
+    """SciPy 1.10 has a sparse matrix differ from whatever is no ndarray, and never asks the other operand. It does ask
+    isinstance(). So to that one question this passes for an ndarray, and the comparison is left to NumPy and to us."""
+
+    @property  # type: ignore[misc]
+    def __class__(self):
+        asker = sys._getframe().f_back
+        if asker and asker.f_code.co_name == "isdense" and asker.f_globals["__name__"].startswith("scipy.sparse"):
+            if asker.f_back.f_code.co_name in ("__eq__", "__ne__"):
+                return np.ndarray
+        return type(self)
+
+
+class RemoteValues(FixedAttributes, SeenBySciPy, np.lib.mixins.NDArrayOperatorsMixin):
     """For a view of remote memory. Each use as a value gets the data anew, and acts as NumPy does on that copy."""
 
     __hash__ = None  # type: ignore[assignment]
@@ -28,8 +42,7 @@ class RemoteValues(FixedAttributes, np.lib.mixins.NDArrayOperatorsMixin):
     def __array__(self, dtype=None, copy=None):
         if copy is False:
             raise ValueError("remote memory cannot become an array without a copy: see access() and in_place()")
-        array = np.asarray(self.get(), dtype)
-        return array if copy else read_only(array)  # A store into it would never reach the remote memory.
+        return lost_stores.as_array(self.get(), dtype, copy)
 
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
         targets = inputs[:1] if method == "at" else options.get("out", ())
@@ -129,7 +142,7 @@ def _fetched(operand):
     return operand.get() if isinstance(operand, RemoteValues) else operand
 
 
-class NoValue(FixedAttributes):
+class NoValue(FixedAttributes, SeenBySciPy):
     """For a handle, which stands for data without being it. It can be compared only with its own kind, and None."""
 
     _advice = ""

@@ -3,6 +3,20 @@
 
 using namespace ferry;
 
+namespace {
+
+Status begin_access(Client& client, ferry_address at, size_t bytes, const ferry_access& access, void** pointer,
+                    void* room) {
+  Target target;
+  if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
+  if (const Status status = require(pointer, "the pointer is null")) return status;
+  if (const Status status = client.find(at, access, target)) return status;
+  if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
+  return client.accesses.begin(target, at.offset, bytes, access, pointer, room);
+}
+
+}  // namespace
+
 ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) {
   return in_job(__func__, [&](Client& client) {
     Target target;
@@ -20,18 +34,17 @@ ferry_status ferry_buffer_alloc(size_t bytes, void** buffer) {
 }
 
 ferry_status ferry_buffer_free(void* buffer) {
+  if (Buffers::free_if_left_over(buffer)) return FERRY_OK;
   return in_job(__func__, [&](Client& client) { return buffer ? client.buffers.free(buffer) : FERRY_OK; });
 }
 
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
-  return in_job(__func__, [&](Client& client) {
-    Target target;
-    if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
-    if (const Status status = require(pointer, "the pointer is null")) return status;
-    if (const Status status = client.find(at, access, target)) return status;
-    if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
-    return client.accesses.begin(target, at.offset, bytes, access, pointer);
-  });
+  return in_job(__func__, [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr); });
+}
+
+ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, ferry_access access, void* copy) {
+  return in_job(__func__,
+                [&](Client& client) { return begin_access(client, at, bytes, access, copy ? &copy : nullptr, copy); });
 }
 
 ferry_status ferry_access_end(void* pointer) {

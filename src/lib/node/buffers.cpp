@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <cstring>
+
 namespace ferry {
 namespace {
 
@@ -9,7 +11,27 @@ void* map_private(std::size_t bytes) {
   return mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
+// Where that is refused the shared pages stay, and with them the whole of the node's memory.
+void make_private(std::byte* start, std::size_t bytes) {
+  void* copy = map_private(bytes);
+  if (copy == MAP_FAILED) return;
+  std::memcpy(copy, start, bytes);
+  if (mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == MAP_FAILED) munmap(copy, bytes);
+}
+
 }  // namespace
+
+struct Buffers::LeftOver {
+  std::mutex mutex;
+  Map buffers;
+};
+
+// It takes no heap, and is never destroyed, since an exit handler may free a buffer.
+Buffers::LeftOver& Buffers::left_over() {
+  alignas(LeftOver) static std::byte room[sizeof(LeftOver)];
+  static LeftOver& all = *new (room) LeftOver;
+  return all;
+}
 
 Buffers::Buffers(const Attachment& attachment)
     : place_(attachment.memory().buffers(attachment.local_rank())),
@@ -18,7 +40,17 @@ Buffers::Buffers(const Attachment& attachment)
       free_(0, bytes_) {}
 
 Buffers::~Buffers() {
-  while (!buffers_.empty()) free(buffers_.begin()->first);
+  for (const auto& [start, buffer] : buffers_)
+    if (buffer.kind != Buffer::private_memory) make_private(start, buffer.bytes);
+  const std::lock_guard lock(left_over().mutex);
+  left_over().buffers.merge(buffers_);
+}
+
+bool Buffers::free_if_left_over(void* buffer) {
+  const std::lock_guard lock(left_over().mutex);
+  const auto entry = left_over().buffers.extract(static_cast<std::byte*>(buffer));
+  if (entry) munmap(buffer, entry.mapped().bytes);
+  return bool(entry);
 }
 
 Status Buffers::allocate(std::size_t bytes, void** buffer) {

@@ -12,10 +12,11 @@ namespace ferry {
 class Buffers {
  public:
   explicit Buffers(const Attachment& attachment);
-  ~Buffers();
+  ~Buffers();  // Those that were not freed are left over, as private memory.
 
   Status allocate(std::size_t bytes, void** buffer);
   Status free(void* buffer);
+  static bool free_if_left_over(void* buffer);  // Needs no job.
 
   // Where the agent sees these bytes, if they are whole pages of a registered buffer. Otherwise nowhere.
   Place place_of(const std::byte* start, std::size_t bytes) const;
@@ -30,6 +31,10 @@ class Buffers {
     enum { shared, withdrawn, private_memory } kind;
   };
 
+  using Map = std::map<std::byte*, Buffer, std::greater<>>;
+  struct LeftOver;
+
+  static LeftOver& left_over();
   Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
 
   const Place place_;
@@ -37,7 +42,7 @@ class Buffers {
   AddressRange window_;  // Our own view of those bytes, which withdraw may change. Only live buffers are mapped.
   mutable std::mutex mutex_;
   RangeSet free_;
-  std::map<std::byte*, Buffer, std::greater<>> buffers_;
+  Map buffers_;
 };
 
 }  // namespace ferry

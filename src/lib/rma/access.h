@@ -33,7 +33,7 @@ struct Access {
   PartRange range;
   ferry_access mode;
   std::byte* start = nullptr;
-  std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};
+  std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};  // One in the caller's memory is not freed.
   // Only in place in mirrored memory.
   Hold* hold = nullptr;
   std::optional<LocalPath> path{};

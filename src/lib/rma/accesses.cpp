@@ -33,12 +33,19 @@ Status Accesses::Turn::await() {
 
 // ---- Beginning ----
 
-Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer) {
+Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
+                       void* room) {
   std::list<Access> entry;  // Made first, since nothing may fail once a hold is taken.
   Access& access = entry.emplace_back(Access{target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
   Turn turn(*this, access.range);
   if (const Status status = turn.await()) return status;
-  if (bytes == 0 || !open_in_place(access)) {
+  if (room != nullptr) {
+    const std::lock_guard lock(mutex_);
+    if (std::ranges::count(open_, room, &Access::start) > 0)
+      return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
+    access.copy = {room, [](void*) {}};
+  }
+  if (access.copy || bytes == 0 || !open_in_place(access)) {
     if (const Status status = open_in_copy(access)) return status;
   }
 
@@ -62,7 +69,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
 }
 
 Status Accesses::open_in_copy(Access& access) {
-  access.copy.reset(std::aligned_alloc(64, round_up(access.range.size() + 1, 64)));
+  if (!access.copy) access.copy.reset(std::aligned_alloc(64, round_up(access.range.size() + 1, 64)));
   if (!access.copy) return explain(FERRY_ERR_NO_MEMORY, "no room for a private copy of the range");
   access.start = static_cast<std::byte*>(access.copy.get());
   return rma_.reader.get(access.target, Patch(access.start, access.range.begin, access.range.size()), nullptr);

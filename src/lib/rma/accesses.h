@@ -17,7 +17,9 @@ class Accesses {
  public:
   Accesses(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
 
-  Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer);
+  // With `room`, the access is a copy there.
+  Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
+               void* room = nullptr);
   Status end(void* pointer);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);

@@ -1,0 +1,63 @@
+"""Notices a store into what np.asarray() gave, which would never reach the remote memory.
+
+That is a plain ndarray, and some versions of NumPy let np.add.at() and its like ignore that it is read-only. Nothing
+shows the store as it happens. So the copy's checksum is taken again when its last view goes, or when the job ends.
+"""
+
+import contextlib
+import weakref
+import zlib
+
+import numpy as np
+
+from . import _c
+from .read_only import read_only
+
+_checks: dict = {}  # By the id of a copy that is still referred to.
+_found: list = []
+
+
+def _flag_is_ignored():
+    probe = np.zeros(1)
+    probe.flags.writeable = False
+    with contextlib.suppress(ValueError):
+        np.add.at(probe, 0, 1)
+    return bool(probe[0])
+
+
+FLAG_IS_IGNORED = _flag_is_ignored()
+
+
+def as_array(fetched, dtype, copy):
+    """What __array__ returns. With another type, NumPy would give a copy too."""
+    values = np.asarray(fetched, dtype)
+    if copy:
+        return values
+    if not FLAG_IS_IGNORED or values.dtype != fetched.dtype or values.size == 0:
+        return read_only(values)
+    values = np.asarray(values, order="C")
+    shown = _c.array_at(values.ctypes.data, values.shape, values.dtype)
+    _checks[id(values)] = weakref.finalize(shown.base, _check, values, _checksum(values))
+    _checks[id(values)].atexit = False
+    shown.base.owner = values
+    return read_only(shown)
+
+
+def raise_any(*, check_all=False):
+    if check_all:
+        for check in list(_checks.values()):
+            check()
+    if _found:
+        _found.clear()
+        raise ValueError("an earlier store into a read-only copy from np.asarray(), as by np.add.at(), never reached the "
+                         "remote memory: use accumulate(), or get() for a copy that may be changed")
+
+
+def _check(values, checksum):
+    _checks.pop(id(values), None)
+    if _checksum(values) != checksum:
+        _found.append(True)
+
+
+def _checksum(values):
+    return zlib.crc32(values.reshape(-1).view(np.uint8))
