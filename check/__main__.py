@@ -36,6 +36,35 @@ SHORT_RUNS = {
     ],
 }
 
+# The requests and faults behind bugs that drawn jobs once missed. Jobs on large machines end with all but one gone.
+PLAIN = {"own_log": False, "ignores_warnings": False, "lease": 1.0}
+
+
+def _large(machines: int, nodes: int, *script: str, **changes) -> dict:
+    changes = PLAIN | {"machines": machines, "nodes_per_launcher": nodes} | changes
+    return {"script": [*script], "large_machines": True, "changes": changes}
+
+
+def _usual(*script: str, **changes) -> dict:
+    return {"script": [*script], "changes": PLAIN | {"restart_agents": True} | changes}
+
+
+KNOWN_RUNS = [
+    _large(2, 3, "pause_machine", "isolate_machine", "pause_machine"),
+    _large(2, 4, "pause_machine", "cut_from_peers"),
+    _large(2, 2, "black_out_network", "isolate_machine"),
+    _large(3, 4, "flap_machine"),
+    _large(3, 4, "expel_by_losing_large_packets"),
+    _large(3, 2, "pause_machine", "cut_one_link", "suspend_job"),
+    _large(4, 2, "part_machines", restart_agents=True),
+    _large(3, 2, "crash_in_long_pause"),
+    _usual("black_out_network", "crash_in_store_blackout", "part_machines"),
+    _usual(*3 * ["crash_in_tight_pause"], machines=5, nodes_per_launcher=1, ranks_per_node=2),
+    _usual(*2 * ["crash_source_of_repair"], machines=6, nodes_per_launcher=1, ranks_per_node=1, bulk_mib=256),
+    _usual(*6 * ["pause_agent"], "pause_node", "drain_and_undo", "kill_node", nested_accesses=True),
+    _usual("pause_after_warning", "kill_rank", "trouble_in_save", ignores_warnings=True),
+]
+
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
 # The other plants need an order of events that only the simulator can arrange: see journal/independent-check.md.
 WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
@@ -66,7 +95,7 @@ def summarise(verdicts: list[job.Verdict]) -> Counter:
     return broken
 
 
-def run_jobs(options, build: Path, plans: list[dict]) -> Counter:
+def run_jobs(options, build: Path, plans: list[dict], seeds: list[int] | None = None) -> Counter:
     if options.mode == "machines" and (reason := network.why_not()):
         print(f"Skipped: {reason}. With --mode local the check runs without partitions and etcd.")
         sys.exit(SKIPPED)
@@ -76,6 +105,7 @@ def run_jobs(options, build: Path, plans: list[dict]) -> Counter:
     plans = [
         job.Plan(seed, options.mode, build.resolve(), records / f"seed-{seed}", keep=options.keep, **plan)
         for seed, plan in enumerate(plans, options.seed)
+        if not seeds or seed in seeds
     ]
     with ProcessPoolExecutor(options.jobs) as pool:
         running = {pool.submit(job.run, plan): plan for plan in plans}
@@ -92,9 +122,8 @@ def run_jobs(options, build: Path, plans: list[dict]) -> Counter:
 
 
 def drawn(options) -> list[dict]:
-    return [{"faults": min(options.faults, options.per_job), "script": options.first}] * max(
-        1, math.ceil(options.faults / options.per_job)
-    )
+    plan = {"faults": min(options.faults, options.per_job), "script": options.first}
+    return [plan | {"large_machines": options.large_machines}] * max(1, math.ceil(options.faults / options.per_job))
 
 
 def long_run(options) -> bool:
@@ -103,6 +132,10 @@ def long_run(options) -> bool:
 
 def short_run(options) -> bool:
     return not run_jobs(options, options.build, [{"script": script} for script in SHORT_RUNS[options.mode]])
+
+
+def known_run(options) -> bool:
+    return not run_jobs(options, options.build, KNOWN_RUNS, options.only)
 
 
 def plants(options) -> bool:
@@ -148,17 +181,22 @@ def parse_arguments():
 
     long = command("long", long_run, "jobs with faults drawn from their seeds")
     short = command("short", short_run, "a fixed choice of faults, in about a minute")
+    known = command("known", known_run, "the requests and faults behind known bugs, in about ten minutes")
     planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
+    known.set_defaults(mode="machines")
+    known.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run only these of its jobs")
     for sub in (long, short, planted):
         sub.add_argument("--mode", choices=SHORT_RUNS, default="machines", help="local needs no root")
+    for sub in (long, short, known, planted):
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
         sub.add_argument("--records", type=Path, help="where to make the directory for the records")
         sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
-    for sub in (long, short):
+    for sub in (long, short, known):
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
     for sub, count in ((long, 240), (planted, 48)):
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")
+        sub.add_argument("--large-machines", action="store_true", help="several nodes on each, struck together")
         sub.add_argument("--per-job", type=int, default=12, help="faults in each job")
         sub.add_argument(
             "--first", nargs="+", default=[], choices=faults.BY_NAME, metavar="FAULT", help="begin each job with these"

@@ -4,7 +4,7 @@ import random
 import shutil
 import time
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .checker import History, judge
@@ -25,6 +25,8 @@ class Plan:
     faults: int = 0  # How many to draw.
     script: list[str] = field(default_factory=list)  # Those to inject first, by name.
     keep: bool = False
+    large_machines: bool = False
+    changes: dict = field(default_factory=dict)  # To the shape that the seed gives.
 
 
 @dataclass
@@ -38,6 +40,7 @@ class Verdict:
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
     """Some faults need a special kind of job. A script gets the kind that it needs, and otherwise the seed says."""
     needs_tight = {"crash_after_tight_pause", "crash_in_still_pause", "crash_with_copies_in_doubt", "warn_without_room"}
+    needs_tight |= {"crash_in_tight_pause"}
     tight = bool(needs_tight & set(script)) or (not script and seed % 6 == 5)
     bulky = any(faults.BY_NAME[name] in faults.WITH_BULK for name in script) or (not script and seed % 3 == 1)
     wrapped = "kill_process_group" in script or (not script and seed % 4 == 3)
@@ -72,7 +75,17 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         pack=("auto", "on", "auto", "off", "on")[seed % 5],
         own_log=own_log,
         ignores_warnings=warned and not own_log and not wrapped and seed % 2 == 0,
+        nested_accesses=not script and seed % 3 != 1,
     )
+
+
+def shape_of(plan: Plan) -> Shape:
+    shape = draw_shape(plan.seed, plan.mode, plan.script)
+    if plan.large_machines:
+        machines, nodes = random.Random(f"machines {plan.seed}").choice([(2, 3), (3, 2), (3, 3), (3, 4), (4, 2)])
+        layout = {"machines": machines, "nodes_per_launcher": nodes, "ranks_per_node": 1}
+        shape = replace(shape, **layout, large_machines=True, own_log=False, fullness=0, pace_us=20_000)
+    return replace(shape, **plan.changes)
 
 
 def inject(nemesis: Nemesis, plan: Plan) -> None:
@@ -86,7 +99,9 @@ def inject(nemesis: Nemesis, plan: Plan) -> None:
             break  # The job could not recover from it.
         fault(nemesis)
         nemesis.await_recovery()
-    if nemesis.shape.fullness and not nemesis.shape.restart_agents:
+    if nemesis.shape.large_machines:
+        faults.machines.leave_one_machine(nemesis)
+    elif nemesis.shape.fullness and not nemesis.shape.restart_agents:
         faults.tight.end_without_room(nemesis)
     elif plan.faults and not nemesis.shape.restart_agents:
         faults.last_two.leave_one_node(nemesis)
@@ -105,7 +120,7 @@ def verdict_on(history: History, processes: int = 1) -> Verdict:
 
 def run(plan: Plan) -> Verdict:
     plan.directory.mkdir(parents=True)
-    with Cluster(draw_shape(plan.seed, plan.mode, plan.script), plan.seed, plan.build, plan.directory) as cluster:
+    with Cluster(shape_of(plan), plan.seed, plan.build, plan.directory) as cluster:
         nemesis = Nemesis(cluster)
         try:
             if not cluster.start():

@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, mixed, outages, takeover, waiting
+from . import accesses, confirmed, mixed, outages, takeover, waiting
 from .history import History, Violation
 
 RULES = (
@@ -28,6 +28,8 @@ RULES = (
     failures.check_damage_shows,
     failures.check_early_expulsions,
     failures.check_failed_ranks,
+    failures.check_cuts,
+    confirmed.check,
     losses.check_reasons,
     losses.check_reported,
     losses.check_final,

@@ -25,7 +25,7 @@ def check(history: History):
 def _may_have_lacked_mirror(history, store, get) -> bool:
     """At some time from the last repair before the access until the get, by which the bytes were back."""
     since = max((note["t"] for note in history.notes["repaired"] if note["t"] < store.start), default=0)
-    grave = (fault for fault in history.faults if fault.effect in UNHEARD | {"destroy", "slow"})
+    grave = (fault for fault in history.faults if fault.effect in UNHEARD | {"destroy", "slow", "blackout"})
     if any(fault.start < get.end and since < fault.noticed_over for fault in grave):
         return True
     heard = [note for note in history.notes["failovers"] if note["t"] < get.end + history.settings.lease]

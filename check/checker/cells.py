@@ -108,12 +108,14 @@ def _stream(cell: Cell):
 
 
 def _is_last_copy(history, cell, sight, reports) -> bool:
-    """An expelled node's ranks may go on reading its unmirrored memory. Other nodes' writers were told it is lost."""
+    """An expelled node or machine may go on reading its unmirrored memory. Writers outside were told it is lost."""
     reader = sight.get.rank
-    at_home = cell.segment == "unmirrored" and history.node_of[reader] == history.node_of[cell.target]
+    if cell.segment != "unmirrored":
+        return False
+    own, home, writer = (history.node_of[rank] for rank in (reader, cell.target, cell.writer))
+    same_machine = history.machines_of([own]) == history.machines_of([home]) != history.machines_of([writer])
     return (
-        at_home
-        and history.node_of[cell.writer] != history.node_of[reader]
+        (own == home != writer or (same_machine and cell.target in reports))
         and reader in reports
         and history.doomed(reader, sight.get.end)
         and history.ends.get(reader) != "finished"

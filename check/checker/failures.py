@@ -128,6 +128,16 @@ def check_early_expulsions(history: History):
                     yield Violation("needless-failure", f"rank {rank} was expelled too soon", (fault, report))
 
 
+def check_cuts(history: History):
+    """A lasting cut may cost the ranks at one of its ends, but not at both."""
+    reports = first_reports(history)
+    for fault in history.faults:
+        later = min((f.start for f in history.faults if f.start > fault.start), default=NEVER)
+        failed = [rank for rank, report in reports.items() if fault.start < report.end < later]
+        if fault.sides and all(any(history.node_of[rank] in side for rank in failed) for side in fault.sides):
+            yield Violation("both-sides", f"ranks {failed} failed, at both ends of one cut", (fault,))
+
+
 def check_failed_ranks(history: History):
     for rank, report in first_reports(history).items():
         if not history.doomed(rank, report.end):

@@ -17,14 +17,14 @@ TIMED_OUT = {"UNREACHABLE", "TIMEOUT"}
 
 UNHEARD = {"silence", "hamper", "half"}  # The effects that cost a node its shards, and in the end its ranks.
 HARMLESS = {"no_datagrams", "drain"}  # The effects that excuse nothing.
-FACTS_OF_FAULTS = ("nodes", "ranks", "links", "datagrams_pass", "in_write", "only_copy", "emptied")
+FACTS_OF_FAULTS = ("nodes", "ranks", "links", "datagrams_pass", "in_write", "only_copy", "emptied", "sides")
 
 
 class Call:
     """A call, with its arguments and results as attributes. Those that the record lacks are None."""
 
     end = NEVER
-    status = segment = target = name = expect = steps = first = verb = None  # Often missing, and __getattr__ is slow.
+    status = segment = target = name = expect = steps = first = verb = waits = None  # __getattr__ is slow.
 
     def __init__(self, rank: int, line: dict):
         self.__dict__ = line
@@ -52,6 +52,7 @@ class Fault:
     in_write: bool = False  # The stopped rank was in the middle of one.
     only_copy: bool = False  # The node had gone on alone.
     emptied: bool = False  # The nodes had been warned, and went only when they held nothing.
+    sides: list[list[int]] = field(default_factory=list)  # Of a cut: the nodes at each end. All reach the view store.
     struck: float = NEVER
     healed: float = NEVER
 
@@ -122,6 +123,7 @@ class History:
         kept = any(note.get("records_kept") for note in self.notes["settings"])
         self.whole = self.recorded if kept else set(self.ends)
         self.tight = any(note.get("little_memory") for note in self.notes["settings"])
+        self._nodes_per_machine = max((note.get("nodes_per_machine", 1) for note in self.notes["settings"]), default=1)
 
     def _add_record(self, rank, lines):
         pending = {}
@@ -202,6 +204,16 @@ class History:
 
     def nodes_of(self, fault: Fault) -> set[int]:
         return {*fault.nodes, *(self.node_of[rank] for rank in fault.ranks)}
+
+    def machines_of(self, nodes: Iterable[int]) -> set[int]:
+        return {node // self._nodes_per_machine for node in nodes}
+
+    def leaves_one_machine(self, fault: Fault) -> bool:
+        """The rest then cannot tell a crash from a cut, and has nowhere to mirror until the nodes are expelled."""
+        return len(self.machines_of(set(self.node_of) - self.down_at(fault.start) - set(fault.nodes))) == 1
+
+    def expelled_by(self, fault: Fault) -> float:
+        return fault.healed + self.settings.expel * (2 if self.leaves_one_machine(fault) else 1)
 
     def time_awake(self, rank: int, start: float, end: float) -> float:
         return end - start - sum(max(0, min(end, s["t"]) - max(start, s["from"])) for s in self._stalls[rank])

@@ -19,7 +19,7 @@ def check_reasons(history: History):
     unmirrored = {rank: _first_crash(history, crashes, rank) for rank in history.ranks}
     if not history.uses_unmirrored:
         unmirrored = dict.fromkeys(history.ranks, NEVER)
-    mirrored = _when_both_copies_may_be_gone(history, [c for c in crashes if not _held_nothing(history, c)])
+    mirrored = _when_both_copies_may_be_gone(history, [c for c in crashes if takes_copies(history, c)])
 
     for call in lost:
         targets = history.ranks if call.target is None or call.op in COVER_EVERY_TARGET else [call.target]
@@ -32,6 +32,19 @@ def _crashed(history, fault) -> set[int]:
     """A long silence counts only for the nodes that were really given up, which none with a finishing rank was."""
     lasted = {history.node_of[rank] for rank, how in history.ends.items() if how == "finished"}
     return set(fault.nodes) - lasted if history.destroys(fault) else set()
+
+
+def takes_copies(history: History, fault: Fault) -> bool:
+    """A node that is only silent keeps its copies for as long as they are needed, up to ten times FERRY_EXPEL.
+
+    Unless it was expelled with no room for new ones, which the job has then said.
+    """
+    if not _crashed(history, fault) or _held_nothing(history, fault):
+        return False
+    if fault.effect == "destroy" or fault.healed - fault.start > 0.8 * 10 * history.settings.expel:
+        return True
+    calls = history.of("flush", "fence", "collective")
+    return any(call.status == "UNPROTECTED" and fault.start + history.grace(fault) < call.end for call in calls)
 
 
 def _held_nothing(history, crash: Fault) -> bool:
@@ -66,12 +79,21 @@ def _when_both_copies_may_be_gone(history, crashes) -> dict[int, float]:
     for first, second in combinations(crashes, 2):
         if len(_crashed(history, first) | _crashed(history, second)) < 2:
             continue
+        if _on_one_machine_of_several(history, first, second):
+            continue
         if second.start > repair_due(history, first, history.settings.repair) and not _warned(history, first, second):
             continue
         for target in maybe_unrepaired(history, first, second.start):
             if not any(safe(history, target, first, second) for safe in (_safe_at_home, _whole_elsewhere)):
                 gone[target] = min(gone[target], second.start)
     return gone
+
+
+def _on_one_machine_of_several(history, first: Fault, second: Fault) -> bool:
+    """A mirror is on another machine if there is one, and has had the time to get there."""
+    struck = history.machines_of(first.nodes + second.nodes)
+    gone = history.down_at(first.start) | history.down_at(first.start - history.settings.repair)
+    return len(struck) == 1 and bool(history.machines_of(set(history.node_of) - gone) - struck)
 
 
 def _warned(history, first: Fault, second: Fault) -> bool:
@@ -112,13 +134,13 @@ def check_reported(history: History):
             told[call.rank].append(call)
     for target in history.ranks:
         home = history.node_of[target]
-        crashed = min((f.struck for f in history.faults if f.effect == "destroy" and home in f.nodes), default=NEVER)
-        for write in history.at(target, "write"):
-            if write.segment != "unmirrored" or not accepted(write) or not history.before(crashed, write):
+        crash = next((f for f in history.faults if f.effect == "destroy" and home in f.nodes), None)
+        for write in history.at(target, "write") if crash else ():
+            if write.segment != "unmirrored" or not accepted(write) or not history.before(crash.struck, write):
                 continue
             proofs = proofs or flushes(history)
             flush = proofs[write.rank, target].first_for(write)
-            if flush and history.node_of[write.rank] != home:
+            if flush and history.node_of[write.rank] not in crash.nodes:  # A machine that is cut off may run on.
                 if not any(write.start < call.end and call.start < flush.end for call in told[write.rank]):
                     yield Violation("silent-loss", "the write was lost, and no call said so", (write, flush))
 

@@ -10,6 +10,8 @@ def hinders_until(history: History, fault: Fault) -> float:
         return -NEVER
     if fault.effect == "stop_ranks":
         return min(fault.healed, fault.struck + history.settings.stopped_holder)
+    if fault.effect == "destroy" and history.leaves_one_machine(fault):
+        return history.expelled_by(fault)
     return fault.noticed_over
 
 

@@ -47,8 +47,9 @@ def check_expulsions(history: History):
 
 
 def _has_held_writes(history, fault) -> bool:
-    """Where no other node has room for a mirror, writes wait for the silent one, and their ranks and gets with them."""
-    if fault.effect not in UNHEARD or has_room(history, history.down_at(fault.start) | set(fault.nodes)):
+    """Where no other machine has room for a mirror, writes wait for the silent one, and ranks and gets with them."""
+    room = has_room(history, history.down_at(fault.start) | set(fault.nodes))
+    if fault.effect not in UNHEARD or (room and not history.leaves_one_machine(fault)):
         return False
     writes = (w for target in history.ranks for w in mirrored_writes(history, target, fault.start - SLACK))
     return any(write.start < fault.healed for write in writes)
@@ -102,4 +103,6 @@ def _holds_it(history, fault, target) -> bool:
     shard = next((shard for shard in asked[-1]["listed"] if shard["rank"] == target), None)
     if shard is None:
         return history.node_of[target] in fault.nodes
-    return shard["mirror" if shard["state"] == "orphaned" else "primary"] in fault.nodes
+    if shard["state"] == "orphaned":  # Its heir has not taken over, and may not be named.
+        return shard["mirror"] in (None, *fault.nodes)
+    return shard["primary"] in fault.nodes

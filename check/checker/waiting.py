@@ -6,7 +6,6 @@ from .holds import KeptMutexes
 from .repairs import has_room
 
 MAY_WAIT_FOR_RANKS = {"collective", "group", "lock", "tasks_next"}
-WAITS_TWICE = {"read", "unlock"}  # To be accepted and then to complete; for the fence and then for the mutex.
 
 
 def check_deadlines(history: History):
@@ -15,11 +14,12 @@ def check_deadlines(history: History):
     for call in history.calls:
         if call.steps:  # Its steps are recorded too.
             continue
-        limit = (2 if call.op in WAITS_TWICE or call.first or call.verb == "get" else 1) * timeout + SLACK
+        limit = (2 if call.waits or call.first else 1) * timeout + SLACK  # Those stand for more than one call.
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
         if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
-            if _time_stuck(history, call.rank, call.start, end) > limit:
-                yield Violation("deadline", f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
+            if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+                rule = "access-deadline" if call.under_access else "deadline"
+                yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
@@ -34,6 +34,19 @@ def _time_stuck(history, rank, start, end) -> float:
     """A timeout counts from the last progress, which a full link may stretch for as long as it is full."""
     slow = (fault.noticed_over for fault in history.faults if fault.effect == "slow" and fault.start < end)
     return history.time_awake(rank, min(end, max([start, *slow])), end)
+
+
+def _time_in_repair(history, call) -> float:
+    """A repair that advances is progress. It must have ended in the call's success, and gets no more than its time."""
+    if call.status not in DONE or call.segment == "unmirrored":
+        return 0
+    notes = (note for note in history.notes["at_risk"] if note["rank"] == call.rank)
+    at_risk = {note["from"]: note["t"] for note in notes}
+    waited = sum(max(0, min(call.end, until) - max(call.start, since)) for since, until in at_risk.items())
+    room = has_room(history, maybe_gone(history, call)) and not any(
+        history.leaves_one_machine(f) for f in history.faults if f.start < call.end and call.start < f.healed
+    )
+    return min(waited, history.settings.repair) if room else 0
 
 
 def check_locks(history: History):
@@ -69,7 +82,7 @@ def _felt_until(history, fault) -> float:
     """What a node that is gone has left is released when it is expelled."""
     if fault.effect in HARMLESS:
         return -NEVER
-    return fault.healed + history.settings.expel if history.destroys(fault) else fault.noticed_over
+    return history.expelled_by(fault) if history.destroys(fault) else fault.noticed_over
 
 
 def _is_mild(history, fault) -> bool:

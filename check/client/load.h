@@ -18,6 +18,7 @@ struct Options {
   std::size_t bulk_mib = 0;
   bool unmirrored = true;
   bool long_accesses = false;
+  bool nested_accesses = false;
   bool monotonic = false;
 };
 

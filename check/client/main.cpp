@@ -76,6 +76,7 @@ int main(int argc, char** argv) {
   app.add_option("--bulk-mib", options.bulk_mib, "Add this much data to each rank, so that repairs last");
   app.add_option("--saves", options.saves, "Save and restore too, in this folder, which all machines must reach");
   app.add_flag("--long-accesses", options.long_accesses, "Keep an access open for seconds, amid large strided writes");
+  app.add_flag("--nested-accesses", options.nested_accesses, "Open accesses on the same bytes, and work under them");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
   CLI11_PARSE(app, argc, argv);

@@ -20,6 +20,8 @@ class MixedLoad {
   explicit MixedLoad(const Segment& segment);
   // A few operations on one target, in and around one word, and now and then a look at all that it has there.
   void burst(Worker& worker);
+  // Opens one strip two or three times, and meanwhile stores into it and makes the same operations on it.
+  void nest(Worker& worker);
   void compare_all();
 
  private:
@@ -27,6 +29,12 @@ class MixedLoad {
   struct Patch {
     int target;
     std::size_t strip, at, bytes, rows = 1, step = 1;
+  };
+
+  struct Access {
+    Patch patch;
+    bool writes;
+    void* pointer = nullptr;
   };
 
   Patch all_of(int target) const { return {target, 0, 0, kStripBytes, strips_}; }
@@ -40,6 +48,9 @@ class MixedLoad {
   ferry_status fill(Worker& worker, const Patch& patch, const Type& type);
   ferry_status atomic(Worker& worker, const Patch& near);
   ferry_status compare(const Patch& patch);
+  bool open(std::vector<Access>& accesses, Access access);
+  void look(const Access& access);
+  void store(Worker& worker, const Access& access, std::size_t word);
 
   const Segment& segment_;
   const std::size_t strips_;                    // Of each rank, in each part.

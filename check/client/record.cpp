@@ -62,6 +62,7 @@ Call::Call(const char* op, Json arguments) : id_(next_id++) {
   while (hushed && !hushes_others) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   arguments["call"] = id_;
   arguments["op"] = op;
+  if (under_access) arguments["under_access"] = true;
   append(arguments);
 }
 

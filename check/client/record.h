@@ -23,6 +23,9 @@ void note(const char* kind, Json fields = Json::object());
 // While a thread hushes the rank, it alone begins calls.
 void hush_other_threads(bool wanted);
 
+// While this is set, the record says of each call of this thread that it was made under the thread's own access.
+inline thread_local bool under_access = false;
+
 class Call {
  public:
   Call(const char* op, Json arguments);

@@ -95,7 +95,9 @@ ferry_status Worker::write(const Block& block, int target, bool sealed) {
 ferry_status Worker::read_into(const Range& range, std::span<Word> words) {
   ferry_request request{};
   const bool blocking = !one_in(4);
-  const Call call("read", range.describe());
+  Json arguments = range.describe();
+  if (!blocking) arguments["waits"] = true;  // Two calls are recorded as one.
+  const Call call("read", arguments);
   ferry_status status = transfer(range, false, words, blocking ? nullptr : &request);
   if (request.id != 0) status = ferry_wait(&request);
   if (done(status)) return call.returned(status, range.judge(words));

@@ -28,6 +28,7 @@ class Nemesis:
         self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
         times = {name: getattr(self.times, name) for name in ("lease", "timeout", "expel")}
         facts = {"records_kept": True, "little_memory": self.shape.fullness > 0}
+        facts["nodes_per_machine"] = self.shape.nodes_per_launcher if self.shape.machines else 1
         self.log(note="settings", seed=cluster.seed, shape=vars(self.shape), **facts, **times)
 
     def log(self, **fields) -> None:

@@ -27,7 +27,7 @@ class Failures(Story):
         self.breaks()
         self.write(0, 2, version=1)
         self.call(0, "flush", 3, 4, target=3)
-        self.breaks("needless-loss")
+        self.breaks("needless-loss", "confirmed")
 
     def test_a_second_crash_after_the_repair_loses_nothing(self):
         self.crash(3, 1)

@@ -22,13 +22,30 @@ class Losses(Story):
         self.lose(6)
         self.breaks("needless-loss")
 
-    def test_nor_a_long_silence_that_expelled_nobody(self):
+    def test_nor_a_long_silence_even_if_it_expelled_the_node(self):
         self.fault("hamper", 1, 27, nodes=[2])
         self.crash(3, 28)
         self.lose(29)
         self.breaks("needless-loss")
         self.dead.add(2)
+        self.breaks("needless-loss")
+
+    def test_unless_it_was_ten_times_as_long(self):
+        self.fault("hamper", 1, 301, nodes=[2])
+        self.dead.add(2)
+        self.crash(3, 2)
+        self.lose(302)
         self.breaks()
+
+    def test_a_write_that_was_confirmed_after_two_crashes_outlives_a_third(self):
+        self.crash(3, 1)
+        self.crash(2, 2)
+        self.crash(1, 30)
+        self.read(0, 31, 0, status="LOST")
+        self.breaks()
+        self.write(0, 20, version=1)
+        self.call(0, "flush", 21, 22, target=3)
+        self.breaks("confirmed")
 
     def test_a_crash_after_the_repair_was_due_is_a_single_one(self):
         self.crash(3, 1)

@@ -77,6 +77,14 @@ class Saves(Story):
         self.collective(6, index=3, failed=[0], name="save", save=2)
         self.breaks("save")
 
+    def test_even_if_a_group_has_heard_of_them(self):
+        self.faults = None
+        self.dead.add(0)
+        self.collective(4, index=2, failed=[0], status="LOST")
+        self.call(1, "group", 5, 5.1, "RANKS_FAILED", name="alloc", index=3, members=[0, 1])
+        self.collective(6, index=3, failed=[0], name="save", save=2)
+        self.breaks("save")
+
     def test_but_the_two_are_never_mixed(self):
         self.save(2, "LOST")
         self.look("restored_part", 9, 2, 1, 2)

@@ -2,7 +2,7 @@
 
 from ..cluster import Shape
 from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
-from . import outages, tight
+from . import blackouts, machines, outages, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -71,6 +71,34 @@ ON_MACHINES = {
     outages.lose_store_in_return: 4,
     leaving.leave: 4,
     leaving.trouble_in_leaving: 6,
+    leaving.pause_after_warning: 1,
+    blackouts.black_out_network: 0.7,
+    blackouts.suspend_job: 0.5,
+    blackouts.crash_in_store_blackout: 0.5,
+    machines.flap_machine: 0.5,
+    machines.part_machines: 0.5,
+    machines.expel_machine_by_pause: 0.3,
+    machines.crash_in_long_pause: 0.5,
+}
+# With several nodes on each machine, most faults strike a whole one.
+ON_LARGE_MACHINES = {
+    passing.pause_machine: 30,
+    passing.isolate_machine: 20,
+    passing.cut_from_peers: 15,
+    passing.cut_one_way: 15,
+    passing.cut_one_link: 15,
+    passing.split_in_halves: 10,
+    deaths.kill_machine: 10,
+    deaths.expel_by_cut: 4,
+    half.lose_large_packets: 6,
+    half.expel_by_losing_large_packets: 4,
+    blackouts.black_out_network: 5,
+    blackouts.suspend_job: 3,
+    blackouts.crash_in_store_blackout: 3,
+    machines.flap_machine: 6,
+    machines.part_machines: 6,
+    machines.expel_machine_by_pause: 3,
+    machines.crash_in_long_pause: 5,
 }
 # Such a job may come to depend on one launcher, so only warnings befall whole machines.
 WITH_OWN_LOG = {leaving.leave: 25, leaving.trouble_in_leaving: 35}
@@ -80,6 +108,7 @@ WITH_BULK = {
     repairing.crash_other_holder: 25,
     repairing.trouble_after_pause: 25,
     repairing.trouble_after_crash: 10,
+    repairing.crash_source_of_repair: 4,
     repairing.trouble_in_return: 15,
     aimed.moves_under_task: 10,
     repairing.quiet_return: 5,
@@ -95,6 +124,7 @@ WITH_LITTLE_MEMORY = {
     tight.crash_in_still_pause: 5,
     tight.crash_with_copies_in_doubt: 6,
     tight.crash_after_tight_pause: 2,
+    tight.crash_in_tight_pause: 5,
     leaving.warn_without_room: 1,
 }
 BY_NAME = {
@@ -108,5 +138,6 @@ def weights_for(shape: Shape) -> dict:
     if shape.fullness:
         return WITH_LITTLE_MEMORY
     on_machines = WITH_OWN_LOG if shape.own_log else ON_MACHINES
+    on_machines = on_machines | (ON_LARGE_MACHINES if shape.large_machines else {})
     weights = ANYWHERE | (on_machines if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
     return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {}) | (WITH_BULK if shape.bulk_mib else {})

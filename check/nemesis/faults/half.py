@@ -89,12 +89,13 @@ def expel_by_cutting_off_store(n: Nemesis):
 def fill_link(n: Nemesis):
     """The load offers far more than the link carries, for longer than FERRY_EXPEL. No rank may fail."""
     machine, mbit = shuffled_machines(n)[0], n.random.choice([30, 100])
-    n.note_shards()
+    listed = {shard["rank"]: shard["primary"] for shard in n.note_shards() or ()}
+    serves = any(listed.get(rank, rank // n.shape.ranks_per_node) == machine for rank in n.cluster.ranks)
     may_shed = n.shape.nodes_per_launcher == 1 and len(n.nodes_up) >= 4 and not n.vacating and not n.shape.fullness
     with n.fault("fill_link", "slow", nodes=n.cluster.nodes_on(machine), mbit=mbit) as struck:
         with n.cluster.network.throttled(machine, mbit):
             struck()
             time.sleep(1.3 * n.shape.expel)
-            if may_shed:
+            if may_shed and serves:  # It is tested only if the mirrors of what it serves lag.
                 did = wait_until(lambda: n.note_shards() is not None and machine in n.slow, n.shape.expel)
                 n.log(note="should_shed", node=machine, mbit=mbit, did=did)

@@ -5,7 +5,7 @@ from signal import SIGKILL, SIGSTOP, SIGTERM
 
 from ..nemesis import Nemesis
 from .deaths import await_end_of, crash
-from .passing import between, send, shuffled_machines, with_launcher
+from .passing import between, paused, send, shuffled_machines, with_launcher
 from .repairing import SecondFault
 
 
@@ -91,7 +91,7 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
         n.cluster.network.heal("power", links)
 
 
-def leave(n: Nemesis, trouble: bool = False):
+def leave(n: Nemesis, trouble: bool = False, pause: bool = False):
     machines = shuffled_machines(n)[: n.random.choice([1, 2])]
     work_on = _works_on(n, machines[0])
     machines = [machine for machine in machines if _works_on(n, machine) == work_on]
@@ -104,6 +104,11 @@ def leave(n: Nemesis, trouble: bool = False):
     if trouble:
         time.sleep(n.random.choice([0, n.random.uniform(0, 0.3)]))
         second.any("in_leaving", others if work_on else others + nodes[:1])
+    if pause and work_on:
+        time.sleep(2 * n.shape.lease)
+        with paused(n, "pause_after_warning", "hamper", old, nodes=nodes):
+            time.sleep(0.4 * n.shape.expel)
+        n.await_rounds(f"the job to go on with machines {machines}")
     emptied = [node for node in nodes if node not in second.crashed]
     if work_on:
         _take_away(n, machines, emptied)
@@ -118,6 +123,11 @@ def leave(n: Nemesis, trouble: bool = False):
 
 def trouble_in_leaving(n: Nemesis):
     leave(n, trouble=True)
+
+
+def pause_after_warning(n: Nemesis):
+    """Ranks that work on after the warning outlive a pause, though their machine has been emptied."""
+    leave(n, pause=True)
 
 
 def warn_without_room(n: Nemesis):

@@ -8,9 +8,9 @@ from .deaths import await_end_of, crash, kill_rank, spare_nodes
 from .passing import any_node, paused, reset_connections
 
 
-def _await_repair(n: Nemesis, seconds: float) -> dict | None:
+def _await_repair(n: Nemesis, seconds: float, stage: float | None = None) -> dict | None:
     """Until some shard's repair has come as far as chance wants it. The record keeps how far that was."""
-    stage, deadline = max(0, n.random.uniform(-0.2, 0.7)), time.monotonic() + seconds
+    stage, deadline = stage or max(0, n.random.uniform(-0.2, 0.7)), time.monotonic() + seconds
     shard, seen = None, False
     while shard is None and time.monotonic() < deadline:
         repairs = [shard for shard in n.note_shards() or () if shard["state"] == "repairing"]
@@ -104,6 +104,16 @@ def trouble_after_crash(n: Nemesis):
         second.crash("kill_node", nodes[0])
         if shard := _await_repair(n, n.shape.lease + 2):
             second.any("in_repair", [shard["primary"], shard["mirror"], shard["mirror"]])
+        second.await_end()
+
+
+def crash_source_of_repair(n: Nemesis):
+    """That loses the memory, so no write to it may have been confirmed since the first crash."""
+    if nodes := spare_nodes(n):
+        second = SecondFault(n)
+        second.crash("kill_node", nodes[0])
+        if shard := _await_repair(n, n.shape.lease + 2, stage=0.3):
+            second.crash("crash_source_of_repair", shard["primary"])
         second.await_end()
 
 

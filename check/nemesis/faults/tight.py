@@ -36,6 +36,19 @@ def crash_after_tight_pause(n: Nemesis):
     await_end_of(n, [victim], old, n.shape.restart_agents)
 
 
+def crash_in_tight_pause(n: Nemesis):
+    """Ranks go on writing while a node is paused, and the other holder then crashes. The paused copy must count."""
+    node, second = any_node(n), SecondFault(n)
+    if not n.shape.restart_agents:
+        return
+    with paused(n, "pause_node", "hamper", second.old[node], nodes=[node]):
+        time.sleep(0.3 * n.shape.expel)
+        serving = [shard["primary"] for shard in n.note_shards() or () if shard["state"] != "moved"]
+        others = [other for other in n.nodes_up if other != node]
+        second.crash("crash_in_tight_pause", n.random.choice([x for x in serving if x in others] or others))
+    second.await_end()
+
+
 @contextmanager
 def _still(n: Nemesis):
     """Every rank has fenced, and only reads."""

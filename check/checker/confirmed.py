@@ -1,0 +1,40 @@
+"""The fourth promise, to the letter: what was confirmed with FERRY_OK is lost only by two crashes after that.
+
+`needless-loss` asks whether two crashes can explain a loss at all. This asks which crashes came late enough.
+"""
+
+from .cells import flushes
+from .history import NEVER, Call, Fault, History, Violation, group
+from .losses import takes_copies
+from .repairs import mirrored_writes
+
+
+def check(history: History):
+    lost = (get for get in history.of("read") if get.status == "LOST" and get.segment in ("mirrored", "exact"))
+    for target, gets in group(lost if history.knows_faults else (), lambda get: get.target).items():
+        loss = min(gets, key=lambda get: get.end)
+        write, flush = _last_confirmed(history, target)
+        crashes = [f for f in history.faults if takes_copies(history, f) and f.start < loss.end + history.settings.skew]
+        if write and len([crash for crash in crashes if not history.before(_over(crash), write)]) < 2:
+            message = "a confirmed write was lost, and fewer than two crashes came after it"
+            yield Violation("confirmed", message, (write, flush, *crashes, loss))
+
+
+def _last_confirmed(history: History, target: int) -> tuple[Call | None, Call | None]:
+    proofs = flushes(history, [target])
+    for write in reversed([*mirrored_writes(history, target, -NEVER)]):
+        flush = proofs[write.rank, target].first_for(write)
+        if write.status == "OK" and flush and flush.status == "OK" and not _was_told(history, write, flush):
+            return write, flush
+    return None, None
+
+
+def _was_told(history: History, write: Call, flush: Call) -> bool:
+    """A loss is reported once, and another of the rank's threads may have been the one to hear of it."""
+    calls = (call for call in history.calls if call.rank == write.rank and call.status == "LOST")
+    return any(write.start < call.end and call.start < flush.end and call.segment != "unmirrored" for call in calls)
+
+
+def _over(crash: Fault) -> float:
+    """From then on no write can have reached its nodes."""
+    return crash.struck if crash.effect in ("destroy", "silence") else crash.healed
