@@ -231,8 +231,8 @@ int ARMCI_Free_local(void* buffer) {
   const std::lock_guard lock(buffers_mutex);
   if (!agent_buffers.erase(buffer))
     std::free(buffer);
-  else if (job.depth > 0)
-    patiently([&] { return ferry_buffer_free(buffer); });
+  else
+    patiently([&] { return ferry_buffer_free(buffer); });  // Which also takes one that has outlasted its job.
   return 0;
 }
 

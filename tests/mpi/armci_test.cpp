@@ -26,7 +26,13 @@ class Job : public testing::Environment {
     ASSERT_EQ(armci_msg_nproc(), kRanks);
     me = armci_msg_me(), next = (me + 1) % kRanks, previous = (me + kRanks - 1) % kRanks;
   }
-  void TearDown() override { ARMCI_Finalize(); }
+  void TearDown() override {
+    auto* outlasting = static_cast<char*>(ARMCI_Malloc_local(64 * 1024));
+    outlasting[0] = 42;
+    ARMCI_Finalize();
+    EXPECT_EQ(outlasting[0], 42);
+    ARMCI_Free_local(outlasting);
+  }
 };
 const auto* job = testing::AddGlobalTestEnvironment(new Job);
 

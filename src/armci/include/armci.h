@@ -64,7 +64,7 @@ int ARMCI_Malloc_memdev(void** bases, armci_size_t bytes, const char* device);
 int ARMCI_Malloc_group_memdev(void** bases, armci_size_t bytes, ARMCI_Group* group, const char* device);
 int ARMCI_Free_memdev(void* own_base);
 
-void* ARMCI_Malloc_local(armci_size_t bytes); /* not to be used after ARMCI_Finalize */
+void* ARMCI_Malloc_local(armci_size_t bytes);
 int ARMCI_Free_local(void* buffer);
 
 void ARMCI_Access_begin(void* pointer);
