@@ -8,11 +8,11 @@ wrote. When the paused node woke, its old put overwrote that on both copies.
 made the next holder's node learn of the failure, and gossip did not carry failures.
 
 **Fix.** A primary now also refuses a request whose origin knows of fewer failures than it does. So a node that gets an answer
-knows of every failure that the shard's earlier callers knew of, whether the word is a mutex or a flag. `ferry_lock` then waits
-until all of its node's lanes have cut those ranks off. Gossip carries the log as far as its last failure, so a node without the
+knows of every failure that the shard's earlier callers knew of, whether the word is a mutex or a flag. A takeover also
+[waits for every shard](late_write_seen_without_the_mutex.md). Gossip carries the log as far as its last failure, so a node without the
 store is not refused for long.
 
-**Test.** `NewsOfFailures.*` in the simulator. The wait for the node's other lanes has no test.
+**Test.** `NewsOfFailures.*` in the simulator.
 
 **Cost.** After a failure, requests of a node that hears of it late are sent again until it has. Without the store that can take a
 quarter of a lease from each node to the next. No message has changed. Not measured.

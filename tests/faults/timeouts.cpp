@@ -248,6 +248,35 @@ TEST(StoppedAgent, ALockThatTimedOutIsTakenByTheSameCall) {
   job.on(1, [=] { EXPECT_EQ(get(mutex), 0u); });
 }
 
+// The holder's put waits in a socket of the paused agent, which has not heard of the crash. Rank 1 takes no mutex.
+TEST(StoppedAgent, NoMutexIsTakenOverWhileItMayStillApplyAWriteOfTheHolder) {
+  Job job(without_failover(4, 1));
+  const ferry_segment segment = job.allocate(16, {.unmirrored = true});
+  const ferry_address mutex = {segment, 0, 0}, word = {segment, 1, 0}, other = {segment, 0, 8};
+  const auto load_word = [=] {
+    void* pointer;
+    EXPECT_OK(ferry_pointer(word, &pointer));
+    return *static_cast<volatile int64_t*>(pointer);
+  };
+  job.on(3, [=] {
+    EXPECT_OK(patiently([&] { return ferry_lock(mutex); }));
+    put(word, 1), flush(1);
+  });
+  job.pause_agent(1);
+  job.on(3, [=] { put(word, 2), put(other, 2), flush(0); });
+  job.crash_node(3);
+  job.on(0, [=] {
+    int64_t value;
+    EXPECT_STATUS(patiently([&] { return ferry_get(&value, {segment, 3, 0}, 8, nullptr); }), FERRY_ERR_LOST);
+  });
+  job.on(0, [=] { expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_lock(mutex); }); });
+  job.resume(1);
+  job.on(0, [=] { EXPECT_STATUS(patiently([&] { return ferry_lock(mutex); }), FERRY_ERR_RANKS_FAILED); });
+  const int64_t at_takeover = job.on(1, load_word);
+  job.expect_failures_reported();
+  EXPECT_EQ(job.on(1, load_word), at_takeover);
+}
+
 // FERRY_ERR_TIMEOUT would say that a later flush completes the unlocking.
 TEST(StoppedAgent, AnUnlockWhoseFenceTimedOutSaysThatItWasNotAccepted) {
   Job job(without_failover(2, 1));

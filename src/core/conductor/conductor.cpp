@@ -224,7 +224,6 @@ bool Conductor::settle_failures(Instant now) {
     published_failures_ = view_.failures();
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank)
       memory_.entry(Rank{rank}).failed_at = view_.failed_at(Rank{rank});
-    memory_.header().failures_cut_off = published_failures_;
   }
   std::erase_if(lingering_, [&](const auto& entry) { return now >= entry.second || view_.node(entry.first).gone; });
   return lingering_.empty();

@@ -8,32 +8,26 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
   Locker& mine = locker(key);
   if (mine.held) return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
-  if (!mine.won) {
-    mine.warning = win(target, offset, mine);
-    if (!is_done(mine.warning)) return mine.warning;
-    mine.won = true;
-  }
-  if (const Status status = await_lanes()) return status;
-  mine.held = true;
-  if (mine.old == 0) return mine.warning;
-  return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
-    return "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex";
-  });
-}
-
-// Swaps until the word is this rank's.
-Status Mutexes::win(const Target& target, std::size_t offset, Locker& mine) {
   std::int64_t expected = 0, holder = 0;
   Instant held_since{};
   for (Duration nap = 5us;;) {
     const Instant asked = Clock::now();
     const Status status = swap(target, offset, mine, {me(), expected});
     if (!is_done(status)) return status;
-    if (mine.swap.value == me() && mine.old == mine.swap.expected) return status;
+    if (mine.swap.value == me() && mine.old == mine.swap.expected) {
+      mine.held = true;
+      if (mine.old == 0) return status;
+      return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
+        return "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex";
+      });
+    }
     if (mine.old < 0 || mine.old > attachment_.ranks()) return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
     const bool orphaned = mine.old > 0 && attachment_.memory().entry(Rank(mine.old - 1)).failed_at != 0;
     expected = orphaned ? mine.old : 0;
-    if (orphaned) continue;
+    if (orphaned) {
+      if (const Status unheard = await_cut_off(Rank(mine.old - 1))) return unheard;
+      continue;
+    }
     if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
     if (std::exchange(holder, mine.old) != mine.old) held_since = Clock::now();
     if (holder != 0 && asked - held_since >= attachment_.settings().timeout)
@@ -45,15 +39,35 @@ Status Mutexes::win(const Target& target, std::size_t offset, Locker& mine) {
   }
 }
 
-// The swap was served, so this node knows of every failed rank from which the mutex has been taken. But one of its
-// lanes may not yet, and could let a late write of that rank follow the new holder's.
-Status Mutexes::await_lanes() const {
-  const NodeHeader& node = attachment_.memory().header();
-  Timeout timeout = Timeout::usual(attachment_);
-  for (const std::uint32_t failures = node.failures; node.failures_cut_off < failures;
-       std::this_thread::sleep_for(200us))
-    if (const Status status = timeout.check(attachment_)) return status;
+// A rank that fails alone is reported only once its agent has delivered its writes. But those of a node that has failed
+// may still be on their way, and a primary applies them until it has heard of that. It has by the time that it answers
+// this node, so every shard is asked something. One that is lost applies nothing.
+Status Mutexes::await_cut_off(Rank failed) {
+  if (!attachment_.is_lost(shard_of(failed, true)) || attachment_.has_failed(failed, cut_off_)) return FERRY_OK;
+  const std::uint32_t failures = attachment_.memory().entry(failed).failed_at;
+  for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
+    for (const bool unmirrored : {false, true}) {
+      const ShardId shard = shard_of(Rank{rank}, unmirrored);
+      const Status status = ask(shard);
+      if (status != FERRY_OK && status != FERRY_ERR_LOST) return refuse_if_timed_out(status, attachment_, shard);
+    }
+  cut_off_ = failures;
   return FERRY_OK;
+}
+
+// Every shard can give a tally, whichever segments it has.
+Status Mutexes::ask(ShardId shard) {
+  TaskTally unused;
+  const RequestId request = rma_.requests.open();
+  Status status;
+  try {
+    status = rma_.routes.via_agent.send_for_tally(shard, {}, unused, request);
+    if (status == FERRY_OK) status = rma_.requests.wait(request, Timeout::usual(attachment_));
+  } catch (const std::bad_alloc&) {
+    status = FERRY_ERR_NO_MEMORY;
+  }
+  rma_.requests.abandon(request);
+  return status;
 }
 
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
@@ -100,8 +114,7 @@ void Mutexes::let_go(const Key& key) {
   const std::lock_guard lock(mutex_);
   const auto& [segment, shard, offset, thread] = key;
   const auto end = lockers_.lower_bound({segment, shard, offset + 1, {}});
-  for (auto at = lockers_.lower_bound({segment, shard, offset, {}}); at != end; ++at)
-    at->second.won = at->second.held = false;
+  for (auto at = lockers_.lower_bound({segment, shard, offset, {}}); at != end; ++at) at->second.held = false;
 }
 
 }  // namespace ferry

@@ -19,14 +19,12 @@ class Mutexes {
   // One thread's dealings with one mutex.
   struct Locker : Resumable {
     AtomicOperands swap{};
-    std::atomic<bool> won = false;   // Its swap has taken the word.
-    std::atomic<bool> held = false;  // And ferry_lock has said so.
-    Status warning = FERRY_OK;       // Of that swap.
+    std::atomic<bool> held = false;
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::thread::id>;
 
-  Status win(const Target& target, std::size_t offset, Locker& mine);
-  Status await_lanes() const;
+  Status await_cut_off(Rank failed);
+  Status ask(ShardId shard);
   Locker& locker(const Key& key);
   void let_go(const Key& key);
   void forget(const Key& key);
@@ -35,6 +33,7 @@ class Mutexes {
 
   const Attachment& attachment_;
   Rma& rma_;
+  std::atomic<std::uint32_t> cut_off_ = 0;  // Every shard knows of this many failures.
   std::mutex mutex_;
   std::map<Key, Locker> lockers_;
 };

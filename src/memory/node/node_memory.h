@@ -136,13 +136,12 @@ struct NodeHeader {
   std::int32_t agent_pid;
   bool clock_may_stop;  // A lease then proves nothing: the node may have been frozen for longer than it seems.
   std::atomic<bool> expelled;
-  std::atomic<bool> short_of_memory;            // The agent is living on its slack (agent/slack.h).
-  std::atomic<bool> unprotected;                // Some RankEntry says so.
-  std::atomic<std::uint32_t> exits;             // Local ranks that have `exited` set.
-  std::atomic<std::uint32_t> failures;          // As View::failures, before any rank can learn of one.
-  std::atomic<std::uint32_t> failures_cut_off;  // Those of them that every lane has acted on.
-  std::atomic<Instant> in_job_until;            // Until then, no collective will complete without this node.
-  std::atomic<std::uint32_t> roll_call;         // Counts the times that the conductor has asked the lanes to answer.
+  std::atomic<bool> short_of_memory;     // The agent is living on its slack (agent/slack.h).
+  std::atomic<bool> unprotected;         // Some RankEntry says so.
+  std::atomic<std::uint32_t> exits;      // Local ranks that have `exited` set.
+  std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
+  std::atomic<Instant> in_job_until;     // Until then, no collective will complete without this node.
+  std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
   LinkGauge link;
   bool keeps_roles;   // However slow it is.
   Counter allowance;  // What FERRY_MEMORY still lets the node take.
