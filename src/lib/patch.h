@@ -10,6 +10,7 @@
 #include "base/data/copy.h"
 #include "lib/status.h"
 #include "memory/ops/action.h"
+#include "memory/ops/load_whole.h"
 
 namespace ferry {
 
@@ -112,7 +113,7 @@ struct Piece {
   }
   void copy_from(const std::byte* image, std::uint64_t start) const {
     for_each_row(
-        [&](std::byte* to, std::uint64_t offset, std::size_t size) { copy_bytes(to, image + (offset - start), size); });
+        [&](std::byte* to, std::uint64_t offset, std::size_t size) { load_whole(to, image + (offset - start), size); });
   }
 };
 

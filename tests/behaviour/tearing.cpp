@@ -56,6 +56,28 @@ TEST_F(Tearing, ALongFillWritesAnElementAtOneMoment) {
   expect_whole(write, at(kPieceOfAFill), 16, kPieceOfAFill);
 }
 
+// Stores through a pointer take no lock, so the copy itself must keep the words whole.
+TEST_F(Tearing, AGetFromAnOddOffsetReadsWordsThatAreBeingStoredWhole) {
+  constexpr size_t kWords = 256;
+  void* pointer;
+  ASSERT_OK(ferry_pointer(at(0), &pointer));
+  const std::jthread writer([words = static_cast<int64_t*>(pointer)](std::stop_token stop) {
+    for (int64_t value = 0; !stop.stop_requested(); value = ~value)
+      for (size_t i = 0; i < kWords; ++i) std::atomic_ref(words[i]).store(value, std::memory_order_relaxed);
+  });
+  EXPECT_OK(ferry_barrier());
+  for (const auto& [owner, gets] : {std::pair{me, 30'000}, {(me + 1) % ranks, 300}, {(me + ranks / 2) % ranks, 300}}) {
+    int torn = 0;
+    for (int i = 0; i < gets; ++i) {
+      const size_t start = i % 2 == 0 ? 1 : 4;
+      const Bytes found = get({segment, owner, start}, 8 * kWords - start);
+      for (size_t at = 8 - start; at < found.size(); at += 8) torn += found[at] != found[at + 7];
+    }
+    EXPECT_EQ(torn, 0) << "in the memory of rank " << owner;
+  }
+  EXPECT_OK(ferry_barrier());
+}
+
 TEST_F(Tearing, AFillKeepsItsPatternAcrossACut) {
   const double value[2] = {1.0 / 3, -1.0 / 7};
   EXPECT_OK(ferry_fill(at(5), kPieceOfAFill + KiB, FERRY_COMPLEX_DOUBLE, value, nullptr));

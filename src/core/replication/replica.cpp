@@ -2,6 +2,7 @@
 
 #include "base/debug/check.h"
 #include "memory/ops/arithmetic.h"
+#include "memory/ops/load_whole.h"
 
 namespace ferry {
 
@@ -31,7 +32,8 @@ Payload Replica::read(const Action& get, Bytes runs) const {
   if (get.has(Action::receipts)) return receipts_.list(get);
   const std::byte* base = find(get.segment, reach_of(get, runs));
   const bool shadowed = !stalled_.empty() && is_shadowed(range_of(get, runs));
-  if (get.runs == 0 && !shadowed) return Payload({base + get.offset, get.bytes});
+  if (get.runs == 0 && !shadowed && is_in_words(base + get.offset, get.bytes))
+    return Payload({base + get.offset, get.bytes});
   Payload data = Payload::allocate(get.bytes);
   if (shadowed)
     for_each_row(get, runs, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cmath>
 
+#include "memory/ops/load_whole.h"
 #include "memory/ops/packing.h"
 #include "memory/ops/rounding.h"
 
@@ -195,7 +196,7 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
 
 void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to) {
   for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
-    copy_bytes(to + packed, base + offset, size);
+    load_whole(to + packed, base + offset, size);
   });
 }
 

@@ -1,0 +1,29 @@
+// How gets copy out of exposed memory. A rank may be storing there through a pointer, which takes no lock. So each
+// aligned element is loaded by one instruction. memmove does that only if both sides are aligned.
+#pragma once
+
+#include "base/data/copy.h"
+#include "memory/ops/aligned_units.h"
+
+namespace ferry {
+
+// Whether any copy of these bytes to an aligned place keeps their elements whole.
+inline bool is_in_words(const std::byte* start, std::size_t bytes) { return (std::uintptr_t(start) | bytes) % 8 == 0; }
+
+[[gnu::noinline]] inline void load_units(std::byte* to, const std::byte* from, std::size_t bytes) {
+  for_each_unit(from, bytes, [=]<class Unit>(Unit, std::size_t at) {
+    const Unit unit = load_unit<Unit>(from + at);
+    std::memcpy(to + at, &unit, sizeof unit);
+  });
+}
+
+// As memmove.
+inline void load_whole(std::byte* to, const std::byte* from, std::size_t bytes) {
+  const bool may_overwrite_source = std::uintptr_t(to) - std::uintptr_t(from) < bytes;
+  if ((is_in_words(from, bytes) && is_in_words(to, bytes)) || may_overwrite_source)
+    copy_bytes(to, from, bytes);
+  else
+    load_units(to, from, bytes);
+}
+
+}  // namespace ferry
