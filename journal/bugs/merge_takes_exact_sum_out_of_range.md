@@ -11,5 +11,3 @@
 `WarnsOfASumWhoseTermsWaitToBeMerged`, with terms of which some can merge and some cannot, and it demands the same warning.
 
 **Cost.** One more copy of the waiting sum for each merge of exact terms.
-
-**What stays.** In a phase, a node's partial sum has the range of its segment, and warns if it leaves it, as the model says.
