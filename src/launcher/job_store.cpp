@@ -9,6 +9,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRemovalLimit = 5s, kWidestConfirmSpacing = 250ms, kAskEvery = 500ms;
+constexpr int kQuestionsBeforeALook = 3;  // Into the folder, for a new keeper.
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
 std::uint32_t address_for_agents(const std::string& towards_etcd) {
@@ -23,10 +24,11 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
       agents_address_(plan.meets_others() ? interface_address(plan.settings.interface) : kLoopback),
       secret_(plan.etcd ? plan.secret : Secret::random_text()),
       etcd_(plan.etcd) {
-  MeetingTerms terms{plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout, [&] {
-                       if (own_ && own_->member()) own_->member()->check();
-                       return is_interrupted();
-                     }};
+  MeetingTerms terms{
+      plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout, [this, is_interrupted] {
+        if (own_ && own_->member()) own_->member()->check();
+        return is_interrupted();
+      }};
   if (plan.meet_in) {
     own_.emplace(plan, agents_address_, scratch, terms);
     secret_ = own_->secret();
@@ -60,6 +62,7 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
   const auto on_events = [this, pass_on = server.on_events](std::span<const Event> events) {
     const std::lock_guard lock(mutex_);
     news_.events.insert(news_.events.end(), events.begin(), events.end());
+    received_ += events.size();
     wakeup_.signal();
     pass_on(events);
   };
@@ -98,13 +101,16 @@ JobStore::News JobStore::take_news() {
   const News news{std::exchange(news_.events, {}), news_.removed};
   lock.unlock();
   for (const Event& event : news.events) {
-    ++taken_;
     if (!unlanded_.empty() && unlanded_.front() == event) unlanded_.pop_front();
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
     if (event.kind != EventKind::launcher || !respondent_) continue;
     roster_.on_announcement(event);
     respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
+  // A later keeper has all that this machine has missed, with the moves that lead to it.
+  if (own_ && !is_given_up_ && unanswered_ > kQuestionsBeforeALook)
+    if (const auto keeper = own_->look_for_later_keeper())
+      log_->follow([&](EventLog::Listener listener) { return connect_to(*keeper, listener); });
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();
   return news;
@@ -143,9 +149,13 @@ void JobStore::follow(const Event& move) {
   if (move.machine == plan_.machine && move != offer_) throw std::runtime_error(OwnStore::kHasGoneWithIt);
   log_->follow([&](EventLog::Listener listener) {
     if (move.machine == plan_.machine) return make_memory_log(listener);
-    return connect_to_log(move.endpoint, Secret(secret_, plan_.job), listener, taken_);
+    return connect_to(move.endpoint, listener);
   });
   own_->on_move(move);
+}
+
+std::unique_ptr<EventLog> JobStore::connect_to(Endpoint keeper, EventLog::Listener listener) {
+  return connect_to_log(keeper, Secret(secret_, plan_.job), std::move(listener), received_);
 }
 
 bool JobStore::let_go(const View& view, bool may_retire) {
@@ -153,9 +163,8 @@ bool JobStore::let_go(const View& view, bool may_retire) {
   return !(own_ && own_->is_kept_here()) && roster_.have_all_followed(moves(), view);
 }
 
-bool JobStore::is_needed_by_others(const View& view) {
-  if (offer_.epoch > moves()) return true;
-  return own_ && own_->is_kept_here() ? own_->is_needed_by_others(view) : !roster_.have_all_followed(moves(), view);
+bool JobStore::is_needed_by_others(const View& view) const {
+  return offer_.epoch > moves() || (own_ && own_->is_kept_here()) || !roster_.have_all_followed(moves(), view);
 }
 
 // Questions are counted, and not time, so that a launcher that has been paused does not blame the store.
@@ -179,7 +188,7 @@ void JobStore::on_end() {
 }
 
 void JobStore::close(const View& view, bool has_job_ended) {
-  if (own_) return own_->close(view, has_job_ended);
+  if (own_) return own_->close(view, roster_, has_job_ended);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }

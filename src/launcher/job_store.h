@@ -41,7 +41,8 @@ class JobStore {
   void offer_to_keep(const View& view);  // Called again and again. It does so when the keepers are leaving.
   // Asked again and again by a machine that is leaving. Returns whether the others can do without it, as to the log.
   bool let_go(const View& view, bool may_retire);
-  bool is_needed_by_others(const View& view);  // The same question, once this machine's nodes have all gone.
+  // The same question, once this machine's nodes have all gone.
+  bool is_needed_by_others(const View& view) const;
 
   // Asked again and again. True if the job's own store has not answered for so long that it must be gone.
   bool is_lost();
@@ -53,6 +54,7 @@ class JobStore {
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
+  std::unique_ptr<EventLog> connect_to(Endpoint keeper, EventLog::Listener listener);  // Once no other store runs.
   std::uint32_t moves() const { return own_ ? own_->moves() : 0; }
   Endpoint port_after_agents(std::uint32_t index) const;
 
@@ -68,8 +70,8 @@ class JobStore {
   std::uint32_t announced_moves_ = 0;
   Seat announced_seat_ = Seat::none;
   bool may_retire_ = false;
-  Event offer_{};            // The last move of the log that this launcher has proposed.
-  std::uint64_t taken_ = 0;  // Events.
+  Event offer_{};                            // The last move of the log that this launcher has proposed.
+  std::atomic<std::uint64_t> received_ = 0;  // Events.
   std::deque<Event> unlanded_;
   bool is_given_up_ = false;
   Instant asked_at_;

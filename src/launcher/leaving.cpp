@@ -25,10 +25,15 @@ void Supervisor::on_signal(int signal) {
     pass_on(signal);
   } else if (is_warning && !warning_ && pid_records_.size() == plan_.nodes) {
     warning_ = {.signal = signal, .at = Clock::now()};
-    spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
+    spdlog::info("warned by {}", signal_name(signal));
     pass_on(SIGTERM);
     if (may_leave) store_.announce(Intent::leaves);
-  } else if (is_warning && warning_ && Clock::now() < warning_->at + kSameWarning) {
+    // All that may have taken long, while a copy of the warning was waiting.
+    for (const int next : signals_.take())
+      if (next != signal) on_signal(next);
+    warning_->passed_on_at = Clock::now();
+    spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
+  } else if (is_warning && warning_ && Clock::now() < warning_->passed_on_at + kSameWarning) {
     return;
   } else if (is_warning && may_leave) {
     end_here(128 + signal, cause + "; this machine leaves the job at once");

@@ -24,23 +24,28 @@ Fd hold_port(const Keeper& self, std::uint32_t port) {
 }  // namespace
 
 Membership::Membership(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
-                       const std::string& folder)
+                       const std::string& folder, Arrival arrival)
     : self_(self),
       wanted_(members.size()),
       access_(access),
       folder_(folder),
-      seat_(std::ranges::count(members, self.machine, &Keeper::machine) > 0 ? Seat::member : Seat::spare) {
-  if (seat_ == Seat::member) {
+      voters_(wanted_),
+      may_have_predecessor_(arrival == Arrival::again) {
+  if (arrival == Arrival::first && std::ranges::count(members, self.machine, &Keeper::machine) > 0) {
+    seat_ = Seat::member;
     std::vector<std::string> peers;
     for (const Keeper& member : members) peers.push_back(etcd_url(member, member.peer_port));
     member_.emplace(self_, peers, EtcdMember::Cluster::fresh, access_, folder_);
     return;
   }
-  try {
-    for (const std::uint32_t port : {self.port, self.peer_port}) ports_.push_back(hold_port(self, port));
-  } catch (const std::system_error&) {
-    seat_ = Seat::none;
-  }
+  become_spare();
+}
+
+void Membership::become_spare() try {
+  for (const std::uint32_t port : {self_.port, self_.peer_port}) ports_.push_back(hold_port(self_, port));
+  seat_ = Seat::spare;
+} catch (const std::system_error&) {
+  ports_.clear();
 }
 
 Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? Seat::none : seat_; }
@@ -48,16 +53,24 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (step_.valid() || Clock::now() < step_at_) return;
+  if (seat_ == Seat::none && may_have_predecessor_) become_spare();  // That one may have been slow to end.
 
   std::size_t members = 0, spares = 0, place = kMostInLine;
+  bool is_first_member = false, is_member_leaving = false;
   for (const Candidate& one : candidates) {
+    if (one.stays_as(Seat::member) && one.keeper.machine == self_.machine) is_first_member = members == 0;
+    is_member_leaving |= one.seat == Seat::member && one.is_leaving && one.is_live;
     members += one.stays_as(Seat::member);
     if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
     spares += one.stays_as(Seat::spare);
   }
   const bool steps_in = seat() == Seat::spare && (is_listed_ || (members < wanted_ && place < kMostInLine));
   const bool withdraws = seat() == Seat::member && may_retire && !is_vote_needed_;
-  if (!steps_in && !withdraws) {
+  // Spares and those that leave remove the votes of the dead. If there are neither, the first member does.
+  const bool tidies = seat() == Seat::member && is_first_member && spares == 0 && !is_member_leaving &&
+                      voters_ > std::max<std::size_t>(members, 3);
+  voters_ = std::max(voters_, members);
+  if (!steps_in && !withdraws && !tidies) {
     streak_ = {};
     return;
   }
@@ -69,7 +82,8 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
       if (streak_.calls == 0 || streak_.sound != call.sound.size() || streak_.learner != learner)
         streak_ = {call.sound.size(), learner, 0, Clock::now()};
       ++streak_.calls;
-      return steps_in ? step_in(call, place, is_running) : withdraw(call, spares > 0);
+      if (steps_in) return step_in(call, place, is_running);
+      return withdraws ? withdraw(call, spares > 0) : tidy(call);
     } catch (const EtcdError& error) {
       spdlog::debug("{}", error.what());
       streak_ = {};  // That etcd has no majority just now says nothing of any member.
@@ -111,6 +125,8 @@ void Membership::start_learner() try {
 // A learner fails to start if the members change meanwhile. So where those that leave need not wait, they go first.
 Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, bool is_running) {
   const RollCall::Member* self = call.find(self_);
+  if (self && may_have_predecessor_) return EtcdClient(call.access, 0).remove_member(self->id), Next::again;
+  may_have_predecessor_ = false;
   is_listed_ = self != nullptr;
   if (self && self->is_learner) return go_on_learning(call, *self, is_running);
   if (self) return call.remove_dead_weight(), Next::sit;
@@ -139,6 +155,12 @@ Membership::Next Membership::go_on_learning(RollCall& call, const RollCall::Memb
     etcd.promote_member(learner.id);  // Refused until it has caught up.
   else
     etcd.remove_member(learner.id);
+  return Next::again;
+}
+
+Membership::Next Membership::tidy(RollCall& call) {
+  if (!call.gone.empty()) call.remove_dead_weight();
+  voters_ = call.sound.size() + call.leaving.size() + call.silent.size() + call.gone.size();
   return Next::again;
 }
 

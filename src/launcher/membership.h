@@ -3,6 +3,8 @@
 // A machine that could run a member, but was not chosen, is a spare. When members are missing, the first spare joins as
 // a learner, which has no vote until it has caught up. etcd takes one learner at a time. A machine that leaves
 // withdraws its member only after that, and after it has removed the votes of the dead.
+//
+// A machine that rejoins is a spare. It first removes the member that it ran before, so its new one has a new id.
 #pragma once
 
 #include <future>
@@ -15,9 +17,11 @@ namespace ferry {
 
 class Membership {
  public:
+  enum class Arrival { first, again };
+
   // Starts this machine's member, unless it is a spare.
   Membership(const Keeper& self, const std::vector<Keeper>& members, const EtcdAccess& access,
-             const std::string& folder);
+             const std::string& folder, Arrival arrival);
 
   Seat seat() const;
   bool is_needed() const { return step_.valid() || is_running(); }
@@ -31,6 +35,7 @@ class Membership {
  private:
   enum class Next { again, start_learner, sit, end, stay };
   bool is_running() const { return member_ && member_->is_running(); }
+  void become_spare();  // Unless its ports are taken.
   void take(Next next);
   void start_learner();
 
@@ -38,12 +43,13 @@ class Membership {
   Next step_in(RollCall& call, std::size_t place_in_line, bool is_running);
   Next go_on_learning(RollCall& call, const RollCall::Member& learner, bool is_running);
   Next withdraw(RollCall& call, bool has_spare);
+  Next tidy(RollCall& call);
 
   const Keeper self_;
   const std::size_t wanted_;  // Members.
   const EtcdAccess access_;
   const std::string folder_;
-  Seat seat_;
+  Seat seat_ = Seat::none;
   std::vector<Fd> ports_;  // Held for a spare's member.
   std::optional<EtcdMember> member_;
   bool is_vote_needed_ = false;
@@ -56,6 +62,8 @@ class Membership {
     std::uint32_t calls = 0;
     Instant since;
   } streak_;
+  std::size_t voters_;  // At most.
+  bool may_have_predecessor_;
   std::vector<RollCall::Member> peers_;
   std::string started_id_;
   std::uint32_t starts_ = 0;

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -19,7 +18,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
-constexpr Duration kCallEvery = 1s;
+constexpr Duration kLookEvery = 1s;
 
 // A member reserves 125 MB for its logs as it starts, and dies without them.
 bool can_run_member(const std::filesystem::path& scratch) {
@@ -93,6 +92,11 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
   if (plan.rejoin) {
     take_up(meeting_.rejoin(), scratch);
     if (!etcd_ && plan.machine == keepers_.front().machine) throw std::runtime_error(kHasGoneWithIt);
+    // Its ports are the same as before, since the others call no new ones.
+    for (const auto* some : {&keepers_, &spares_})
+      for (const Keeper& self : *some)
+        if (etcd_ && self.machine == plan.machine && self.address == address_text(address) && can_run_member(scratch))
+          membership_.emplace(self, keepers_, *etcd_, scratch, Membership::Arrival::again);
     return;
   }
   Keeper self{plan.machine, host_name(), address_text(address)};
@@ -106,7 +110,7 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     take_up(meeting_.meet(self, [&](const auto& offers) { return decide(plan, offers); }), scratch);
   }
   is_keeper_ = !etcd_ && is_among(keepers_, plan.machine);
-  if (etcd_ && self.has_etcd) membership_.emplace(self, keepers_, *etcd_, scratch);
+  if (etcd_ && self.has_etcd) membership_.emplace(self, keepers_, *etcd_, scratch, Membership::Arrival::first);
 }
 
 // The certificate is copied to this machine, so that a shared folder that hangs does not stop the job.
@@ -153,6 +157,19 @@ OwnStore::Fate OwnStore::fate_of_keepers(const Roster& roster) {
   return fate_;
 }
 
+std::optional<Endpoint> OwnStore::look_for_later_keeper() {
+  if (!look_.valid() && Clock::now() - looked_at_ >= kLookEvery) {
+    looked_at_ = Clock::now();
+    look_ = std::async(std::launch::async, &Meeting::decision, &meeting_);
+  }
+  if (!look_.valid() || look_.wait_for(0s) != std::future_status::ready) return {};
+  const Json decision = look_.get();
+  if (decision.is_null() || decision.value("moves", 0u) <= std::max(moves_, moves_found_)) return {};
+  moves_found_ = decision.at("moves");
+  const auto keeper = decision.at("keepers").front().get<Keeper>();
+  return Endpoint{interface_address(keeper.address), keeper.port};
+}
+
 std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& view) const {
   std::vector<Candidate> all;
   for (const auto* some : {&keepers_, &spares_})
@@ -183,6 +200,7 @@ void OwnStore::on_move(const Event& move) {
   spares_.clear();
   etcd_.reset();
   moves_ = move.epoch;
+  moves_found_ = 0;  // The log is now followed to that keeper, which may have gone too.
   is_keeper_ = move.machine == plan_.machine;
   if (!is_keeper_) return;
   spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
@@ -205,23 +223,12 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, bool may_retire
     membership_->tend(candidates(roster, view), may_retire);
 }
 
-// The view is not enough, because nobody is left to expel the last machine. The kernel of a paused agent still accepts.
-bool OwnStore::is_needed_by_others(const View& view) {
-  if (Clock::now() - called_at_ >= kCallEvery) {
-    unanswered_calls_ = std::ranges::any_of(calls_, &Probe::was_accepted) ? 0 : unanswered_calls_ + 1;
-    fate_of_others_ = std::ranges::all_of(calls_, &Probe::was_reset) ? Fate::dead : Fate::unreachable;
-    called_at_ = Clock::now();
-    calls_.clear();
-    for (std::uint32_t node = 0; node < plan_.all_nodes(); ++node)
-      if (view.is_live(NodeId{node})) calls_.emplace_back(view.node(NodeId{node}).endpoint);
-  }
-  return unanswered_calls_ <= 1 + silence_limit(fate_of_others_) / kCallEvery;
-}
-
-void OwnStore::close(const View& view, bool has_job_ended) {
+void OwnStore::close(const View& view, const Roster& roster, bool has_job_ended) {
   meeting_.leave();
   if (!is_kept_here() || !has_job_ended) return;
   if (note_.valid()) note_.wait();
+  // A machine that has said its last word waits for that of the others, and may be cut off meanwhile.
+  meeting_.see_off([&](std::uint32_t machine) { return roster.has_ended(machine); }, plan_.settings.expel);
   meeting_.see_off([&](std::uint32_t machine) {
     for (std::uint32_t i = 0; i < plan_.nodes; ++i)
       if (view.node(NodeId{machine * plan_.nodes + i}).state != NodeState::failed) return true;

@@ -6,7 +6,6 @@
 #include <future>
 
 #include "base/job/endpoint.h"
-#include "base/sys/fd.h"
 #include "core/view/view.h"
 #include "launcher/launcher.h"
 #include "launcher/membership.h"
@@ -38,6 +37,8 @@ class OwnStore {
   // After this much silence from keepers that are not just paused, the job cannot go on, for this reason.
   Duration silence_limit(Fate fate) const;
   std::string loss() const;
+  // Asked again and again while they are silent. Gives, once, a keeper that has taken the log over meanwhile.
+  std::optional<Endpoint> look_for_later_keeper();
 
   // Whether keepers are leaving, and too few members of etcd stay to outlive another.
   bool should_move(const Roster& roster, const View& view) const;
@@ -48,11 +49,9 @@ class OwnStore {
   bool is_vote_needed() const { return etcd_ && membership_ && membership_->is_vote_needed(); }
 
   EtcdMember* member() { return membership_ ? membership_->member() : nullptr; }
-  // Whether agents on other machines still run. Asked again and again by a keeper, once its own have gone.
-  bool is_needed_by_others(const View& view);
   void leave() { meeting_.leave(); }  // This machine needs the log no more.
-  // A keeper gives the others a few seconds to learn that the job has ended, and then clears the meeting away.
-  void close(const View& view, bool has_job_ended);
+  // A keeper gives the others the time to learn that the job has ended, and then clears the meeting away.
+  void close(const View& view, const Roster& roster, bool has_job_ended);
 
  private:
   std::vector<Candidate> candidates(const Roster& roster, const View& view) const;
@@ -67,13 +66,13 @@ class OwnStore {
   std::optional<Membership> membership_;
   bool is_keeper_ = false;  // Of the embedded store.
   std::uint32_t moves_ = 0;
-  std::future<void> note_;  // From a thread, because a shared folder may hang.
+  std::future<void> note_;  // These two use threads, because a shared folder may hang.
+  std::future<nlohmann::json> look_;
+  Instant looked_at_;
+  std::uint32_t moves_found_ = 0;
 
-  Fate fate_ = Fate::dead, fate_of_others_ = Fate::dead;
+  Fate fate_ = Fate::dead;
   std::vector<Probe> calls_to_keepers_;
-  std::vector<Probe> calls_;  // To the other machines' agents.
-  Instant called_at_;
-  std::uint32_t unanswered_calls_ = 0;  // Rounds in a row in which no agent accepted.
 };
 
 }  // namespace ferry

@@ -35,6 +35,9 @@ class Roster {
     return latest_.contains(machine) ? Seat{latest_.at(machine).too_large} : Seat::none;
   }
   bool is_leaving(std::uint32_t machine) const { return intent(machine) != Intent::stays; }
+  bool has_ended(std::uint32_t machine) const {
+    return intent(machine) == Intent::ended || intent(machine) == Intent::ended_without_survivors;
+  }
   bool stays(std::uint32_t machine, const View& view) const { return !is_leaving(machine) && is_live(machine, view); }
   bool has_anybody_staying(const View& view) const {
     return std::ranges::any_of(latest_, [&](const auto& entry) { return stays(entry.first, view); });

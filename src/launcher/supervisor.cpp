@@ -16,6 +16,7 @@ constexpr Duration kLastWords = 500ms;  // When one rank exits with an error, an
 constexpr Duration kTermGrace = 2s;     // From SIGTERM to SIGKILL.
 constexpr Duration kExitTime = 2s;      // From closing its socket to being reaped, for a process that is exiting.
 constexpr Duration kSettleLimit = 10s;
+constexpr Duration kSameBlow = 500ms;    // What has ended our nodes may be about to end those of other machines.
 constexpr Duration kLeftoverTime = 10s;  // For what the ranks have left running, such as a filter of their output.
 
 void wait_for(int one, int other) {
@@ -38,8 +39,6 @@ int Supervisor::run() {
   }
   std::set_new_handler(on_failed_allocation);
   for (step(); has_work(); step()) wait_for(signals_.fd(), store_.fd());
-  if (store_.own() && store_.own()->is_kept_here() && !is_finished())
-    end_here(1, "no other machine answers, so what became of the job is not known here");
   await_leftovers();
   take_leave();
   settle();
@@ -47,11 +46,22 @@ int Supervisor::run() {
   return plan_.survive ? outcome_.conclude(view_, warning_ ? 128 + warning_->signal : 1) : 0;
 }
 
-// A machine that keeps the job's log stays for the others, even when its own nodes have all died. So does any
-// machine until the job has started, since no other may have a survivor either.
+// A machine that keeps the job's log stays for the others, even when its own nodes have all died. Any other machine
+// stays until it has found that the job goes on, since no other may have a survivor either.
 bool Supervisor::has_work() {
-  if (!nodes_.empty() || !restarts_.empty()) return true;
-  return !ending_ && !is_finished() && (!view_.started() || store_.is_needed_by_others(view_));
+  if (!nodes_.empty() || !restarts_.empty()) return idle_since_ = kNever, true;
+  if (ending_ || is_finished()) return false;
+  idle_since_ = std::min(idle_since_, Clock::now());
+  if (!view_.started() || Clock::now() - idle_since_ < kSameBlow) return true;
+  return !look_for_others() || store_.is_needed_by_others(view_);
+}
+
+// Returns whether another machine answers just now.
+bool Supervisor::look_for_others() {
+  const Neighbours::Verdict verdict = neighbours_.look(view_);
+  if (verdict == Neighbours::Verdict::gone)
+    end_here(1, "no other machine answers, so what became of the job is not known here");
+  return verdict == Neighbours::Verdict::there;
 }
 
 void Supervisor::step() {
@@ -65,6 +75,10 @@ void Supervisor::step() {
   check_arrivals();
   check_deserters();
   restart_agents();
+  // Empty agents would be started for ever.
+  if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() && !nodes_.empty() &&
+      std::ranges::none_of(nodes_, &Node::has_ranks))
+    look_for_others();
   store_.offer_to_keep(view_);
   leave_if_unneeded();
   store_.tend_etcd(view_);

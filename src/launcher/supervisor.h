@@ -6,6 +6,7 @@
 
 #include "core/view/view.h"
 #include "launcher/job_store.h"
+#include "launcher/neighbours.h"
 #include "launcher/node.h"
 #include "launcher/outcome.h"
 #include "launcher/signals.h"
@@ -48,6 +49,7 @@ class Supervisor {
   void report_gone_nodes();
   bool should_kill(const Node& node) const;
   bool has_work();
+  bool look_for_others();
   void take_leave();
   void settle();
   void await_leftovers();
@@ -67,6 +69,7 @@ class Supervisor {
   AgentConfig config_;
   View view_;
   Farewells farewells_;
+  Neighbours neighbours_{plan_};
   Outcome outcome_;
   const Fd no_input_;
 
@@ -83,6 +86,7 @@ class Supervisor {
 
   Duration waited_{};  // For the job to start.
   Instant waited_until_ = Clock::now();
+  Instant idle_since_ = kNever;  // This machine has had no node.
   std::optional<Instant> over_at_;
   bool is_log_gone_ = false;
   bool aborted_ = false;  // The log holds an abort, or will.
@@ -92,7 +96,7 @@ class Supervisor {
 
   struct Warning {
     int signal;
-    Instant at;
+    Instant at, passed_on_at;
     std::set<Incarnation> vacated;
     std::future<std::string> room_check;  // Gives the obstacle, if any.
     bool saw_obstacle = false;

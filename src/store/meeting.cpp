@@ -122,6 +122,13 @@ void Meeting::revise(const Json& decision) const {
   place_.write_call(*call);
 }
 
+Meeting::Json Meeting::decision() const try {
+  const std::optional<Call> call = place_.read_call();
+  return call && call->run == run_ ? call->decision : Json();
+} catch (const std::runtime_error&) {
+  return {};
+}
+
 void Meeting::answer(const std::string& run, const Json& offer) {
   leave();
   run_ = run;
@@ -135,6 +142,13 @@ void Meeting::leave() {
 void Meeting::see_off(const std::function<bool(std::uint32_t)>& expected) const {
   const Instant until = Clock::now() + kSeeOffLimit;
   while (Clock::now() < until && std::ranges::any_of(place_.tickets(run_), expected, machine_of))
+    std::this_thread::sleep_for(kPollEvery / 4);
+}
+
+void Meeting::see_off(const std::function<bool(std::uint32_t)>& expected, Duration limit) const {
+  const Instant until = Clock::now() + limit;
+  while (Clock::now() < until && !terms_.is_interrupted() &&
+         std::ranges::any_of(place_.tickets(run_), expected, machine_of))
     std::this_thread::sleep_for(kPollEvery / 4);
 }
 

@@ -78,12 +78,15 @@ class Meeting {
   using Decide = std::function<Json(const std::vector<Json>& offers)>;
   Json meet(const Json& offer, const Decide& decide);
   Json rejoin();                            // What was decided for the job that is running.
-  void revise(const Json& decision) const;  // For those who rejoin.
+  void revise(const Json& decision) const;  // For those who rejoin, or have missed the change.
+  Json decision() const;                    // As last revised. Null if it cannot be read.
   const std::string& run() const { return run_; }
 
   void leave();  // Takes this machine's answer away.
   // Waits a few seconds at most for the machines that are `expected` to leave.
   void see_off(const std::function<bool(std::uint32_t machine)>& expected) const;
+  // The same for as long as `limit`, unless this machine is interrupted.
+  void see_off(const std::function<bool(std::uint32_t machine)>& expected, Duration limit) const;
   void remove() const;  // For every machine.
 
  private:

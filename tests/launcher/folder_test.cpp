@@ -44,14 +44,14 @@ class Folder : public testing::Test {
 // Each rank has finalised, and then waits until the test gives it a status to exit with.
 class AfterTheJob : public Folder {
  protected:
-  void finalise_all(const std::string& options) {
+  void finalise_all(const std::string& options, const std::string& expel = "FERRY_EXPEL=4s") {
     program.finish();
     const std::string rank = fmt::format("sh -c '{} && until test -s {}; do sleep 0.02; done; exit $(cat {})'",
                                          program.command(), scratch / "$M", scratch / "$M");
     for (int machine = 0; machine < 3; ++machine)
       machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines 3 --machine {} {}",
                                         shared.path(), machine, options),
-                            rank, fmt::format("FERRY_LEASE=1s FERRY_EXPEL=4s M={}", machine));
+                            rank, fmt::format("FERRY_LEASE=1s {} M={}", expel, machine));
     for (Launcher& machine : machines) machine.await_output("is done");
     for (Launcher& machine : machines) {
       const std::string agent = fmt::format("/proc/{}", machine.node(0)["agent"].get<pid_t>());
@@ -90,6 +90,37 @@ TEST_F(AfterTheJob, OneSurvivorIsEnoughForEveryMachine) {
   for (int machine : {1, 2}) machines[machine].expect_end(0, "ranks 0-1 did not survive");
 }
 
+// Its launcher is paused, as if cut off, after its last word and before that of the others.
+TEST_F(AfterTheJob, TheLogStaysForAMachineThatHasYetToHearTheOthers) {
+  finalise_all("", "FERRY_EXPEL=1h");
+  let_exit(2, 0);
+  await("its processes to end", [&] { return machines[2].processes() <= 2; });
+  std::this_thread::sleep_for(1s);  // Nothing shows that it has said so.
+  machines[2].signal(SIGSTOP);
+  let_exit(0, 0), let_exit(1, 0);
+  std::this_thread::sleep_for(12s);  // Longer than the wait after an abort.
+  EXPECT_TRUE(machines[0].is_running());
+  machines[2].signal(SIGCONT);
+  for (Launcher& machine : machines) machine.expect_end(0);
+}
+
+TEST_F(Folder, NoMachineSucceedsIfTheOthersHaveCrashedUnnoticed) {
+  start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  machines[0].signal_node(0, SIGKILL);
+  machines[1].await_output("node 0 has died");
+  machines[2].signal(SIGKILL);
+  await("its processes to end", [&] { return machines[2].processes() == 0; });
+  machines[1].signal_node(0, SIGKILL);
+  for (int machine : {0, 1}) machines[machine].expect_end(1);
+}
+
+TEST_F(Folder, EmptyAgentsAreNotStartedForEver) {
+  start_all("--survive --restart-agents", "FERRY_LEASE=2s FERRY_EXPEL=7s");
+  for (int machine : {1, 2}) machines[machine].signal(SIGKILL);
+  machines[0].signal_node(0, SIGKILL);
+  machines[0].expect_end(1, "no other machine answers");
+}
+
 TEST_F(Folder, NoMachineSucceedsIfNoAgentStarts) {
   has_etcd = true;
   for (int machine = 0; machine < 3; ++machine) start(machine, "--survive", "FERRY_AGENT=/bin/false");
@@ -104,6 +135,12 @@ class FolderWithEtcd : public Folder {
     return Child(fmt::format("curl --silent --fail --insecure --noproxy '*' {} https://127.0.0.1:{}/version", options,
                              decision()["keepers"][member]["port"].get<int>()))
         .wait();
+  }
+  std::string id_of_member(int member) const {
+    const std::string status =
+        shell(fmt::format("curl -sk --noproxy '*' {} -d {{}} https://127.0.0.1:{}/v3/maintenance/status", with_key(),
+                          decision()["keepers"][member]["port"].get<int>()));
+    return nlohmann::json::parse(status).at("header").at("member_id");
   }
   std::string with_key() const {
     return fmt::format("--cert {} --key {}", shared.write("certificate", decision()["certificate"]),
@@ -250,11 +287,13 @@ TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
   EXPECT_THAT(machines[0].output(), Not(HasSubstr("cannot outlive")));
   EXPECT_EQ(call_member(0, with_key()), 0);
   EXPECT_NE(call_member(0, ""), 0);
+  const std::string first_id = id_of_member(0);
 
   machines[0].signal(SIGKILL);
   machines[1].await_output("node 0 has been expelled");
-  start(0, "--survive --rejoin").node(0);
-  EXPECT_NE(call_member(0, with_key()), 0);
+  start(0, "--survive --rejoin", "FERRY_LOG=info").await_output("now runs a member");
+  EXPECT_NE(id_of_member(0), first_id);
+  EXPECT_NE(call_member(0, ""), 0);
   expect_success_on({1, 2, 3});
 }
 

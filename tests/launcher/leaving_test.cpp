@@ -1,4 +1,5 @@
 // Warnings, and machines that leave a job which goes on. Nobody is ever expelled for silence alone in these jobs.
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -35,6 +36,27 @@ TEST(AWarning, ReachesTheRanksAndLeavesThemTheirAgents) {
     job.signal(number);
     for (int rank : {0, 1}) job.await_output(fmt::format("rank {} got {}", rank, name));
   }
+  program.finish();
+  job.expect_end(0, "rank 1 is done");
+}
+
+// The launcher's messages go to a full pipe, so it is still busy with the warning when the copy comes.
+TEST(AWarning, CountsOnceThoughItsCopyHadToWait) {
+  const Barriers program{};
+  const Scratch scratch;
+  shell("mkfifo " + scratch / "pipe");
+  const Fd pipe(open((scratch / "pipe").c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  Launcher job("--nodes 2", deaf(program.command()) + " 2>" + scratch / "pipe", "FERRY_LOG=info");
+  await_ranks(job, 0, 1);
+  char byte = 0;
+  while (write(pipe.get(), &byte, 1) == 1) continue;
+  job.signal(SIGTERM);
+  await("the warning to be taken", [&] {
+    return read_file(fmt::format("/proc/{}/status", job.pid())).find("ShdPnd:\t0000000000000000") != std::string::npos;
+  });
+  std::this_thread::sleep_for(200ms);
+  job.signal(SIGTERM);
+  while (read(pipe.get(), &byte, 1) == 1) continue;
   program.finish();
   job.expect_end(0, "rank 1 is done");
 }
@@ -86,9 +108,9 @@ class Leaving : public testing::Test {
     await("a node to be leaving", [&] { return !status()["nodes"][node].value("vacating", json()).empty(); });
   }
   // Its launcher reports the node's death first, since nobody is expelled here.
-  void crash(int machine, int witness) {
+  void crash(int machine, int witness, const std::string& report = "died") {
     machines[machine].signal_node(0, SIGKILL);
-    machines[witness].await_output(fmt::format("node {} has died", machine));
+    machines[witness].await_output(fmt::format("node {} has {}", machine, report));
     machines[machine].signal(SIGKILL);
     machines[machine].wait();
   }
@@ -161,6 +183,21 @@ TEST_F(Leaving, ALauncherThatSleptThroughTheMoveStillFindsTheLog) {
   expect_success_on({1, 2, 3});
 }
 
+// Machine 3 hears only of the first move, to a keeper that has gone by then.
+TEST_F(Leaving, ALauncherThatMissedAMoveFindsTheLogInTheFolder) {
+  start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
+  for (int machine : {2, 3}) machines[machine].signal(SIGSTOP);
+  machines[0].signal(SIGTERM);
+  machines[1].await_output("taken over its log");
+  machines[2].signal(SIGCONT);
+  crash(0, 2, "left");
+  machines[1].signal(SIGTERM);
+  machines[2].await_output("taken over its log");
+  crash(1, 2, "left");
+  machines[3].signal(SIGCONT);
+  expect_success_on({2, 3});
+}
+
 // Machine 2 announces its leaving to the old keeper, which passes that on only after machine 2's later word.
 TEST_F(Leaving, AnAnnouncementThatComesAgainLateHoldsNobodyUp) {
   start_all(4, kWithoutEtcd + " FERRY_LEASE=3s", deaf(program.command()));
@@ -187,7 +224,7 @@ TEST_F(Leaving, ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog) {
   std::this_thread::sleep_for(200ms);  // Nothing shows that it has made its offer.
   machines[1].signal_node(0, SIGKILL);
   machines[1].await_output("node 1 has died");
-  std::this_thread::sleep_for(200ms);  // Nor that it has found itself without work.
+  std::this_thread::sleep_for(1s);  // Nor that it has found itself without work.
   for (int machine : {0, 2, 3}) machines[machine].signal(SIGCONT);
   machines[0].expect_end(143);
   expect_success_on({1, 2, 3});
@@ -290,6 +327,26 @@ TEST_F(Leaving, ASpareReplacesAMemberThatHasCrashed) {
   await_two_copies();
   crash(1, 2);
   expect_success_on({2, 3});
+}
+
+TEST_F(Leaving, EtcdOutlivesTheCrashOfEachMachineInTurnIfTheyRejoin) {
+  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
+  for (int machine : {0, 1}) {
+    crash(machine, 2);
+    start(machine, "--rejoin").await_output("now runs a member");
+  }
+  EXPECT_EQ(members_known_to(2).size(), 3);
+  expect_success_on({2, 3, 4});
+}
+
+TEST_F(Leaving, EtcdOutlivesThreeCrashesInTurnOnFiveMachines) {
+  start_all(5, "FERRY_LEASE=3s");
+  for (int machine : {0, 1}) {
+    crash(machine, 4);
+    await("its vote to be removed", [&] { return members_known_to(4).size() == 4u - machine; });
+  }
+  crash(2, 4);
+  expect_success_on({3, 4});
 }
 
 // Machines 0, 1, 3, 4 and 6 run the members, and the three others are spares.

@@ -1,0 +1,31 @@
+#include "launcher/neighbours.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kCallEvery = 1s;
+
+}  // namespace
+
+// While one agent answers, the others are not called.
+Neighbours::Verdict Neighbours::look(const View& view) {
+  std::optional<Endpoint> answering;
+  for (const Call& call : calls_)
+    if (call.probe.was_accepted()) answering = call.to;
+  if (answering) unanswered_ = 0;
+  if (Clock::now() - called_at_ >= kCallEvery) {
+    unanswered_ += !answering;
+    have_all_refused_ = std::ranges::all_of(calls_, &Probe::was_reset, &Call::probe);
+    called_at_ = Clock::now();
+    calls_.clear();
+    const auto call = [&](Endpoint to) { calls_.push_back({to, Probe(to)}); };
+    if (answering) call(*answering);
+    for (NodeId node{0}; raw(node) < plan_.all_nodes() && !answering; node = NodeId{raw(node) + 1})
+      if (view.is_live(node) && !plan_.is_here(node)) call(view.node(node).endpoint);
+  }
+  if (answering) return Verdict::there;
+  const Duration limit = (have_all_refused_ ? kExpelsInDoubt : kExpelsForLastCopies) * plan_.settings.expel;
+  return unanswered_ > 2 + limit / kCallEvery ? Verdict::gone : Verdict::unknown;
+}
+
+}  // namespace ferry
