@@ -10,3 +10,6 @@ child left, in any group or session, and says so if it then has to kill one.
 **Test.** `Run.LetsFiltersOfTheOutputFinish`. `Run.ANormalEndLeavesNothing` now demands the message too.
 
 **Cost.** A job that leaves a daemon behind ends 10 s later.
+
+**Attack.** A reviewer who did not write it tried a filter that needs 12 s. It was killed, and the status was 0. A leftover that reads from a pipe
+now gets 10 minutes (`Run.WaitsLongerForAFilterThanForOtherLeftovers`). Filters are still killed at once when a job fails.

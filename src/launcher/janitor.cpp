@@ -95,9 +95,10 @@ void Janitor::forget_empty_groups() {
   });
 }
 
-bool Janitor::has_leftovers(pid_t known) const {
-  return std::ranges::any_of(children(),
-                             [&](pid_t pid) { return pid != known && !std::ranges::count(earlier_children_, pid); });
+std::vector<pid_t> Janitor::leftovers(pid_t known) const {
+  std::vector<pid_t> found = children();
+  std::erase_if(found, [&](pid_t pid) { return pid == known || std::ranges::count(earlier_children_, pid) > 0; });
+  return found;
 }
 
 // A process that has begun to exit no longer shows an environment.

@@ -28,7 +28,7 @@ class Janitor {
   void release_group(pid_t group) { released_.push_back(group); }  // Only leftovers can still be in it.
   // Call after reaping. Leftovers are this process's to reap, and an empty group's number may be given to a stranger.
   void forget_empty_groups();
-  bool has_leftovers(pid_t known) const;  // Children other than that one, and than those from before the job.
+  std::vector<pid_t> leftovers(pid_t known) const;  // Children, but for that one and those from before the job.
 
  private:
   void clean_up(bool seek_strays) const;

@@ -6,6 +6,7 @@
 #include <linux/seccomp.h>
 #include <signal.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -98,6 +99,11 @@ Fd forward_standard_input() {
   or_throw(pipe2(ends, O_CLOEXEC), "pipe");
   std::thread(relay_terminal, Fd(ends[1])).detach();  // Nothing can interrupt its read, and it owns all that it uses.
   return Fd(ends[0]);
+}
+
+ino_t pipe_at(const std::string& path) {
+  struct stat status;
+  return stat(path.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
 }
 
 bool Exit::by_signal() const { return WIFSIGNALED(wait_status); }

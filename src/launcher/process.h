@@ -29,6 +29,7 @@ std::string beside_this_program(const std::string& name);
 
 // Our standard input, in a form that a process outside the terminal's foreground group can read.
 Fd forward_standard_input();
+ino_t pipe_at(const std::string& path);  // 0 if that is no pipe.
 
 // How a process ended, as waitpid reports it.
 struct Exit {

@@ -83,6 +83,7 @@ void Supervisor::start_all() {
     for (std::uint32_t local_rank = 0; local_rank < plan_.ranks_per_node && !plan_.rejoin; ++local_rank) {
       const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
       const Fd input = rank == Rank{0} ? forward_standard_input() : Fd();
+      if (input) input_pipe_ = pipe_at(fmt::format("/proc/self/fd/{}", input.get()));
       Command command = rank_command_;
       command.descriptors = {{(input ? input : no_input_).get(), STDIN_FILENO}};
       owners_[node.start_rank(rank, std::move(command))] = &node;

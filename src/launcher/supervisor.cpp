@@ -17,7 +17,8 @@ constexpr Duration kTermGrace = 2s;     // From SIGTERM to SIGKILL.
 constexpr Duration kExitTime = 2s;      // From closing its socket to being reaped, for a process that is exiting.
 constexpr Duration kSettleLimit = 10s;
 constexpr Duration kSameBlow = 500ms;    // What has ended our nodes may be about to end those of other machines.
-constexpr Duration kLeftoverTime = 10s;  // For what the ranks have left running, such as a filter of their output.
+constexpr Duration kLeftoverTime = 10s;  // For what the ranks have left running.
+constexpr Duration kFilterTime = 10min;  // For what of that reads from a pipe, as a filter of their output does.
 
 void wait_for(int one, int other) {
   pollfd fds[] = {{.fd = one, .events = POLLIN}, {.fd = other, .events = POLLIN}};
@@ -248,11 +249,16 @@ bool Supervisor::should_kill(const Node& node) const {
 // After a job that has ended by itself, what its ranks have left running may still be writing their output.
 void Supervisor::await_leftovers() {
   const EtcdMember* member = store_.own() ? store_.own()->member() : nullptr;
-  for (const Instant until = Clock::now() + kLeftoverTime; over_at_ && !ending_; step()) {
-    if (!janitor_.has_leftovers(member ? member->pid() : 0)) return;
-    if (Clock::now() > until)
-      return spdlog::warn("killing what the ranks have left behind, after {:g} s; output may be cut short",
-                          kLeftoverTime / 1.0s);
+  const auto is_filter = [&](pid_t pid) {
+    const ino_t pipe = pipe_at(fmt::format("/proc/{}/fd/0", pid));
+    return pipe != 0 && pipe != input_pipe_;
+  };
+  for (const Instant began = Clock::now(); over_at_ && !ending_; step()) {
+    const std::vector<pid_t> leftovers = janitor_.leftovers(member ? member->pid() : 0);
+    if (leftovers.empty()) return;
+    const Duration waited = Clock::now() - began;
+    if (waited > kLeftoverTime && (waited > kFilterTime || std::ranges::none_of(leftovers, is_filter)))
+      return spdlog::warn("killing what the ranks have left behind, after {} s; output may be cut short", waited / 1s);
     wait_for(signals_.fd(), store_.fd());
   }
 }

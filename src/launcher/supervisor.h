@@ -72,6 +72,7 @@ class Supervisor {
   Neighbours neighbours_{plan_};
   Outcome outcome_;
   const Fd no_input_;
+  ino_t input_pipe_ = 0;  // That of rank 0, if any.
 
   std::list<Node> nodes_;  // Oldest first. A node that has been restarted may be here twice.
   std::unordered_map<pid_t, Node*> owners_;

@@ -172,6 +172,10 @@ TEST(Run, ARankRefusesTheSocketOfAnotherUser) {
   EXPECT_THAT(rank.output(), HasSubstr("another user"));
 }
 
+TEST(Run, WaitsLongerForAFilterThanForOtherLeftovers) {
+  Launcher("", "bash -c 'exec 3> >(sleep 12; cat); echo the result >&3'").expect_end(0, "the result");
+}
+
 TEST(Run, ExplainsMistakes) {
   Launcher(kTwoByTwo, "no-such-program").expect_end(127, "cannot run no-such-program");
   Launcher(kTwoByTwo, "").expect_end(2, "which program?");
