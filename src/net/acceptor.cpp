@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "net/socket.h"
+#include "net/strangers.h"
 
 namespace ferry {
 namespace {

@@ -4,7 +4,6 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netinet/tcp.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -64,12 +63,6 @@ Fd dial_tcp(Endpoint to) {
   if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0 && errno != EINPROGRESS)
     return {};
   return fd;
-}
-
-std::size_t most_strangers(std::size_t shares) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<std::size_t>(limit.rlim_cur, 16384) / shares;
 }
 
 Fd accept_tcp(int listener) {

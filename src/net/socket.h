@@ -16,9 +16,6 @@ Endpoint local_endpoint(int fd);
 // The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
 Fd dial_tcp(Endpoint to);
 Fd accept_tcp(int listener);  // Empty, with errno set, if there is nobody to accept.
-// How many callers a port may keep that have proved nothing, if it is to take one of so many `shares` of the process's
-// descriptors. A member of the job that is pushed out with them dials again.
-std::size_t most_strangers(std::size_t shares);
 
 Fd bind_udp(Endpoint at);  // Empty if the port is taken.
 void send_udp(int fd, Endpoint to, Bytes datagram);

@@ -11,6 +11,7 @@
 
 #include "base/sys/wakeup.h"
 #include "net/socket.h"
+#include "net/strangers.h"
 #include "store/embedded.h"
 #include "store/log_wire.h"
 
