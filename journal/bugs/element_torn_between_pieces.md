@@ -13,3 +13,6 @@ is aligned only like its components can still be cut between those. `docs/model.
 **Test.** `Tearing.*` in `tests/behaviour/tearing.cpp`.
 
 **Cost.** At most one more piece for a long row that begins at an odd offset. Not measured.
+
+**Attack.** A reviewer who did not write it read every caller that cuts a transfer, and found no other cut inside an element. They
+then raced gets from odd offsets with stores through a pointer, and [those tore](get_tears_stored_word.md).

@@ -17,3 +17,7 @@ appeared.
 **Cost.** Long puts and fills use stores of 16 bytes, and a packed put is copied once more, within the cache.
 The copy alone, against `memmove` on a busy x86-64 machine: 5.3 ns for 2.8 at 8 bytes, 71 ns for 45 at 4 KiB, the same at 256 KiB,
 and 15% more at 64 MiB.
+
+**Attack.** A reviewer who did not write it raised flags with strided and vector puts, fills, puts from an odd offset and
+accumulates, within a node and between two, for some ten million rounds. No flag came back. They read that a stalled rank's shadow
+is stored over that rank's own stores, but only in mirrored memory, which has no lasting pointer.

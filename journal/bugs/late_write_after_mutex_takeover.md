@@ -16,3 +16,7 @@ store is not refused for long.
 
 **Cost.** After a failure, requests of a node that hears of it late are sent again until it has. Without the store that can take a
 quarter of a lease from each node to the next. No message has changed. Not measured.
+
+**Attack.** A reviewer who did not write it paused the target's agent and crashed the holder's node. The mutex was taken over
+while the put [could still land](late_write_seen_without_the_mutex.md). By reading, a rank outside a group can still see a late
+write after only that group's collective has reported the writer. The model promises that to the members alone.

@@ -14,3 +14,6 @@ restoring, have no time limit. They can fail only by an expulsion, which the rou
 **Test.** `StoppedHolder.AWriteWithinTheNodeSaysSoIfAPausedAgentHasNotMadeIt`.
 
 **Cost.** A new case of `FERRY_ERR_TIMEOUT`. None in speed.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and the test on two cores. They only read what deferred writes,
+the fold and the taking of a slot do with the new status. Nothing broke.

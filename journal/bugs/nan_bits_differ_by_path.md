@@ -11,3 +11,6 @@ the terms, which keeping the old payload would not. Scaling needs nothing, since
 **Test.** `OnEveryPath.EverySumThatIsNoNumberIsTheSameNaN`.
 
 **Cost.** A comparison and a blend for each vector. A NaN's sign and payload do not outlast an accumulate, or a sum in an allreduce.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and read the scaled, packed and merged additions and the fold.
+Each ends in an addition that gives the one NaN. The history check still compares to the bit. Nothing broke.

@@ -13,3 +13,6 @@ check all excused this, and no longer do.
 
 **Cost.** A get of mirrored memory on the rank's own node, just after its own write to the same 64 KiB, takes a round trip to the
 mirror. It waits if the agent or the mirror is paused. Not measured.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and read the other ways to see one's own write: atomics, accesses
+in place and the rank's own socket. Each waits for the mirror. The changed checks only demand more. Nothing broke.

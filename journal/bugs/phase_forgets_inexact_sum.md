@@ -13,3 +13,7 @@ covered yet (`lib/collectives/untold_sums.h`). That takes no further round, and 
 
 **Cost.** For each failure, one small get from every survivor to every shard, if there is an exact segment that is neither sealed nor in a pool.
 That was not measured on a large job. Writers share 32 entries, so in a larger job a warning that a survivor's own fence has taken may be given to all once more.
+
+**Attack.** A reviewer who did not write it killed the writer after a burst of terms that could merge, after a barrier, in a phase
+on unmirrored memory and inside the end of a phase, with one and two ranks on a node. Every survivor was warned each time. Groups
+were only read, and moves were not tried.

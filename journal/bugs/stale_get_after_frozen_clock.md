@@ -21,3 +21,6 @@ the default.
 
 **Cost.** With the setting off, a round trip to the mirror for each such get, and direct accesses to mirrored memory work on a
 copy. Not measured.
+
+**Attack.** A reviewer who did not write it checked the argument, and agrees with it. They ran the behavioural suite on two nodes
+with the setting off, and it passed. They did not try the setting during a repair or a move.
