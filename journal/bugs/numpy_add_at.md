@@ -15,3 +15,9 @@ cost a pass over every copy. `np.asarray(a[index])`, a plain view of what is sai
 `test_a_store_into_a_kept_copy_is_reported_at_the_end`, in `Bindings.PythonCommunicator`.
 
 **Cost.** Two passes of CRC-32 for each `np.asarray` of an array or a view. `get()` has none. Not measured.
+
+**Attack.** A reviewer who did not write it ran SciPy's solvers and copies of unusual types, and made two harmless programs raise in a later,
+unrelated call. `scipy.linalg.solve(m, a, overwrite_b=True)` uses the copy for scratch, so a copy that SciPy asks for is no longer
+watched (`test_scipy_may_use_its_copy_for_scratch`). A copy could be made writeable with `setflags`, which is now refused on the spot
+(`test_a_watched_copy_cannot_be_made_writeable`). Compiled code that is called directly and ignores the flag still gets the late error.
+`np.add.at(np.asarray(a[...]), ...)` is still silent.

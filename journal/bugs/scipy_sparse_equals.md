@@ -12,3 +12,7 @@ gives the true answer for a view, and raises for a global array.
 
 **Cost.** It rests on the names of SciPy's functions. An `isinstance` that fails on one of our objects costs a Python call. The tests
 need `python3-scipy`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran eight sparse classes through thirteen operations, with a view, a row, one element and a
+global array, against plain NumPy. Each gave NumPy's answer or raised, and only `==` and `!=` differ from before. `isinstance`,
+`__class__`, `issparse`, a direct call of `isdense` and `mock`'s `spec` all see the true class. Nothing broke.

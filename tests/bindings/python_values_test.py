@@ -1,19 +1,24 @@
 """Whatever Python or NumPy does with a remote view gives the true answer, or raises. Runs on two nodes of two ranks."""
 import contextlib
 import copy
-import functools
 import operator
 import pickle
 import unittest
 
 import ferry
 import numpy as np
+import scipy.linalg
 import scipy.sparse
 from ferry import saves
 from numpy.testing import assert_array_equal
 
 COMPARISONS = [operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge]
 ARITHMETIC = [operator.add, operator.sub, operator.mul, operator.pow, np.maximum]
+
+
+def compiled(array, index, operation, lefts, rights):
+    """array[index] = operation(left, right). map() makes the calls that Cython would, with no Python frame between them."""
+    list(map(operator.setitem, [array], [index], map(operation, lefts, rights)))
 
 
 class Values(unittest.TestCase):
@@ -182,20 +187,31 @@ class Values(unittest.TestCase):
                     self.assertRaises(AttributeError, setattr, handle, name, value)
 
     def test_compiled_code_cannot_update_an_element_in_place(self):
-        """map() makes the calls that Cython would, with no Python frame between them."""
-        def compiled(*calls):
-            return list(map(operator.call, (functools.partial(*call) for call in calls)))
+        updates = ("f8", operator.iadd, 1), ("i4", operator.ior, 1), ("c16", operator.isub, 1), ("?", operator.ixor, True)
+        for dtype, operation, operand in updates:
+            with ferry.zeros((4, 2), dtype) as a:
+                first, second = (ferry.rank(), 0), (ferry.rank(), 1)
+                for operands in [operand], map(operator.getitem, [a], [second]):
+                    self.assertRaisesRegex(TypeError, "accumulate", compiled, a, (ferry.rank(), -2), operation,
+                                           map(operator.getitem, [a], [first]), operands)
+                compiled(a, second, operation, map(a.get, [second]), [operand])
+                compiled(a, first, operation, map(operator.getitem, [a], [second]), [operand])
+                once = operation(a.dtype.type(0), operand)
+                assert_array_equal(a[ferry.rank()], [operation(once, operand), once])
 
-        with ferry.zeros((4, 2)) as a:
-            first, second = (ferry.rank(), 0), (ferry.rank(), 1)
-            read, other_read = (operator.getitem, a, first), (operator.getitem, a, second)
-            write = operator.setitem, a, (ferry.rank(), -2), 1
-            self.assertRaisesRegex(TypeError, "accumulate", compiled, read, write)
-            self.assertRaisesRegex(TypeError, "accumulate", compiled, read, other_read, write)
-            compiled((a.get, second), (operator.setitem, a, second, 5))
-            a[second] = a[second] + 1
-            compiled(other_read, write)
-            assert_array_equal(a[ferry.rank()], [1, 6])
+    def test_an_element_that_was_read_can_be_assigned(self):
+        def call(function, *arguments):
+            return function(*arguments)
+
+        with ferry.zeros(4) as a:
+            me = ferry.rank()
+            compiled(a, me, operator.add, map(operator.getitem, [a], [me]), [2])
+            value = call(operator.getitem, a, me)
+            call(operator.setitem, a, me, value + 1)
+            a[me] = a[me] + 1
+            self.assertEqual(a[me], 4)
+            self.assertIsInstance(value, np.float64)
+            self.assertEqual(pickle.loads(pickle.dumps(value)), 2)
 
     def test_a_sparse_matrix_compares_truly_or_raises(self):
         with ferry.array(self.model) as a:
@@ -213,6 +229,15 @@ class Values(unittest.TestCase):
                     np.add.at(np.asarray(target), (0, 0), 1)
                     target.get()
                 assert_array_equal(target, self.model)
+
+    def test_scipy_may_use_its_copy_for_scratch(self):
+        with ferry.array([2.0, 4.0]) as a:
+            assert_array_equal(scipy.linalg.solve(2 * np.eye(2), a, overwrite_b=True), [1, 2])
+            assert_array_equal(a[...], [2, 4])
+
+    def test_a_watched_copy_cannot_be_made_writeable(self):
+        if ferry.lost_stores.FLAG_IS_IGNORED:
+            self.assertRaises(ValueError, np.asarray(self.remote).setflags, write=True)
 
     def test_handles_are_not_values(self):
         request = self.remote[0, 0].get(wait=False)

@@ -87,15 +87,15 @@ class GlobalArray(Arithmetic):
         statements.refuse_update_in_place()
         selection = Selection(index, self.shape)
         result = Reading(self, selection).wait()
-        if not isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
-            statements.note_read((self._name, *selection.ranges))
         if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
             return read_only(np.array(result))[()]
-        return read_only(result) if isinstance(result, np.ndarray) else result
+        if isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
+            return read_only(result)
+        return statements.watched(result, (self._name, *selection.ranges))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
-        statements.refuse_writing_back((self._name, *selection.ranges))
+        statements.refuse_writing_back(values, (self._name, *selection.ranges))
         block = selection.block_of(np.asarray(_local(values), self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.put, block[part]))

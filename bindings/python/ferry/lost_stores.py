@@ -5,12 +5,12 @@ shows the store as it happens. So the copy's checksum is taken again when its la
 """
 
 import contextlib
+import sys
 import weakref
 import zlib
 
 import numpy as np
 
-from . import _c
 from .read_only import read_only
 
 _checks: dict = {}  # By the id of a copy that is still referred to.
@@ -28,19 +28,26 @@ def _flag_is_ignored():
 FLAG_IS_IGNORED = _flag_is_ignored()
 
 
+class _Shown:
+    """The base of a watched copy and its views. It is no buffer, so NumPy lets nobody make them writeable."""
+
+    def __init__(self, values):
+        self._values = values
+        self.__array_interface__ = dict(version=3, data=(values.ctypes.data, True), shape=(values.nbytes,), typestr="u1")
+
+
 def as_array(fetched, dtype, copy):
     """What __array__ returns. With another type, NumPy would give a copy too."""
     values = np.asarray(fetched, dtype)
     if copy:
         return values
-    if not FLAG_IS_IGNORED or values.dtype != fetched.dtype or values.size == 0:
+    if not FLAG_IS_IGNORED or values.dtype != fetched.dtype or values.size == 0 or _is_for_scipy():
         return read_only(values)
     values = np.asarray(values, order="C")
-    shown = _c.array_at(values.ctypes.data, values.shape, values.dtype)
-    _checks[id(values)] = weakref.finalize(shown.base, _check, values, _checksum(values))
+    shown = _Shown(values)
+    _checks[id(values)] = weakref.finalize(shown, _check, values, _checksum(values))
     _checks[id(values)].atexit = False
-    shown.base.owner = values
-    return read_only(shown)
+    return read_only(np.asarray(shown).view(values.dtype).reshape(values.shape))
 
 
 def raise_any(*, check_all=False):
@@ -51,6 +58,14 @@ def raise_any(*, check_all=False):
         _found.clear()
         raise ValueError("an earlier store into a read-only copy from np.asarray(), as by np.add.at(), never reached the "
                          "remote memory: use accumulate(), or get() for a copy that may be changed")
+
+
+def _is_for_scipy():
+    """With `overwrite_b=True` and its like, SciPy takes an operand for scratch space, and nobody expects a store."""
+    frame = sys._getframe()
+    while frame and (package := frame.f_globals.get("__name__", "").partition(".")[0]) in ("ferry", "numpy"):
+        frame = frame.f_back
+    return package == "scipy"
 
 
 def _check(values, checksum):

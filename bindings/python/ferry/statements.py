@@ -3,66 +3,78 @@
 Python runs that statement as a read, a sum and an assignment, and shows none of the three that it belongs to the others.
 Only the caller's bytecode does: no other statement copies both `a` and `i` on the stack just before a subscript.
 
-Compiled code has no bytecode. But all that it does happens during one instruction of the nearest Python frame, and no
-instruction of Python's own both reads an element and assigns to it.
+Compiled code has no bytecode. So it is given elements that notice a sum in place, and may not assign that sum to the
+element that it came from.
 """
 
 import bisect
 import dis
 import functools
+import operator
 import sys
 import threading
+
+import numpy as np
 
 ADVICE = "arithmetic in place would lose other ranks' updates: use a.accumulate(index, values)"
 
 
-class _Reads(threading.local):
+class _SinceTheLastAssignment(threading.local):
     def __init__(self):
-        self.by_place = {}  # An instruction of a frame: the hashes of the elements that were read during it
+        self.update = None  # The element that was last the left side of a sum in place, and that sum.
+        self.unwatched = set()  # Elements of the types of which NumPy makes no subclass: truth values and times.
 
 
-_reads = _Reads()
+_seen = _SinceTheLastAssignment()
 
 
 def refuse_update_in_place():
     """For __getitem__, before it reads."""
-    frame = sys._getframe(1).f_back
-    if frame is not None and _instruction(frame)[1]:
+    if _instruction(sys._getframe(1).f_back)[1]:
         raise TypeError(ADVICE)
 
 
-def note_read(element):
-    """For __getitem__. `element` is anything hashable that names one."""
-    frame = sys._getframe(1).f_back
-    place = _place(frame)
-    if place not in _reads.by_place:
-        _forget_finished(frame)
-    elements = _reads.by_place.setdefault(place, set())
-    if frame is not None and _instruction(frame)[0] == "BINARY_SUBSCR":  # A loop in Python must not pile them up.
-        elements.clear()
-    elements.add(hash(element))
+def watched(value, element):
+    """What __getitem__ gives for a scalar. `element` is anything hashable that names it."""
+    if _instruction(sys._getframe(1).f_back)[0] in ("BINARY_SUBSCR", "BINARY_OP"):
+        return value
+    if isinstance(value, (np.bool_, np.datetime64, np.timedelta64)):
+        _seen.unwatched.add(hash(element))
+        return value
+    value = _watching(type(value))(value)
+    value._element = element
+    return value
 
 
-def refuse_writing_back(element):
+def refuse_writing_back(values, element):
     """For __setitem__, before it writes."""
-    if hash(element) in _reads.by_place.get(_place(sys._getframe(1).f_back), ()):
+    update, unwatched = _seen.update, _seen.unwatched
+    _seen.__init__()
+    is_update = update is not None and update[0] == element and update[1] is values
+    may_be_update = isinstance(values, np.generic) and hash(element) in unwatched
+    if (is_update or may_be_update) and _instruction(sys._getframe(1).f_back)[0] != "STORE_SUBSCR":
         raise TypeError(f"{ADVICE}; or, if no other rank writes this element, read it with a.get(index)")
 
 
-def _place(frame):
-    return frame and (id(frame), id(frame.f_code), frame.f_lasti)
+@functools.lru_cache(maxsize=None)
+def _watching(kind):
+    """A subclass of that scalar type. What is computed from it is plain."""
+    def noting(operation):
+        def in_place(self, other):
+            result = operation(self, other)
+            _seen.update = self._element, result
+            return result
+        return in_place
 
-
-def _forget_finished(frame):
-    under_way = {None}
-    while frame is not None:
-        under_way.add(_place(frame))
-        frame = frame.f_back
-    _reads.by_place = {place: elements for place, elements in _reads.by_place.items() if place in under_way}
+    names = "add sub mul truediv floordiv mod pow lshift rshift and or xor".split()
+    methods = {f"__i{name}__": noting(getattr(operator, f"__{name}__")) for name in names}
+    return type(kind.__name__, (kind,), {"_element": None, **methods})
 
 
 def _instruction(frame):
     """The name of the one that is running, and whether it is the read of an augmented assignment."""
+    if frame is None:
+        return None, False
     offsets, instructions = _read(frame.f_code)
     return instructions[bisect.bisect_right(offsets, frame.f_lasti) - 1]
 
