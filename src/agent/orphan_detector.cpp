@@ -34,9 +34,14 @@ bool OrphanDetector::has_store_been_silent(Instant now) {
   // A long gap between two looks means that this agent was stopped, which says nothing about the store.
   store_silence_ += std::min<Duration>(now - looked_at_, rules_.lease / 4);
   looked_at_ = now;
-  if (store_silence_ < kExpelsInDoubt * rules_.expel) return false;
-  // If that agent may be alive, then leaving throws away all that the job has.
-  return store_silence_ >= kExpelsForLastCopies * rules_.expel || !tethers_.holds(kHost);
+  if (store_silence_ < kExpelsInDoubt * rules_.expel) return last_call_.reset(), false;
+  if (!tethers_.holds(kHost)) return true;
+  // That agent may be alive, and then leaving throws away all that the job has. If it is only paused, its kernel
+  // accepts.
+  const Duration limit = kExpelsForLastCopies * rules_.expel;
+  if (!last_call_ && store_silence_ >= limit - rules_.expel) last_call_.emplace(store_);
+  if (last_call_ && last_call_->was_accepted()) store_silence_ = {};
+  return store_silence_ >= limit;
 }
 
 std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {

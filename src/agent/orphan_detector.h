@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "agent/tethers.h"
 #include "core/outbox.h"
@@ -39,6 +40,7 @@ class OrphanDetector {
   Outbox& outbox_;
   Tethers& tethers_;
   std::map<NodeId, Probe> probes_;
+  std::optional<Probe> last_call_;  // To the store, shortly before it is given up.
   Instant probe_at_ = kNever, looked_at_ = Clock::now();
   Duration store_silence_{};  // Time for which this process was itself stopped does not count.
   bool told_of_desertion_ = false;

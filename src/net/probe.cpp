@@ -3,6 +3,8 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include "net/socket.h"
+
 namespace ferry {
 
 Probe::Probe(Endpoint to) : socket_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
@@ -21,10 +23,6 @@ bool Probe::was_reset() const {
   return error == ECONNREFUSED && recvmsg(socket_.get(), &report, MSG_ERRQUEUE) < 0;
 }
 
-bool Probe::was_accepted() const {
-  sockaddr_in peer;
-  socklen_t size = sizeof peer;
-  return getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
-}
+bool Probe::was_accepted() const { return is_established(socket_.get()); }
 
 }  // namespace ferry

@@ -65,6 +65,12 @@ Fd dial_tcp(Endpoint to) {
   return fd;
 }
 
+bool is_established(int fd) {
+  sockaddr_in peer;
+  socklen_t size = sizeof peer;
+  return getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+}
+
 Fd accept_tcp(int listener) {
   for (;;) {
     Fd fd(accept4(listener, nullptr, nullptr, kSocketFlags));

@@ -15,6 +15,7 @@ Fd listen_tcp(Endpoint at);  // Port 0 lets the system choose. Throws std::syste
 Endpoint local_endpoint(int fd);
 // The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
 Fd dial_tcp(Endpoint to);
+bool is_established(int fd);
 Fd accept_tcp(int listener);  // Empty, with errno set, if there is nobody to accept.
 
 Fd bind_udp(Endpoint at);  // Empty if the port is taken.

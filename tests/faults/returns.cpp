@@ -323,6 +323,17 @@ TEST(Pause, OfOneOfTwoNodesHoldsWritesBackSoThatTheOthersCrashLosesNothing) {
 }
 
 // The pause outlasts the timeout several times, and so the loop would end early if it saw that.
+// Holders that have lost power would be given up after ten times FERRY_EXPEL.
+TEST(Pause, OfBothHoldersLosesNothingHoweverLongItLasts) {
+  Job job(ring(3, 1, "2s"));
+  const ferry_address word = {job.allocate(8), 0, 0};
+  job.on(2, [=] { put(word, 7), flush(0); });
+  for (int node : {0, 1}) job.pause_node(node);
+  std::this_thread::sleep_for(23s);
+  for (int node : {0, 1}) job.resume(node);
+  job.on(2, [=] { EXPECT_EQ(get(word), 7u); });
+}
+
 TEST(Pause, OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd) {
   Shape shape = ring(2, 1);
   shape.settings.push_back("FERRY_TIMEOUT=1s");

@@ -85,6 +85,18 @@ TEST_F(Unlaunched, TheOthersWaitLongerForAFirstAgentThatIsOnlyPaused) {
   end_job();
 }
 
+// One that has lost power would be given up after ten times FERRY_EXPEL.
+TEST_F(Unlaunched, TheyWaitForItHoweverLongThePauseLasts) {
+  for (int rank = 0; rank < 2; ++rank) start_rank(2, "FERRY_EXPEL=2s");
+  for (const Child& rank : ranks) rank.await_output("ready");
+  signal_agent(0, SIGSTOP);
+  std::this_thread::sleep_for(23s);
+  signal_agent(0, SIGCONT);
+  tell(1, "read");
+  EXPECT_EQ(ranks[1].wait(), 0);
+  end_job();
+}
+
 TEST_F(Unlaunched, WritesThatCannotBeDeliveredKeepNoAgent) {
   start(3);
   signal_agent(2, SIGKILL);

@@ -72,6 +72,24 @@ TEST_P(Expelling, BothHoldersOutlastALongPause) {
   EXPECT_FALSE(is_lost(r0));
 }
 
+// Some watch only one of the two, and have had the other under watch for less than a lease when the time is up.
+TEST_P(Expelling, TheSurvivingHolderIsSparedThoughTheTimeToExpelIsShort) {
+  start_ring(8, 2 * kLease);
+  job->crash(n3, false);
+  job->pause(n4, 10 * kLease);
+  pass(16 * kLease);
+  EXPECT_TRUE(job->view().is_live(n4));
+  EXPECT_FALSE(is_lost(r3));
+}
+
+TEST_P(Expelling, ALastHolderThatIsOnlyPausedIsNeverTakenForDead) {
+  start_ring(6);
+  job->crash(n0, false);
+  job->pause(n1, 14 * kExpel);
+  pass(15 * kExpel);
+  EXPECT_FALSE(is_lost(r0));
+}
+
 TEST_P(Expelling, BothHoldersAreTakenForDeadInTheEnd) {
   start_ring(6);
   for (const NodeId holder : {n0, n1}) job->crash(holder, false);

@@ -65,7 +65,10 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
       expel(self_, is_last ? kLastResort : 0);
   }
   for (auto& [node, absence] : absent_) {
-    if (absence.question != Absence::asking) absence.unseen += elapsed;
+    // A last holder whose kernel still answers for it has not crashed, however long it is paused.
+    const bool is_only_paused =
+        absence.question == Absence::asked && now < absence.spared_until && outbox_.is_held_open(node);
+    if (absence.question != Absence::asking && !is_only_paused) absence.unseen += elapsed;
     judge(node, absence, now);
   }
 }
@@ -82,7 +85,7 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
   const std::vector<NodeId> silent = silent_nodes();
   const bool is_needed = view_.is_among_last_holders(node, silent);
   if (is_needed) absence.spared_until = now + limit;
-  if (!is_needed && now < absence.spared_until) return;
+  if (!is_needed && (now < absence.spared_until || may_be_needed(node, now))) return;
   if (!is_needed && !must_give_way(node, now)) {
     // Of two that cannot hear each other, the one that misses nobody else is the first to act.
     const bool misses_others = view_.count_faults(silent, self_) > 1;
@@ -97,6 +100,14 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
     absence.unseen = limit;
     outbox_.propose({.kind = EventKind::miss, .subject = node, .subject_incarnation = info.incarnation});
   }
+}
+
+// A holder that has not been watched for long is not silent yet, even if it crashed long ago. So it must have answered.
+bool Expulsions::may_be_needed(NodeId node, Instant now) const {
+  std::vector<NodeId> unheard = silent_nodes();
+  for (const NodeId fellow : fellows_)
+    if (fellow != self_ && view_.is_live(fellow) && !liveness_.is_connected(fellow, now)) unheard.push_back(fellow);
+  return view_.is_among_last_holders(node, unheard);
 }
 
 bool Expulsions::must_give_way(NodeId node, Instant now) const {

@@ -3,6 +3,7 @@
 // A node that has been silent for FERRY_EXPEL is expelled, unless this one must give way to it: because the fault may
 // well be on this side, or because that node has more to lose. It is then asked for in the log. If it answers there, it
 // stays, and in turn watches the node that asked. It goes only once the log has not heard of it for far longer either.
+// The last holder of a shard also stays while its kernel answers for it.
 #pragma once
 
 #include <map>
@@ -31,6 +32,7 @@ class Expulsions : ConductorPart {
   };
 
   void judge(NodeId node, Absence& absence, Instant now);
+  bool may_be_needed(NodeId node, Instant now) const;
   bool must_give_way(NodeId node, Instant now) const;
   bool spares_only_copies(NodeId node, Instant now) const;
   std::vector<NodeId> silent_nodes() const;

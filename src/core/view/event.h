@@ -65,7 +65,7 @@ struct JobRules {
 };
 
 // In units of JobRules::expel: how long to wait for a node that shows no sign of life at all, when in doubt, and when
-// giving it up would lose mirrored memory. Nothing tells one that has lost power from one that is paused.
+// giving it up would lose mirrored memory. Nothing tells one that has lost power from one that is cut off.
 inline constexpr int kExpelsInDoubt = 2, kExpelsForLastCopies = 10;
 
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a

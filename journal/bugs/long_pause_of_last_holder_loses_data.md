@@ -1,0 +1,18 @@
+# A long pause of a last holder lost its data
+
+**How it showed.** Both holders of a fenced word were stopped for more than ten times `FERRY_EXPEL`. Both were expelled, and the
+word was lost. Without a launcher, as long a pause of node 0's agent ended the job.
+
+**Cause.** A node that answered neither pings nor the log was taken for one that had lost power. But the kernel of a paused
+process still holds its connections open, and accepts new ones.
+
+**Fix.** Time does not count against a last holder while the conductor's connection to it is established. An agent without a
+launcher dials the store once more before it gives up, and waits on if that call is accepted.
+
+A last holder that is cut off from everybody still looks exactly like one without power, and is given up after ten times
+`FERRY_EXPEL`. So is one whose whole machine is frozen.
+
+**Test.** `faults.Pause.OfBothHoldersLosesNothingHoweverLongItLasts`, `lifetimes.Unlaunched.TheyWaitForItHoweverLongThePauseLasts`,
+and the simulator's `Expelling.ALastHolderThatIsOnlyPausedIsNeverTakenForDead`.
+
+**Cost.** A job waits for such a node until it is resumed or killed.
