@@ -4,8 +4,12 @@
 
 **Cause.** The wait probed the job's own communicator. Both MPIs make progress in a probe only if nothing matches, and the note always did.
 
-**Fix.** It probes the domain's communicator, which has only collectives.
+**Fix.** It probes a communicator of its own, which has all ranks and no messages.
 
-**Test.** `Armci.MpiMakesProgressThoughAMessageWaitsUnread`.
+**Test.** `Armci.MpiMakesProgressThoughAMessageWaitsUnread`, and `Armci.MpiMakesProgressWhileAMutexIsAwaited` in `mpich.armci.progress_alone`.
 
-**Cost.** None.
+**Cost.** One more communicator.
+
+**Attack.** A reviewer who did not write it broke the first fix, which probed the domain's communicator. With one rank on a node, or
+uneven nodes, that has one member, and MPICH makes no progress in a probe of it. So a rank that waited for a mutex starved the holder's
+send, and the job hung. The reviewer wrote the present fix.

@@ -77,6 +77,7 @@ int start(MPI_Comm comm) {
   }
   MPI_Comm_dup(comm, &job.world.comm);
   MPI_Comm_set_errhandler(job.world.comm, MPI_ERRORS_ARE_FATAL);
+  MPI_Comm_dup(job.world.comm, &job.silent);
   job.world = job.default_group = adopt_group(job.world.comm);
   start_ferry(job.world.comm);
   start_watching();
@@ -96,6 +97,7 @@ void stop() {
   close_meeting_place();
   forget_memory();
   patiently(ferry_finalize);
+  MPI_Comm_free(&job.silent);
   for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) ARMCI_Group_free(group);
 }
 

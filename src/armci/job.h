@@ -19,6 +19,7 @@ struct Job {
   ARMCI_Group world, default_group;
   int domain_size;              // Domain d has the ranks from d * domain_size on.
   ARMCI_Group domain, masters;  // The caller's domain, and the first rank of each.
+  MPI_Comm silent;              // Of all ranks. No message is ever sent on it.
 };
 extern Job job;
 

@@ -51,10 +51,10 @@ class Backoff {
 };
 
 // For a rank that waits outside MPI: whoever it waits for may be waiting for a message from here.
-// A probe makes progress only if it finds nothing, so it looks where no message is ever sent.
+// A probe makes progress only if it finds nothing, and in MPICH only on a communicator of several ranks.
 inline void let_mpi_progress() {
   int found;
-  MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, job.domain.comm, &found, MPI_STATUS_IGNORE);
+  MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, job.silent, &found, MPI_STATUS_IGNORE);
 }
 
 // Completes the non-blocking MPI call that `start` makes with the request that it is given.

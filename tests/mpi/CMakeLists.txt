@@ -40,6 +40,7 @@ foreach(mpi openmpi mpich)
 
   mpi_test(bootstrap RUN bootstrap_test)
   mpi_test(armci.halves NODE_SIZE 1 RUN newer_clients_test --gtest_filter=*Half*)
+  mpi_test(armci.progress_alone NODE_SIZE 1 RUN armci_test --gtest_filter=Armci.MpiMakesProgress*)
   mpi_test(armci.misaligned RUN newer_clients_test --gtest_filter=*Misaligned*)
   foreach(size 2 3 4)
     mpi_test(armci.nodes_of_${size} NODE_SIZE ${size} RUN armci_test --gtest_filter=Armci.*)

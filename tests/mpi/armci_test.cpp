@@ -242,6 +242,25 @@ TEST(Armci, MpiMakesProgressThoughAMessageWaitsUnread) {
   if (me == 3) armci_msg_rcv(5, &note, 1, &length, 0);
 }
 
+TEST(Armci, MpiMakesProgressWhileAMutexIsAwaited) {
+  ARMCI_Create_mutexes(1);
+  std::vector<char> large(1 << 24, me);
+  if (me == 0) ARMCI_Lock(0, 0);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (me == 0) {
+    usleep(200'000);
+    MPI_Send(large.data(), large.size(), MPI_CHAR, 3, 0, MPI_COMM_WORLD);
+    ARMCI_Unlock(0, 0);
+  } else if (me == 3) {
+    MPI_Request request;
+    MPI_Irecv(large.data(), large.size(), MPI_CHAR, 0, 0, MPI_COMM_WORLD, &request);
+    ARMCI_Lock(0, 0);
+    ARMCI_Unlock(0, 0);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
+  ARMCI_Destroy_mutexes();
+}
+
 // Each round adds to a place of its own, so a lost accumulate and a doubled one cannot cancel.
 void accumulate_and_count(int rounds, const std::function<void(int round)>& before) {
   constexpr int kBlock = 1024;
