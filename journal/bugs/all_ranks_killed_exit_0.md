@@ -14,3 +14,6 @@ has the second case, which depends on a race.
 
 **What stays.** A launcher whose nodes all die in mid-job still leaves at once, so that the machine can rejoin. It gives 0 if other ranks are
 alive then. If they die too, the last launcher gives 1.
+
+**Attack.** A reviewer who did not write it let the last nodes die in mid-job while another machine's crash was still unnoticed. A launcher
+[gave 0](last_nodes_die_exit_0.md), which has been mended.

@@ -16,3 +16,6 @@ of node 0 ends the job in any case.
 **Test.** `launcher.FolderWithEtcd.DoesWithoutItWhereDevShmIsSmallOnlyIfAsked` and `FindsItOffThePath`.
 
 **Cost.** A job on three machines or more that has no etcd needs the setting, or no longer starts.
+
+**Attack.** A reviewer who did not write it ran the case with `FERRY_KEEPERS=one`, where the crash still ends the job, as that setting says, and with etcd
+hidden, where the job is refused. Jobs that now get etcd [no longer outlived two crashes of three](two_members_need_each_other.md), which has been mended.

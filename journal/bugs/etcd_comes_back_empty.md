@@ -11,3 +11,5 @@ has been compacted, the job counts as ended.
 **Test.** `store.EtcdLog.IsPutBackIntoAnEmptyEtcdWithItsMeeting`.
 
 **Cost.** The log stands still for 3 s after it has been put back.
+
+**Attack.** A reviewer who did not write it read the change and its test, and found nothing. No variant was run.

@@ -21,3 +21,6 @@ for good if they have all ended.
 
 **Cost.** A second copy of the log in each launcher, and one more read for each new watch. With `--etcd`, a machine that has been out
 of touch for 5 s waits 1.5 s more. The log's head now names the last batch.
+
+**Attack.** A reviewer who did not write it let the job end on the healthy machine before etcd was restored. The paused machine then read the old value, as
+"What remains" says. No launcher can prevent that: it sees just what it would if the other machine had crashed as the pause began, and then it must go on.

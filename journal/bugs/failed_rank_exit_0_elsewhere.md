@@ -12,3 +12,7 @@ the log after the job's end kills no rank.
 
 **Cost.** Every launcher stays until the job's slowest rank has exited. A machine that dies after `ferry_finalize` holds the others up for
 `FERRY_EXPEL`. Two new values in a launcher's announcement.
+
+**Attack.** A reviewer who did not write it warned one or two keepers of four machines at several moments around the job's end, and every launcher ended
+with 0. Reading showed that [a short cut after the last word](cut_machine_misses_last_words.md) gave 1, which has been mended. With `--etcd`, launchers
+wait for their last words as long as etcd is down (only read).

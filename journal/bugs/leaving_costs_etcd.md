@@ -24,3 +24,7 @@ The log still moves to one launcher if fewer than three members and spares stay.
 **Cost.** A leaving takes as long as a new member needs to start (not measured), and waits 20 s for a spare that makes no headway.
 A spare holds two ports, and takes 125 MB in `/dev/shm` once it steps in. The meeting's decision and the launchers' announcements have
 a field more.
+
+**Attack.** A reviewer who did not write it cut the power of members, and of a spare while it learnt, on seven machines; the next spare stepped in, and
+two more crashes lost nothing. One or two members were also warned just as the job ended. [Crashes in turn](crashes_in_turn_cost_etcd.md) without a spare
+ended the job, which has been mended. A log that has moved to one launcher still does not return to etcd.

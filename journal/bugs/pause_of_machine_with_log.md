@@ -10,3 +10,6 @@ majority of etcd's members, the wait begins again. A machine that is frozen or c
 **Test.** `launcher.Folder.JobOutlastsALongPauseOfItsKeeper`.
 
 **Cost.** A job whose keeper is never resumed waits until somebody ends it.
+
+**Attack.** A reviewer who did not write it tried an outage of the whole network of eight times `FERRY_EXPEL`, which ended every launcher. That
+[has been mended](network_outage_ends_the_job.md) too.

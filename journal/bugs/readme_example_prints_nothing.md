@@ -10,3 +10,5 @@ Fortran stop with an error when a rank fails, so they were never silent.
 **Test.** `Example.PrintsThroughACrash` kills the very rank that is about to print.
 
 **Cost.** A rank that dies just after it has printed makes the line appear twice.
+
+**Attack.** A reviewer who did not write it killed each of the three nodes in turn, in separate runs of the example, and the answer was printed each time.

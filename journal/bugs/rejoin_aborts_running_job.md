@@ -12,3 +12,6 @@ the job has started by the time that it lands. Time for which a launcher was sus
 **Test.** `launcher.Folder.AMachineThatFailsToRejoinEndsOnlyItself`.
 
 **Cost.** Ctrl-C on a machine that has rejoined no longer ends the job.
+
+**Attack.** A reviewer who did not write it ran the case with one keeper, and had three machines lose power and rejoin in turn, with `--port`. No rejoining
+ended the job.

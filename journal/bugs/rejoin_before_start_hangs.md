@@ -10,3 +10,5 @@ the node has never joined, and is void otherwise.
 **Test.** `launcher.Folder.AMachineThatCrashedBeforeTheStartRejoinsWithoutItsRanks`.
 
 **Cost.** One more event for each node that rejoins.
+
+**Attack.** A reviewer who did not write it ran the case with etcd and with one keeper, read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `store.EtcdLog.KeepsTheLastOfEventsThatRepeatInAnOutage`.
 
 **Cost.** An event may be in the log once more, which is harmless.
+
+**Attack.** A reviewer who did not write it read the change and its test, and found nothing. No variant was run.

@@ -10,3 +10,5 @@ one launcher.
 **Test.** `launcher.Leaving.AMemberCountsThoughItsMachinesAgentHasDied`.
 
 **Cost.** An announcement has a field more.
+
+**Attack.** A reviewer who did not write it read the change and ran the case again, and found nothing.

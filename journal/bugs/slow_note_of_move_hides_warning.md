@@ -14,3 +14,6 @@ note comes later. In the tests, `Child::signal` waits until a SIGSTOP has taken 
 machine's leaving reaches the new log before the note is done, and the test demands the successor's note in the end.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read the change, and checked that the test still makes the same demands. A machine that misses a move
+[did not find the note](short_cut_misses_move_of_log.md), which has been mended.

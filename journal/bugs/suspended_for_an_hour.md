@@ -10,3 +10,5 @@
 
 **Cost.** With `--etcd`, a job whose machines are all killed leaves its keys until somebody deletes them, and `ferry status --etcd` goes
 on listing its name.
+
+**Attack.** A reviewer who did not write it read the change and ran the case again, and found nothing.

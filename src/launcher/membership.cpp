@@ -42,6 +42,9 @@ Membership::Membership(const Keeper& self, const std::vector<Keeper>& members, c
 }
 
 void Membership::become_spare() try {
+  seat_ = Seat::none;
+  starts_ = 0;
+  is_listed_ = false;
   for (const std::uint32_t port : {self_.port, self_.peer_port}) ports_.push_back(hold_port(self_, port));
   seat_ = Seat::spare;
 } catch (const std::system_error&) {
@@ -53,24 +56,31 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (step_.valid() || Clock::now() < step_at_) return;
-  if (seat_ == Seat::none && may_have_predecessor_) become_spare();  // That one may have been slow to end.
+  if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
+  if (seat() == Seat::member) strike_out_the_dead(candidates);
 
-  std::size_t members = 0, spares = 0, place = kMostInLine;
-  bool is_first_member = false, is_member_leaving = false;
+  std::vector<Keeper> members;
+  std::size_t spares = 0, place = kMostInLine;
+  bool is_member_leaving = false;
   for (const Candidate& one : candidates) {
-    if (one.stays_as(Seat::member) && one.keeper.machine == self_.machine) is_first_member = members == 0;
+    if (one.stays_as(Seat::member)) members.push_back(one.keeper);
     is_member_leaving |= one.seat == Seat::member && one.is_leaving && one.is_live;
-    members += one.stays_as(Seat::member);
     if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
     spares += one.stays_as(Seat::spare);
   }
-  const bool steps_in = seat() == Seat::spare && (is_listed_ || (members < wanted_ && place < kMostInLine));
+  // Its member may have been removed while it was cut off.
+  if (seat_ == Seat::member && !is_running() && members.size() <= 1) may_have_predecessor_ = true;
+  const bool steps_in = seat() == Seat::spare && (is_listed_ || (members.size() < wanted_ && place < kMostInLine));
   const bool withdraws = seat() == Seat::member && may_retire && !is_vote_needed_;
-  // Spares and those that leave remove the votes of the dead. If there are neither, the first member does.
-  const bool tidies = seat() == Seat::member && is_first_member && spares == 0 && !is_member_leaving &&
-                      voters_ > std::max<std::size_t>(members, 3);
-  voters_ = std::max(voters_, members);
-  if (!steps_in && !withdraws && !tidies) {
+  // Spares and those that leave remove the votes of the dead. If there are neither, the members do.
+  const bool is_unaided = seat() == Seat::member && spares == 0 && !is_member_leaving && !members.empty();
+  const bool tidies =
+      is_unaided && members.front().machine == self_.machine && voters_ > std::max<std::size_t>(members.size(), 3);
+  const bool stands_back = is_unaided && members.size() == 2 && members.back().machine == self_.machine &&
+                           std::ranges::count(candidates, Seat::none, &Candidate::seat) > 0;
+  if (stands_back) heir_ = members.front();
+  voters_ = std::max(voters_, members.size());
+  if (!steps_in && !withdraws && !tidies && !stands_back) {
     streak_ = {};
     return;
   }
@@ -82,14 +92,44 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
       if (streak_.calls == 0 || streak_.sound != call.sound.size() || streak_.learner != learner)
         streak_ = {call.sound.size(), learner, 0, Clock::now()};
       ++streak_.calls;
-      if (steps_in) return step_in(call, place, is_running);
-      return withdraws ? withdraw(call, spares > 0) : tidy(call);
+      if (steps_in) return step_in(call, place, spares, is_running);
+      if (withdraws) return withdraw(call, spares > 0);
+      return tidies ? tidy(call) : stand_back(call, candidates);
     } catch (const EtcdError& error) {
       spdlog::debug("{}", error.what());
       streak_ = {};  // That etcd has no majority just now says nothing of any member.
       return Next::again;
     }
   });
+}
+
+// The log shows a crash only after FERRY_EXPEL. But a launcher whose port is closed has gone, and its member with it.
+// One of the last three is also given up if its machine answers nothing, and its memory has been taken over.
+void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
+  if (Clock::now() - probed_at_ >= kCallEvery) {
+    probed_at_ = Clock::now();
+    std::map<std::uint32_t, Pulse> before = std::exchange(pulses_, {});
+    for (const Candidate& one : candidates) {
+      if (one.seat != Seat::member || one.keeper.machine == self_.machine) continue;
+      Pulse& pulse = pulses_.try_emplace(one.keeper.machine, Pulse{Probe(one.launcher)}).first->second;
+      const auto last = before.find(one.keeper.machine);
+      if (last == before.end() || last->second.probe.was_accepted()) continue;
+      pulse.misses = last->second.misses + 1;
+      pulse.was_refused = last->second.probe.was_reset();
+    }
+  }
+  const auto strike_out = [&](auto is_dead) {
+    for (Candidate& one : candidates)
+      if (const auto pulse = pulses_.find(one.keeper.machine);
+          one.seat == Seat::member && pulse != pulses_.end() && is_dead(one, pulse->second))
+        one.seat = Seat::none;
+  };
+  strike_out([](const Candidate& one, const Pulse& pulse) {
+    return pulse.was_refused || (pulse.misses >= kCallsToBeSure && !one.is_live);
+  });
+  if (std::ranges::count(candidates, Seat::member, &Candidate::seat) == 3)
+    strike_out(
+        [](const Candidate& one, const Pulse& pulse) { return pulse.misses >= kCallsToBeSure && !one.has_roles; });
 }
 
 void Membership::take(Next next) {
@@ -102,7 +142,12 @@ void Membership::take(Next next) {
     case Next::sit:
       spdlog::info("this machine now runs a member of the job's etcd");
       seat_ = Seat::member;
+      heir_.reset();
       break;
+    case Next::stand_back:
+      spdlog::warn("until a machine rejoins, this job cannot outlive machine {} ({}), which keeps its log",
+                   heir_->machine, heir_->host);
+      [[fallthrough]];
     case Next::end:  // A member that has been removed would linger for a second, with clients that hear no news.
       member_.reset();
       seat_ = Seat::none;
@@ -123,7 +168,7 @@ void Membership::start_learner() try {
 }
 
 // A learner fails to start if the members change meanwhile. So where those that leave need not wait, they go first.
-Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, bool is_running) {
+Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, std::size_t spares, bool is_running) {
   const RollCall::Member* self = call.find(self_);
   if (self && may_have_predecessor_) return EtcdClient(call.access, 0).remove_member(self->id), Next::again;
   may_have_predecessor_ = false;
@@ -135,6 +180,7 @@ Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, 
 
   const Duration waited = Clock::now() - streak_.since;
   if (call.sound.size() >= (call.leaving.empty() ? wanted_ : 3)) return Next::again;
+  if (call.all.size() == 1 && spares < 2) return Next::again;  // Two members are worse than one.
   if (call.learner) {
     if (waited > kLongestLearning) EtcdClient(call.access, 0).remove_member(call.learner->id);
   } else if (waited >= kTurn * place_in_line) {
@@ -164,6 +210,28 @@ Membership::Next Membership::tidy(RollCall& call) {
   return Next::again;
 }
 
+// Two members need each other, while one outlives the other's crash.
+Membership::Next Membership::stand_back(RollCall& call, const std::vector<Candidate>& candidates) {
+  const std::size_t dead = std::ranges::count_if(candidates, [&](const Candidate& one) {
+    const RollCall::Member* member = call.find(one.keeper);
+    return one.seat == Seat::none && member && !member->is_learner;
+  });
+  const RollCall::Member* heir = call.find(*heir_);
+  if (!heir || call.learner || call.sound.size() != 2 || !call.leaving.empty() || !call.silent.empty() ||
+      call.gone.size() != dead)
+    return Next::again;
+  for (const RollCall::Member& member : call.gone) EtcdClient(call.access, 0).remove_member(member.id);
+  may_have_predecessor_ = true;  // So it becomes a spare once its member has ended.
+  retire(call, heir->id);
+  return Next::stand_back;
+}
+
+void Membership::retire(const RollCall& call, const std::string& heir) const {
+  EtcdAccess own = call.access;
+  own.urls = {etcd_url(self_, self_.port)};
+  EtcdClient(own, 0).retire_member(heir);
+}
+
 // Two that answer and one that may only be slow are better than one launcher, since the log never comes back from that.
 Membership::Next Membership::withdraw(RollCall& call, bool has_spare) {
   if (!call.find(self_)) return Next::end;
@@ -173,9 +241,7 @@ Membership::Next Membership::withdraw(RollCall& call, bool has_spare) {
     if (call.sound.size() < 2 || call.silent.empty()) return Next::stay;
   }
   call.remove_dead_weight();
-  EtcdAccess own = call.access;
-  own.urls = {etcd_url(self_, self_.port)};
-  EtcdClient(own, 0).retire_member(call.sound.front().id);
+  retire(call, call.sound.front().id);
   return Next::end;
 }
 

@@ -5,6 +5,9 @@
 // withdraws its member only after that, and after it has removed the votes of the dead.
 //
 // A machine that rejoins is a spare. It first removes the member that it ran before, so its new one has a new id.
+//
+// When a death leaves two members and no spare, the second stands back as a spare. Both it and a machine that rejoins
+// step in together.
 #pragma once
 
 #include <future>
@@ -12,6 +15,7 @@
 #include "base/sys/fd.h"
 #include "launcher/etcd_member.h"
 #include "launcher/roll_call.h"
+#include "net/probe.h"
 
 namespace ferry {
 
@@ -27,23 +31,28 @@ class Membership {
   bool is_needed() const { return step_.valid() || is_running(); }
   // This machine is leaving, and too few members would stay to outlive a crash.
   bool is_vote_needed() const { return is_vote_needed_; }
+  // The only member, if this machine has stood back for it.
+  std::optional<Keeper> sole_keeper() const { return seat() == Seat::spare ? heir_ : std::nullopt; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
   void tend(std::vector<Candidate> candidates, bool may_retire);
 
  private:
-  enum class Next { again, start_learner, sit, end, stay };
+  enum class Next { again, start_learner, sit, stand_back, end, stay };
   bool is_running() const { return member_ && member_->is_running(); }
   void become_spare();  // Unless its ports are taken.
+  void strike_out_the_dead(std::vector<Candidate>& candidates);
   void take(Next next);
   void start_learner();
 
   // These run in a thread, one at a time, and throw EtcdError.
-  Next step_in(RollCall& call, std::size_t place_in_line, bool is_running);
+  Next step_in(RollCall& call, std::size_t place_in_line, std::size_t spares, bool is_running);
   Next go_on_learning(RollCall& call, const RollCall::Member& learner, bool is_running);
   Next withdraw(RollCall& call, bool has_spare);
   Next tidy(RollCall& call);
+  Next stand_back(RollCall& call, const std::vector<Candidate>& candidates);
+  void retire(const RollCall& call, const std::string& heir) const;
 
   const Keeper self_;
   const std::size_t wanted_;  // Members.
@@ -53,7 +62,14 @@ class Membership {
   std::vector<Fd> ports_;  // Held for a spare's member.
   std::optional<EtcdMember> member_;
   bool is_vote_needed_ = false;
-  Instant step_at_;
+  std::optional<Keeper> heir_;
+  Instant step_at_, probed_at_;
+  struct Pulse {  // Of another member's launcher.
+    Probe probe;
+    std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
+    bool was_refused = false;
+  };
+  std::map<std::uint32_t, Pulse> pulses_;  // By machine.
 
   // These belong to the step, while there is one.
   struct Streak {  // Of roll calls that have shown the same.

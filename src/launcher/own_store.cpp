@@ -145,14 +145,15 @@ std::string OwnStore::loss() const {
 
 // The kernel of a paused process still accepts.
 OwnStore::Fate OwnStore::fate_of_keepers(const Roster& roster) {
-  const std::size_t all = std::max(calls_to_keepers_.size(), keepers_.size());
+  const std::optional<Keeper> sole = etcd_ && membership_ ? membership_->sole_keeper() : std::nullopt;
+  const std::size_t all = std::max(calls_to_keepers_.size(), sole ? 1 : keepers_.size());
   const std::size_t accepted = std::ranges::count_if(calls_to_keepers_, &Probe::was_accepted);
   const std::size_t possible = calls_to_keepers_.size() - std::ranges::count_if(calls_to_keepers_, &Probe::was_reset);
   fate_ = accepted > all / 2 ? Fate::paused : possible > all / 2 ? Fate::unreachable : Fate::dead;
   calls_to_keepers_.clear();
   for (const auto* some : {&keepers_, &spares_})
     for (const Keeper& one : *some)
-      if (!etcd_ || roster.seat(one.machine) == Seat::member)
+      if (sole ? one.machine == sole->machine : !etcd_ || roster.seat(one.machine) == Seat::member)
         calls_to_keepers_.emplace_back(Endpoint{interface_address(one.address), one.port});
   return fate_;
 }
@@ -174,7 +175,8 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
   std::vector<Candidate> all;
   for (const auto* some : {&keepers_, &spares_})
     for (const Keeper& one : *some)
-      all.push_back({one, roster.seat(one.machine), roster.is_leaving(one.machine), roster.is_live(one.machine, view)});
+      all.push_back({one, roster.seat(one.machine), roster.is_leaving(one.machine), roster.is_live(one.machine, view),
+                     roster.has_roles(one.machine, view), roster.endpoint(one.machine)});
   return all;
 }
 

@@ -34,6 +34,9 @@ class Roster {
   Seat seat(std::uint32_t machine) const {
     return latest_.contains(machine) ? Seat{latest_.at(machine).too_large} : Seat::none;
   }
+  Endpoint endpoint(std::uint32_t machine) const {
+    return latest_.contains(machine) ? latest_.at(machine).endpoint : Endpoint{};
+  }
   bool is_leaving(std::uint32_t machine) const { return intent(machine) != Intent::stays; }
   bool has_ended(std::uint32_t machine) const {
     return intent(machine) == Intent::ended || intent(machine) == Intent::ended_without_survivors;
@@ -50,6 +53,11 @@ class Roster {
   bool is_live(std::uint32_t machine, const View& view) const {
     for (std::uint32_t i = 0; i < nodes_; ++i)
       if (view.is_live(NodeId{machine * nodes_ + i})) return true;
+    return false;
+  }
+  bool has_roles(std::uint32_t machine, const View& view) const {
+    for (std::uint32_t i = 0; i < nodes_; ++i)
+      if (view.roles_of(NodeId{machine * nodes_ + i}) > 0) return true;
     return false;
   }
 

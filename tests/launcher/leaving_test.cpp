@@ -334,9 +334,39 @@ TEST_F(Leaving, EtcdOutlivesTheCrashOfEachMachineInTurnIfTheyRejoin) {
   for (int machine : {0, 1}) {
     crash(machine, 2);
     start(machine, "--rejoin").await_output("now runs a member");
+    await("three members with votes", [&] {
+      const json members = members_known_to(machine);
+      return members.size() == 3 &&
+             std::ranges::none_of(members, [](const json& one) { return one.value("isLearner", false); });
+    });
   }
-  EXPECT_EQ(members_known_to(2).size(), 3);
   expect_success_on({2, 3, 4});
+}
+
+TEST_F(Leaving, TheFirstOfThreeMachinesOutlivesTheOthersInTurn) {
+  start_all(3, "FERRY_LEASE=3s");
+  crash(1, 0);
+  machines[2].await_output("cannot outlive machine 0");
+  crash(2, 0);
+  expect_success_on({0});
+}
+
+TEST_F(Leaving, EtcdGrowsFromOneMemberToThreeWhenAMachineRejoins) {
+  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
+  machines[1].signal(SIGKILL);
+  machines[2].await_output("cannot outlive machine 0");
+  start(1, "--rejoin").await_output("now runs a member");
+  machines[2].await_output("now runs a member");
+  crash(0, 2);
+  expect_success_on({2, 3});
+}
+
+TEST_F(Leaving, OneOfThreeMembersIsReplacedOnItsOwnMachine) {
+  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
+  signal_member(1, SIGKILL);
+  for (int machine : {1, 2}) machines[machine].await_output("now runs a member");
+  crash(0, 2);
+  expect_success_on({1, 2});
 }
 
 TEST_F(Leaving, EtcdOutlivesThreeCrashesInTurnOnFiveMachines) {

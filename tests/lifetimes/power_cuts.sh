@@ -1,0 +1,33 @@
+#!/bin/bash
+# power_cuts.sh FERRY RANK_PROGRAM: of three machines that run etcd, two lose power in turn, and the first goes on.
+set -eu
+if [ $# = 2 ]; then
+  command -v etcd && unshare --map-root-user --net nft add table ip cut || exit 77
+  exec unshare --map-root-user --net "$0" "$@" inside
+fi
+ip link set lo up
+nft add table ip cut
+nft add chain ip cut input '{ type filter hook input priority 0; }'
+cd "$(mktemp -d)"
+trap 'kill -9 $(jobs -p) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
+export FERRY_LEASE=2s FERRY_EXPEL=8s
+
+for machine in 0 1 2; do
+  "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
+    -- "$2" "$PWD/finish" &>output-$machine &
+  pids[machine]=$!
+done
+await() { timeout 60 sh -c "until grep -qs '$2' output-$1; do sleep 0.05; done"; }
+cut_power() {
+  nft add rule ip cut input th dport 70${1}0-70${1}9 drop
+  nft add rule ip cut input th sport 70${1}0-70${1}9 drop
+  kill -9 "${pids[$1]}"
+}
+
+for machine in 0 1 2; do await $machine "is on node"; done
+cut_power 1
+await 2 "cannot outlive machine 0"
+await 0 "node 1 has been expelled"
+cut_power 2
+touch finish
+wait "${pids[0]}"
