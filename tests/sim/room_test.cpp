@@ -159,6 +159,72 @@ TEST_P(Room, CopiesThatKeepFailingAreTriedEverMoreRarely) {
   pass(14 * kLease);
 }
 
+// As when the nodes of a machine begin more copies than fit, and the memory is back once those have failed.
+TEST_P(Room, WritesWaitForASecondTryOfACopyThatFailedDespiteRoom) {
+  start_with_pages({4, 4, 4});
+  job->on_placement = [](const Placement& shard) { EXPECT_FALSE(shard.is_unprotected()); };
+  for (const int node : {0, 2}) job->machines[node].full_until = job->world.now() + 2 * kLease;
+  job->crash(n1, true);
+  complete(r0, put);
+  EXPECT_NE(placement(r0).mirror, kNoNode);
+  await([&] { return all_are_mirrored(); });
+  job->on_placement = [](const Placement&) {};
+}
+
+// Only n3 has room for one more copy. A move has taken that, and none can end while the accesses are open.
+TEST_P(Room, AMoveGivesItsRoomToAShardThatHasLostACopy) {
+  const NodeId n3{3};
+  start({.node_of = {0, 1, 2, 3},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+         .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 3 * kPageBytes}});
+  for (const Rank rank : {r0, r1}) issue(rank, Order::access, rank), run_to(rank, Point::stored);
+  job->drain(n1, true);
+  await([&] { return placement(r0).invited == n3; });
+  pass(2 * kLease);
+  ASSERT_EQ(placement(r0).invited, n3);
+  bool has_warned = false;
+  job->on_placement = [&](const Placement&) { has_warned |= placement(r1).is_unprotected(); };
+  job->crash(n2, true);
+  complete(r3, put, r1);
+  job->on_placement = [](const Placement&) {};
+  EXPECT_FALSE(has_warned);
+  EXPECT_EQ(placement(r1).mirror, n3);
+  for (const Rank rank : {r0, r1}) job->process(rank).resume();
+}
+
+// The new mirror's machine runs short, and stays so. The paused node's copy must count again when it is back.
+TEST_P(Room, ACopyThatFailsForMemoryLeavesThePausedNodeItsPlace) {
+  start_with_pages({4, 4, 4});
+  complete(r2, accumulate);
+  for (const int node : {0, 2}) job->machines[node].full_until = job->world.now() + kLong;
+  job->pause(n1, 5 * kLease);
+  await([&] { return job->view().node(n2).too_large == 0; });
+  await([&] { return all_are_mirrored(); });
+  EXPECT_TRUE(placement(r0).needs(n1));
+  job->crash(n0, true);
+  complete(r2, get);
+  EXPECT_EQ(placement(r0).primary, n1);
+}
+
+// Every other node begins copies for a paused machine, and none can end one.
+TEST_P(Room, CopiesThatAllFailGiveTheirRoomBackAndCostThePausedMachineNone) {
+  start({.node_of = {0, 1, 2, 3, 4, 5},
+         .nodes_per_machine = 2,
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}});
+  const auto room_of = [&](int node) { return job->agent(NodeId(node)).memory.header().allowance.get(); };
+  const std::uint64_t room = room_of(0);
+  for (const int node : {0, 1, 2, 3}) job->machines[node].full_until = job->world.now() + kLong;
+  for (const int node : {4, 5}) job->pause(NodeId(node), 6 * kLease);
+  await([&] { return job->view().node(n0).too_large == 0 || job->view().node(n2).too_large == 0; });
+  pass(9 * kLease);
+  for (const int node : {0, 1, 2, 3}) EXPECT_EQ(room_of(node), room);
+  for (const int node : {0, 1}) job->crash(NodeId(node), true);
+  for (const Process& owner : job->processes) {
+    complete(r4, get, owner.rank);
+    EXPECT_NE(placement(owner.rank).state, PlacementState::lost);
+  }
+}
+
 TEST_P(Room, ANodeThatDeclinedIsAskedAgainOnceItHasRoom) {
   start_with_pages({4, 4, 4}, false);
   segment.id = SegmentId{kSegmentSlots + 2};

@@ -38,7 +38,9 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
 void Moves::review(Rank rank, const Placement& shard, Instant now) {
   const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
                            view_.is_vacating(shard.mirror) || !view_.are_apart(shard.mirror, self_);
-  if (has_purpose && !view_.is_vacating(shard.invited) && !liveness_.is_silent(shard.invited, now)) return;
+  const bool is_in_the_way = view_.node(shard.invited).may_regain_room && is_room_needed(shard.invited);
+  if (has_purpose && !is_in_the_way && !view_.is_vacating(shard.invited) && !liveness_.is_silent(shard.invited, now))
+    return;
   if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
   outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.transfer(), .status = kOutOfTouch});
 }
@@ -81,8 +83,10 @@ bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
 // Moving is optional, and protection is not. So a node's room goes first to any shard that it could protect.
 // One that is too large for it holds up no move, which may well be what frees the room for it elsewhere.
 bool Moves::is_room_needed(NodeId node) const {
-  return std::ranges::any_of(
-      sole_holders_, [&](const auto& sole) { return sole.first != node && sole.second < view_.node(node).too_large; });
+  const NodeInfo& info = view_.node(node);
+  return std::ranges::any_of(sole_holders_, [&](const auto& sole) {
+    return sole.first != node && (sole.second < info.too_large || info.may_regain_room);
+  });
 }
 
 }  // namespace ferry

@@ -9,6 +9,11 @@
 #include "core/view/lane_count.h"
 
 namespace ferry {
+namespace {
+
+constexpr std::uint32_t kMostSecondTries = 2;
+
+}  // namespace
 
 View::View(std::span<const std::uint32_t> node_of)
     : layout_(std::make_shared<Layout>(node_of)),
@@ -45,9 +50,11 @@ bool View::apply(const Event& event) {
       if (authorised) nodes_[raw(event.author)].deserted = true;
       return authorised;
     case EventKind::offer:
-      effective = authorised && event.too_large > node(event.author).too_large;
-      if (effective) nodes_[raw(event.author)].too_large = event.too_large;
-      return effective;
+      if (!authorised) return false;
+      effective = std::exchange(nodes_[raw(event.author)].may_regain_room, false);
+      if (event.too_large <= node(event.author).too_large) return effective;
+      nodes_[raw(event.author)].too_large = event.too_large;
+      return true;
     case EventKind::promote:
     case EventKind::remirror:
     case EventKind::rejoin:
@@ -92,6 +99,7 @@ bool View::join(const Event& event) {
   info.kernel = event.kernel;
   info.cores = event.cores;
   info.too_large = kNeverDeclined;
+  info.may_regain_room = false;
   ++info.joins;
   if (first) {
     if (!std::exchange(has_rules_, true) || event.author == NodeId{0}) rules_ = event.rules;
@@ -125,6 +133,7 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   info.state = NodeState::failed;
   info.vacancies &= ~raw(Vacancy::leaving);
   info.incarnation = incarnation;
+  for (NodeInfo& other : nodes_) other.second_tries = 0;
   if (info.original) {
     info.original = false;
     info.first_incarnation = incarnation;
@@ -201,12 +210,22 @@ bool View::move_shard(const Event& event) {
       return true;
     case EventKind::decline:
       if (shard.mirror != author) return false;
-      if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
+      if (event.status != kOutOfTouch) note_lack_of_room(event);
       shard.lose_mirror();
       return true;
     default:
       return false;
   }
+}
+
+// A move gives its room up for a repair. Copies that have failed give theirs back, but may only fail again.
+void View::note_lack_of_room(const Event& decline) {
+  NodeInfo& info = nodes_[raw(decline.author)];
+  info.too_large = decline.too_large;
+  if (info.may_regain_room) return;
+  const bool tries_again = decline.status == kDespiteRoom && info.second_tries < kMostSecondTries;
+  info.second_tries += tries_again;
+  info.may_regain_room = tries_again || is_invited(decline.author);
 }
 
 bool View::end_handover(const Event& event) {
@@ -227,8 +246,8 @@ bool View::end_transfer(const Event& event) {
   const NodeId author = event.author;
   if (event.epoch == 0 || event.epoch != shard.transfer()) return false;
   if (event.kind != EventKind::decline || (author != shard.invited && author != shard.primary)) return false;
-  if (event.status != kOutOfTouch) nodes_[raw(author)].too_large = event.too_large;
   shard.invited = kNoNode;
+  if (event.status != kOutOfTouch) note_lack_of_room(event);
   ++moves_decided_;
   return true;
 }
@@ -293,9 +312,11 @@ Placement View::placement(ShardId shard) const {
 
 bool View::may_fit_beside(NodeId primary, std::uint64_t bytes) const {
   for (NodeId id{0}; raw(id) < nodes_.size(); id = NodeId{raw(id) + 1})
-    if (id != primary && is_live(id) && bytes < node(id).too_large) return true;
+    if (id != primary && is_live(id) && (bytes < node(id).too_large || node(id).may_regain_room)) return true;
   return false;
 }
+
+bool View::is_invited(NodeId id) const { return std::ranges::count(placements_, id, &Placement::invited) > 0; }
 
 std::uint32_t View::roles_of(NodeId id) const {
   return std::ranges::count_if(placements_, [id](const Placement& shard) { return shard.needs(id); });

@@ -26,7 +26,10 @@ struct NodeInfo {
   std::uint64_t machine = 0;
   std::uint32_t kernel = 0, cores = 0;
   std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
-  std::uint32_t vacancies = 0;  // The set of reasons why it should neither serve nor mirror, each a Vacancy.
+  // What it lacked then may soon be back, and its next offer will tell. Nobody takes it for full meanwhile.
+  bool may_regain_room = false;
+  std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
+  std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine other machines have expelled.
 };
 
@@ -54,8 +57,9 @@ class View {
   NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.
   // Whether the rank's shard is serving, and its mirror would be the better primary.
   bool should_swap(Rank rank) const;
-  // Whether some other node, silent or not, has not said that a copy of this size is too large for it.
+  // Whether some other node, silent or not, has not said for sure that a copy of this size is too large for it.
   bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
+  bool is_invited(NodeId id) const;         // To make a third copy of some shard.
   std::uint32_t roles_of(NodeId id) const;  // How many mirrored shards need its copy.
   bool holds_only_copy(NodeId id) const;    // Of some mirrored shard, even one that it is copying to a new mirror.
   bool serves_alone(NodeId id) const;       // It holds one, and has gone on without a mirror.
@@ -80,6 +84,7 @@ class View {
   bool expel(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool move_shard(const Event& event);
+  void note_lack_of_room(const Event& decline);
   bool end_handover(const Event& event);
   bool end_transfer(const Event& event);
   bool set_vacancy(const Event& event);
