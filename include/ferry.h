@@ -10,8 +10,8 @@
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
  *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
- *    failed, and for mirrored memory until its silent node is back or expelled. So does a write under the caller's
- *    own access.
+ *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
+ *    waits as long for mirrored memory. So does a write under the caller's own access.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and

@@ -17,7 +17,7 @@ def check_deadlines(history: History):
         limit = (2 if call.waits or call.first else 1) * timeout + SLACK  # Those stand for more than one call.
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
         if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
-            if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+            if _time_stuck(history, call.rank, call.start, end) - _time_excused(history, call, end) > limit:
                 rule = "access-deadline" if call.under_access else "deadline"
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
@@ -36,17 +36,29 @@ def _time_stuck(history, rank, start, end) -> float:
     return history.time_awake(rank, min(end, max([start, *slow])), end)
 
 
+def _time_excused(history, call, end) -> float:
+    """A task's call waits for memory that awaits a holder, and for a silent store until FERRY_EXPEL is over."""
+    if call.op != "task_add" or call.segment == "unmirrored":
+        return _time_in_repair(history, call)
+    faults = (fault for fault in history.faults if fault.effect not in HARMLESS)
+    troubled = sum(max(0, min(end, fault.noticed_over) - max(call.start, fault.start)) for fault in faults)
+    return _time_at_risk(history, call) + min(troubled, history.settings.expel)
+
+
+def _time_at_risk(history, call) -> float:
+    notes = (note for note in history.notes["at_risk"] if note["rank"] == call.rank)
+    at_risk = {note["from"]: note["t"] for note in notes}
+    return sum(max(0, min(call.end, until) - max(call.start, since)) for since, until in at_risk.items())
+
+
 def _time_in_repair(history, call) -> float:
     """A repair that advances is progress. It must have ended in the call's success, and gets no more than its time."""
     if call.status not in DONE or call.segment == "unmirrored":
         return 0
-    notes = (note for note in history.notes["at_risk"] if note["rank"] == call.rank)
-    at_risk = {note["from"]: note["t"] for note in notes}
-    waited = sum(max(0, min(call.end, until) - max(call.start, since)) for since, until in at_risk.items())
     room = has_room(history, maybe_gone(history, call)) and not any(
         history.leaves_one_machine(f) for f in history.faults if f.start < call.end and call.start < f.healed
     )
-    return min(waited, history.settings.repair) if room else 0
+    return min(_time_at_risk(history, call), history.settings.repair) if room else 0
 
 
 def check_locks(history: History):

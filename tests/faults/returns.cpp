@@ -359,6 +359,60 @@ TEST(Pause, OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd) {
   job.finish_all();
 }
 
+// The loop has no recovery code. Each get is behind a write that waits for the paused node.
+TEST(Pause, OfOneOfTwoNodesFailsNoCallOfATask) {
+  Shape shape = ring(2, 1);
+  shape.settings.push_back("FERRY_TIMEOUT=2s");
+  Job job(shape);
+  const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8), 0, 0};
+  static ferry_tasks pool;
+  static int64_t task;
+  job.on(0, [=] { put(input, 42), flush(0); });
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
+  job.pause_node(1);
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  job.start(0, [=] {
+    for (int term = 0; term < 2; ++term) {
+      int64_t value = 0;
+      EXPECT_OK(ferry_get(&value, input, sizeof value, nullptr));
+      EXPECT_OK(ferry_accumulate(sum, &value, sizeof value, FERRY_INT64, nullptr, nullptr));
+    }
+  });
+  std::this_thread::sleep_for(3s);
+  job.resume(1);
+  job.finish(0);
+  job.on_all([=] {
+    EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), 84u);
+  });
+  job.pause_node(1);
+  job.on(0, [=] { put(input, 1), expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence); });  // The task is over.
+  job.resume(1);
+}
+
+// As when the machine that keeps the log is paused. Nobody can take over from its node meanwhile.
+TEST(Pause, OfANodeAndTheStoreOnlyDelaysAPool) {
+  Shape shape = ring(2, 1);
+  shape.settings.push_back("FERRY_TIMEOUT=2s");
+  Job job(shape);
+  static ferry_tasks pool;
+  static int64_t task;
+  job.on_all([] { ASSERT_OK(patiently([] { return ferry_tasks_begin(1, nullptr, 0, &pool); })); });
+  job.pause_store();
+  job.pause_node(0);
+  job.start(1, [] { EXPECT_OK(ferry_tasks_next(pool, &task)); });
+  std::this_thread::sleep_for(3s);
+  job.resume(0);
+  job.resume_store();
+  job.finish(1);
+  job.on_all([] {
+    EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+  });
+}
+
 // The new mirror of rank 4 can only be on node 1, which is paused. One put is confirmed before the crash.
 TEST(Repair, NoFenceSucceedsOrWarnsWhileASecondCopyIsToCome) {
   Shape shape = ring(3, 2);
@@ -374,6 +428,37 @@ TEST(Repair, NoFenceSucceedsOrWarnsWhileASecondCopyIsToCome) {
   for (const int rank : {4, 5}) job.on(rank, [] { EXPECT_OK(patiently(ferry_fence)); });
   job.crash_node(2);
   job.on(2, [=] { EXPECT_EQ(get(word), 2u); });
+}
+
+// The two agents never run at once, so the copy advances by one window in each turn.
+TEST(Repair, OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet) {
+  constexpr size_t kBytes = 128 * MiB;
+  Job job({3, 2, {"FERRY_LEASE=8s", "FERRY_EXPEL=10min", "FERRY_MIRROR_WIDTH=1", "FERRY_LANES=1", "FERRY_TIMEOUT=3s"}});
+  const ferry_address word = {job.allocate(8), 0, 0};
+  job.on_all([] {
+    ferry_segment ballast;
+    ASSERT_OK(patiently([&] { return ferry_alloc(ferry_rank() == 0 ? kBytes : 0, nullptr, &ballast); }));
+    for (size_t at = 0; ferry_rank() == 0 && at < kBytes; at += MiB) put_pattern({ballast, 0, at}, MiB, 1);
+    ASSERT_OK(patiently(ferry_barrier));
+  });
+  job.pause_agent(2);
+  job.crash_node(1);
+  await("a failover", [&] { return job.counter(0, &ferry_counters::failovers) > 0; });
+  job.start(0, [=] {
+    put(word, 42);
+    EXPECT_OK(ferry_fence());
+  });
+  job.start(1, [=] {
+    uint64_t value;
+    EXPECT_OK(ferry_get(&value, word, sizeof value, nullptr));
+  });
+  for (int turn = 0; turn < 10; ++turn) {
+    job.pause_agent(0), job.resume(2), std::this_thread::sleep_for(100ms);
+    job.pause_agent(2), job.resume(0), std::this_thread::sleep_for(300ms);
+  }
+  EXPECT_FALSE(job.has_finished(0));
+  job.resume(2);
+  for (const int rank : {0, 1}) job.finish(rank);
 }
 
 TEST(Restart, AnEmptyAgentEndsTheLackOfProtection) {

@@ -27,12 +27,18 @@ class Timeout {
 };
 
 // While one of these exists, its thread waits without limit for memory that awaits a holder. That ends at the latest
-// when the silent node is expelled. It is for the calls that wait for every rank in any case.
+// when the silent node is expelled. It is for the calls that wait for every rank in any case. A store that is silent
+// cannot say what memory awaits a holder, so all is taken to, for as long as a pause may last.
 class Patience {
  public:
   Patience();
   Patience(const Patience&) = delete;
   ~Patience();
+
+  // A thread has the same patience while it has a task, since a pool's loop has no code for calls that fail.
+  static void begin_task();
+  static void end_task();
+  static void end_all_tasks();  // Of every thread.
 };
 
 // Tells a wait whether the recovery of a shard counts as progress.

@@ -83,6 +83,7 @@ Status Pool::next(std::int64_t& task) {
     me = find_worker();
   } while (me == nullptr || me->step != Worker::running);
   task = me->held.value.task();
+  Patience::begin_task();
   return FERRY_OK;
 }
 
@@ -215,6 +216,7 @@ void Pool::give_back(Worker& me) {
 void Pool::retire(Worker& me) {
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
   current_worker = {};
+  Patience::end_task();
   changed_.notify_all();
 }
 
@@ -289,6 +291,7 @@ Status Pool::leave() {
   std::unique_lock lock(mutex_);
   while (!workers_.empty()) give_back(workers_.front());
   serial_ = ++last_serial;
+  Patience::end_all_tasks();
   share_ = {};
   leaving_ = true;
   return await_work(lock);

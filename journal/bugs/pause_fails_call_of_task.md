@@ -1,0 +1,18 @@
+# A pause made the README's loop fail
+
+**How it showed.** In a review of [waiting_for_repair_ends_pool](waiting_for_repair_ends_pool.md). One of two nodes was paused for longer than
+`FERRY_TIMEOUT`. A task's get stood behind its held accumulate and gave `FERRY_ERR_UNREACHABLE`, so a loop without recovery code would
+have added a wrong term. If the view store was paused with the node, `ferry_tasks_next` timed out and ended the loop. With default settings
+that takes a pause of 10 to 30 s. The guide's programs did not show it, since they set a long timeout.
+
+**Cause.** Only `ferry_tasks_next` and collectives had patience, and only with memory that the view said awaited a holder. A silent store
+says nothing.
+
+**Fix.** A thread has the same patience while it has a task. While the store is silent, for up to `FERRY_EXPEL`, patience covers all
+mirrored memory. Calls outside a task time out as before.
+
+**Test.** `Pause.OfOneOfTwoNodesFailsNoCallOfATask` and `Pause.OfANodeAndTheStoreOnlyDelaysAPool`.
+
+**Cost.** In those two cases a task's transfer gets no error after `FERRY_TIMEOUT`, as the fifth promise would have it, but waits until the
+node is back or expelled. The right answer was put first. The check's rule `deadline` allows a task's accumulate that time. Other threads
+that work for a task have no such patience. Speed was not measured.
