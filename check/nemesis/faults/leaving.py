@@ -72,17 +72,14 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
         status = n.cluster.status()
         return status and all(entry.get("roles") == 0 for entry in status["nodes"] if entry["node"] in nodes)
 
-    def have_failed():
-        status = n.cluster.status()
-        return status and all(entry["state"] == "failed" for entry in status["nodes"] if entry["node"] in nodes)
-
     n.expect(f"the memory of machines {machines} to move", are_empty)
     links = between(machines, [*range(n.shape.machines), "store"]) - {(machine, machine) for machine in machines}
     old = [process for machine in machines for process in with_launcher(n, machine)]
     with n.fault("take_away", "destroy", nodes=nodes, emptied=True) as struck:
         n.cluster.network.cut("power", links)
         struck()
-        n.expect(f"nodes {nodes} to be expelled", have_failed)  # As late as any others, since they have ranks.
+        # They have ranks, so they are waited for like any others: twice FERRY_EXPEL by nodes that doubt themselves.
+        _await_expulsion(n, dict.fromkeys(nodes, time.monotonic_ns() + round(2e9 * n.shape.expel)))
         n.await_rounds(f"the job to go on without machines {machines}")
         send(old, SIGSTOP)
         send(old, SIGKILL)
