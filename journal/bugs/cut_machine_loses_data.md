@@ -15,3 +15,8 @@ lost data.
 
 **Cost.** With two machines, memory has no new mirror until the silent one is back or expelled. An expulsion carries a count in
 `epoch`.
+
+**Attack.** A reviewer who did not write it ran the case again, and about 50,000 seeds of the simulator with what its campaign
+lacked: several ranks on a node, a smaller last machine, full nodes, overlapping faults of nodes and machines, cuts in one
+direction, and a crash among them. Only [one loss](survivor_expelled_before_crash_is_noticed.md) showed, which took a crash as
+well.

@@ -11,3 +11,6 @@ it. A watcher that was itself cut off for a lease did the same.
 `AWarnedNodeWhoseRanksStillRunOutlastsItsWatchersCut`.
 
 **Cost.** If a machine is taken away while its ranks run, the others wait `FERRY_EXPEL` for it.
+
+**Attack.** A reviewer who did not write it ran the case again, and the check's `leave` and `trouble_in_leaving` with ranks that
+work on. Nothing broke. But the check had lost its limit on how long such a machine is waited for, and has one again.

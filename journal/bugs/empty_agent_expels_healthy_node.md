@@ -10,3 +10,6 @@ one that asked.
 **Test.** The simulator's `Expelling.AnEmptyAgentGivesWayToANodeWithRanks`.
 
 **Cost.** A crashed node that only empty agents watch is expelled after twice `FERRY_EXPEL`.
+
+**Attack.** A reviewer who did not write it ran the case again, and 4,000 seeds of the simulator in which agents were restarted
+all through overlapping cuts, pauses and a crash. No data was lost.

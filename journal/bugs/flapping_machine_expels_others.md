@@ -11,3 +11,6 @@ lacked the store for four leases.
 **Test.** The simulator's `WholeMachines.OneWhoseLinkFlapsExpelsNobody`.
 
 **Cost.** A crash during such an outage is reported up to `FERRY_EXPEL` later.
+
+**Attack.** A reviewer who did not write it ran the case again, and simulated flapping machines with full nodes and several ranks
+on each, and rows of short faults. No healthy machine lost a rank.

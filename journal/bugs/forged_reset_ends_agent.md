@@ -11,3 +11,6 @@ closes it. A reset counts only once it is closed. So agents still end within 5 s
 **Test.** `lifetimes.forged_resets`.
 
 **Cost.** Without a launcher, one more connection for each node, on a new channel.
+
+**Attack.** A reviewer who did not write it read the tethers and ran the test on two cores, and found no fault. Launchers have no
+tethers, and forged resets from the keepers' ports do end them after twice `FERRY_EXPEL`, with their copies. That is still open.

@@ -10,3 +10,6 @@ seemed to have lost the store alone.
 **Test.** `store.AFullEtcd.StillConfirmsToAClientWhoseEventsItRefuses`.
 
 **Cost.** None known.
+
+**Attack.** A reviewer who did not write it ran the case again, and the test on two cores. By reading, an expulsion that is
+proposed while etcd is full lands late, but is then void if it would take a last copy.

@@ -10,3 +10,7 @@ was lost.
 **Test.** The simulator's `WholeMachines.OneThatLosesLargePacketsTakesTheBlame`.
 
 **Cost.** None known.
+
+**Attack.** A reviewer who did not write it ran the case again, and 4,000 seeds of the simulator in which a whole machine had
+stuck lanes, no descriptors, damaged or lost large packets, or a cut in one direction. With three machines or more, only the sick
+one lost ranks, and no data was lost.

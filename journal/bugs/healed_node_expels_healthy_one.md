@@ -12,3 +12,6 @@ used to be allowed to expel.
 **Test.** The simulator's `Healed.ANodeWhosePingsWereHeldUpBlamesNobody`.
 
 **Cost.** An expulsion can come four leases later.
+
+**Attack.** A reviewer who did not write it simulated such faults of random lengths under a large collective, with `FERRY_EXPEL`
+of three leases. None of 10,000 seeds failed. With the new wait taken out again, one of 3,000 did.

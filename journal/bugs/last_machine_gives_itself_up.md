@@ -11,3 +11,6 @@ answer there within twice `FERRY_EXPEL`.
 **Test.** The simulator's `WholeMachines.TheLastOfThreeGoesOn`.
 
 **Cost.** Two new kinds of event, `miss` and `present`.
+
+**Attack.** A reviewer who did not write it simulated the crash of a machine followed by cuts and pauses of the others, and no
+node ended itself. With a job's own etcd on three machines, two crashes end its quorum, and then the last machine cannot go on.

@@ -10,3 +10,6 @@ not doubled beyond half of it.
 **Test.** `launcher.Run.RefusesToExpelSoonerThanTwoLeases`, and the simulator's `DefaultLease.StaysWithinHalfOfTheTimeToExpel`.
 
 **Cost.** Such settings are refused.
+
+**Attack.** A reviewer who did not write it ran the case again, and the simulator at the least `FERRY_EXPEL` that is allowed. That
+showed [a loss](survivor_expelled_before_crash_is_noticed.md), now mended.

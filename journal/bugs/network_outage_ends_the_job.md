@@ -15,3 +15,8 @@ have ended, and otherwise wait ten times `FERRY_EXPEL`. `lifetimes.blackout` sho
 
 **Cost.** The ranks of an expelled node that cannot reach the log get time-outs, and not `FERRY_ERR_EXPELLED`, until it does or
 its launcher gives up.
+
+**Attack.** A reviewer who did not write it ran the case again, and cut real machines from the log by dropping packets, by ICMP
+errors and by taking the link down, and stopped two of three keepers for 36 s with `FERRY_EXPEL` of 1.5 s. All those were
+outlasted. Two things are still open: an outage beyond ten times `FERRY_EXPEL`, and a firewall that answers with resets for over
+twice `FERRY_EXPEL`.

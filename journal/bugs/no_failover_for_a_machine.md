@@ -13,3 +13,6 @@ silent since the earlier ones, the doubt lasts four leases.
 `OneOfTwoThatHasLostTheStoreIsExpelledInTheEnd`.
 
 **Cost.** A node pings up to two more nodes, so as to hear two other machines.
+
+**Attack.** A reviewer who did not write it ran the case again, and 6,000 seeds of the simulator in which a machine crashed, was
+cut off or half failed for good. No rank was left waiting.

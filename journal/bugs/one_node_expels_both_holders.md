@@ -14,3 +14,7 @@ crashed after ten times `FERRY_EXPEL`.
 
 **Cost.** If both holders lose power, their ranks are reported after five minutes by default, where it was one. Two halves of a
 job that each have a last copy wait until the cut heals. A node that misses several machines waits two more leases.
+
+**Attack.** A reviewer who did not write it ran the case again, and broke the rule twice: by [a short
+`FERRY_EXPEL`](survivor_expelled_before_crash_is_noticed.md), and by [a long pause](long_pause_of_last_holder_loses_data.md). Both
+are mended. Last holders that are cut off from everybody for ten times `FERRY_EXPEL` are still given up.

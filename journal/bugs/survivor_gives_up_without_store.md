@@ -9,3 +9,6 @@
 **Test.** The simulator's `Expelling.TheSurvivorOfTwoWaitsForTheStore`.
 
 **Cost.** As in [the outage of the network](network_outage_ends_the_job.md).
+
+**Attack.** A reviewer who did not write it ran the case again, and simulated a crash before and during the loss of the store, in
+many shapes of job. No data was lost for lack of the store.
