@@ -7,7 +7,8 @@ ended. With machine 0 as the only keeper it [goes on](last_machine_gives_itself_
 
 **Fix.** Members call each other's launchers once a second. A port that is closed shows a death. A machine that has missed three calls, and whose
 memory has been taken over, is given up too; a paused one still accepts. If two members and no spare are left, the second removes the third and
-then itself, and becomes a spare. When the third is back or has rejoined, the two of them step in.
+then itself, and becomes a spare. When the third is back or has rejoined, the two of them step in. The one that stood back
+goes first. At first the third could, and if its link flapped, the log depended on it and the job ended.
 
 **What remains.** The job cannot outlive the one that is kept, nor a second crash within about five seconds.
 

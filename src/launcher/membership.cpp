@@ -180,7 +180,10 @@ Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, 
 
   const Duration waited = Clock::now() - streak_.since;
   if (call.sound.size() >= (call.leaving.empty() ? wanted_ : 3)) return Next::again;
-  if (call.all.size() == 1 && spares < 2) return Next::again;  // Two members are worse than one.
+  // Two members are worse than one. For the moment that there are two, the second should not be one that has just
+  // failed.
+  if (call.all.size() == 1 && spares < 2) return Next::again;
+  if (call.all.size() == 1) place_in_line = heir_ ? 0 : place_in_line + 1;
   if (call.learner) {
     if (waited > kLongestLearning) EtcdClient(call.access, 0).remove_member(call.learner->id);
   } else if (waited >= kTurn * place_in_line) {

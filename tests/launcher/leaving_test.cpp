@@ -356,6 +356,7 @@ TEST_F(Leaving, EtcdGrowsFromOneMemberToThreeWhenAMachineRejoins) {
   machines[1].signal(SIGKILL);
   machines[2].await_output("cannot outlive machine 0");
   start(1, "--rejoin").await_output("now runs a member");
+  EXPECT_EQ(members_known_to(0).size(), 3);  // The machine that has just failed is never one of only two.
   machines[2].await_output("now runs a member");
   crash(0, 2);
   expect_success_on({2, 3});
