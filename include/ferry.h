@@ -11,7 +11,7 @@
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
  *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
  *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
- *    waits as long for mirrored memory. So does a write under the caller's own access.
+ *    waits as long for mirrored memory.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -375,8 +375,8 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
  * If ending returns FERRY_ERR_UNREACHABLE the access is still open: end it again.
  *
  * The rank itself may go on using those bytes, with the same results in place and in a copy:
- *  - Its gets, accumulates and atomics see its stores, and its writes show in its open accesses when they return. To
- *    keep that order, such a write waits until it is applied to an access in place, however long that takes.
+ *  - Its gets, accumulates and atomics see its stores, and its writes show in its open accesses when they return. No
+ *    write lands on a later store. But one that gives FERRY_ERR_TIMEOUT may be missing from a FERRY_READ access.
  *  - It may open them again, from any thread, and end the accesses in any order. A store reaches the other write
  *    accesses with the rank's next call on those bytes, and read accesses when its own access ends. Until that call,
  *    store to an element through one pointer only. Threads that store at once keep to different aligned 8-byte words.

@@ -5,12 +5,10 @@ copies.
 
 **Cause.** Such a write goes through the agent, and the call returned before the lane had applied it.
 
-**Fix.** A write to bytes that are open in place, and the end of an inner access, return only once they are applied. The wait has
-no time limit, since the program may store as soon as the call returns. If the copy has been deposed meanwhile, the rank applies
-the write to the access itself.
+**Fix.** The rank stores the outcome of such a write itself, and the primary leaves those bytes alone. A first fix waited for the lane
+instead: see [write_under_access_never_times_out](write_under_access_never_times_out.md).
 
 **Test.** `OnEveryPath.RandomNestingsOfAccessesAndTransfersFollowTheModel` and
 `Pause.AccessesOnAnOldCopyKeepTheirBytesAndShowTheRanksOwnWrites`.
 
-**Cost.** Such a write waits for the mirror, or for a failover, even beyond `FERRY_TIMEOUT`. Other threads that want those bytes
-meanwhile time out as usual. Not measured.
+**Cost.** Such a write is worked out in a temporary copy. Not measured.

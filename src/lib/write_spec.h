@@ -42,6 +42,13 @@ inline Action describe_put(const Segment& segment) {
   return segment.sums == FERRY_SUMS_EXACT ? as_packable(put, segment.quantum_exponent) : put;
 }
 
+// The size of the element divides that of a Pattern.
+inline Write describe_fill(const Target& target, Bytes element) {
+  Write write{target.shard, {.segment = target.segment->id, .verb = Verb::put, .flags = Action::fill}};
+  for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[i % element.size()];
+  return write;
+}
+
 inline Action describe_accumulate(const Segment& segment, ferry_type type, const Settings& settings) {
   Action sum{.segment = segment.id, .verb = Verb::accumulate, .type = std::uint8_t(type)};
   if (segment.sums == FERRY_SUMS_EXACT) {

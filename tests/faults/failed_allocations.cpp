@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <numeric>
+#include <thread>
 
 #include "faults/job.h"
 #include "faults/steps.h"
@@ -162,6 +163,42 @@ void lock_unmapped() {
   ALONE(ferry_unlock(mutex));
   EXPECT_EQ(get(mutex), 0u);
   setrlimit(RLIMIT_AS, &before);
+  EXPECT_OK(ferry_free(segment));
+}
+
+// Another thread has locked, so unlocking needs the heap. The warning of its fence must come from the call that
+// succeeds.
+void unlock_after_an_inexact_sum() {
+  const ferry_alloc_options exact{.size = sizeof exact, .sums = FERRY_SUMS_EXACT, .quantum = 1};
+  ferry_segment segment;
+  EXPECT_OK(ferry_alloc(16, &exact, &segment));
+  const ferry_address mutex = {segment, ferry_rank(), 0}, sum = {segment, ferry_rank(), 8};
+  const double term = 0x1p60;
+  std::thread([=] { EXPECT_OK(ferry_lock(mutex)); }).join();
+  EXPECT_OK(ferry_accumulate(sum, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr));
+  EXPECT_STATUS(alone([&] { return ferry_unlock(mutex); }), FERRY_ERR_INEXACT);
+  EXPECT_OK(ferry_free(segment));
+}
+
+// A refused write must leave nothing, in the access or beside it.
+void write_under_an_access() {
+  const ferry_segment segment = allocate(4 * kBlock);
+  const std::vector<uint64_t> words = pattern(4 * kBlock, 1);
+  const ferry_address part = {segment, ferry_rank(), 0}, middle = {segment, ferry_rank(), kBlock};
+  void *outer = nullptr, *inner = nullptr;
+  int64_t old;
+  await_in_place(part);
+  EXPECT_OK(ferry_access_begin(middle, kBlock, FERRY_WRITE, &outer));
+  ALONE(ferry_fill(part, 4 * kBlock, FERRY_INT64, nullptr, nullptr));
+  ALONE(ferry_accumulate(part, words.data(), 4 * kBlock, FERRY_INT64, nullptr, nullptr));
+  ALONE(ferry_fetch_add(middle, FERRY_INT64, 1, &old, nullptr));
+  ALONE(ferry_access_begin(part, 2 * kBlock, FERRY_WRITE, &inner));
+  --static_cast<uint64_t*>(inner)[kBlock / 8];
+  for (void* pointer : {inner, outer}) {
+    const ferry_status ended = once([&] { return ferry_access_end(pointer); });
+    EXPECT_OK(ended == FERRY_ERR_UNREACHABLE ? ferry_access_end(pointer) : ended);
+  }
+  EXPECT_TRUE(holds_pattern(part, 4 * kBlock, 1));
   EXPECT_OK(ferry_free(segment));
 }
 
@@ -349,6 +386,8 @@ TEST_P(AFailedAllocation, SpoilsNeitherJoiningNorLeaving) {
 }
 
 TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
+TEST_P(AFailedAllocation, HidesNoWarningOfAnUnlock) { sweep<unlock_after_an_inexact_sum>(); }
+TEST_P(AFailedAllocation, SpoilsNoWriteUnderAnAccess) { sweep<write_under_an_access>(); }
 TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
 TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }
 TEST_P(AFailedAllocation, SpoilsNoPool) { sweep<add_in_a_pool>(); }

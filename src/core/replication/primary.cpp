@@ -360,12 +360,21 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
   const StripeSet stripes = stripes_to_lock(write.action, payload.bytes());
   if (!lock(stripes)) return false;
   gate_.begin_write(stripes);
-  const Result result = replica_.execute(write.action, payload.bytes());
+  const Result result = execute(from, write.action, payload.bytes());
   gate_.end_write(stripes);
   gate_.unlock(stripes);
   context_.inbox.requests_served += 1;
   commit(from, write, result, std::move(payload), stripes);
   return true;
+}
+
+// A write must not land on what its rank has stored since. Once the access has ended it may: the put that ended it
+// follows.
+Result Primary::execute(NodeId from, const Action& action, Bytes payload) {
+  const bool is_stored =
+      action.has(Action::stored) && from == context_.self && replica_.is_under_write_access(range_of(action, payload));
+  if (!is_stored) return replica_.execute(action, payload);
+  return {is_atomic(action.verb) ? load<AtomicOperands>(payload.data()).expected : 0};
 }
 
 bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {

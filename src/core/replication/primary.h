@@ -95,6 +95,7 @@ class Primary {
   bool try_request(Request& request);
   bool try_write(NodeId from, const wire::Write& write, Payload& payload);
   bool try_get(NodeId from, const wire::Get& get, Bytes runs);
+  Result execute(NodeId from, const Action& action, Bytes payload);
   bool lock(StripeSet stripes);
   StripeSet stripes_to_lock(const Action& action, Bytes payload) const;
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,

@@ -90,6 +90,7 @@ class Replica {
   // Whether a local rank may still store into this copy, or load from it through a pointer.
   bool is_occupied() const;
   // Through a pointer. No log describes its stores yet.
+  bool is_under_write_access(const ByteRange& range) const;  // All of it, under one.
   bool has_writer() const { return !accessed_ranges(true).empty(); }
   bool has_stores() const { return has_writer() || is_damaged(); }  // That another copy may lack.
   // For a copy that has been given up: frees all memory that no local rank can still touch.

@@ -104,6 +104,10 @@ std::vector<ByteRange> Replica::accessed_ranges(bool for_writing) const {
   return ranges;
 }
 
+bool Replica::is_under_write_access(const ByteRange& range) const {
+  return std::ranges::any_of(accessed_ranges(true), [&](const ByteRange& held) { return held.contains(range); });
+}
+
 bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.is_unlocked(); }
 
 // With the gate closed, ranks can touch only their open accesses and their shadowed writes. Huge pages are kept or

@@ -10,7 +10,7 @@ thread_local RequestId interrupted_atomic;
 
 // A transfer whose two sides are the same memory must act as if it read all of its source before it wrote anything, as
 // memmove does. Left alone, its result would depend on how it is cut into pieces and on when each is copied, and so on
-// its route. So these two give it a private copy for its local side. So it is with a get whose own rows overlap
+// its route. So it is given a private copy for its local side. So it is with a get whose own rows overlap
 // in the caller's memory, since pieces land in any order, and with one that must show the stores of an access.
 [[gnu::cold, gnu::noinline]] Status get_through_copy(Client& client, Target target, Patch patch) {
   const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
@@ -26,24 +26,10 @@ thread_local RequestId interrupted_atomic;
   return FERRY_OK;
 }
 
-// Calls write(const Patch&) with a source that the write itself cannot change.
-template <class Issue>
-[[gnu::noinline]] Status with_stable_source(Client& client, Target target, Patch patch, Issue write) {
-  if (!client.accesses.may_overlap(target, patch)) return write(patch);
-  const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
-  patch.cut([next = copy.get()](const Piece& piece) mutable {
-    piece.gather(std::exchange(next, next + piece.bytes));
-    return true;
-  });
-  return write(patch.packed_in(copy.get()));
-}
-
-// The writes below are to bytes on which the rank may have an access open, which must show them.
+// The writes below are to bytes on which the rank may have an access open, which must show them. So they report a
+// timeout even to a caller with a request.
 [[gnu::cold, gnu::noinline]] Status put_under_access(Client& client, Target target, Patch patch) {
-  return client.accesses.write(target, patch, Accesses::Effect::of_put(), [&] {
-    return with_stable_source(client, target, patch,
-                              [&](const Patch& source) { return client.rma.writer.put(target, source); });
-  });
+  return client.accesses.write(target, {target.shard, describe_put(*target.segment)}, patch, Effect::of_put());
 }
 
 [[gnu::cold, gnu::noinline]] Status fill_under_access(Client& client, Target target, std::uint64_t start,
@@ -51,8 +37,8 @@ template <class Issue>
   const auto repeat = [&](std::byte* to, const std::byte*, std::uint64_t offset, std::size_t size) {
     for (std::size_t i = 0; i < size; ++i) to[i] = element[(offset - start + i) % element.size()];
   };
-  return client.accesses.write(target, Patch(element.data(), start, bytes), {1, repeat},
-                               [&] { return client.rma.writer.fill(target, start, bytes, element); });
+  return client.accesses.write(target, describe_fill(target, element), Patch(element.data(), start, bytes),
+                               {1, repeat});
 }
 
 [[gnu::cold, gnu::noinline]] Status accumulate_under_access(Client& client, Target target, Patch patch, Action model,
@@ -61,27 +47,12 @@ template <class Issue>
   const auto add = [&](std::byte* to, const std::byte* from, std::uint64_t, std::size_t bytes) {
     in_range &= apply_scaled_row(model, factor, to, from, bytes);
   };
-  const Status status = client.accesses.write(target, patch, {size_of(ferry_type(model.type)), add}, [&] {
-    return with_stable_source(client, target, patch, [&](const Patch& source) {
-      return client.rma.writer.write({target.shard, model, factor}, source);
-    });
-  });
+  const Status status =
+      client.accesses.write(target, {target.shard, model, factor}, patch, {size_of(ferry_type(model.type)), add});
   // The target may lack the stores that took the sum out of its range.
   if (!in_range && (status == FERRY_OK || status == FERRY_ERR_TIMEOUT))
     client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
   return status;
-}
-
-[[gnu::cold, gnu::noinline]] Status atomic_under_access(Client& client, Target target, Action action,
-                                                        AtomicOperands operands, std::int64_t* old, RequestId& id) {
-  if (const Status status = client.accesses.publish(target, action.offset, action.bytes)) return status;
-  const auto update = [&](std::byte* to, const std::byte*, std::uint64_t, std::size_t) {
-    Action at_start = action;
-    at_start.offset = 0;
-    apply(at_start, bytes_of(operands), to);
-  };
-  return client.accesses.write(target, Patch(&operands, action.offset, action.bytes), {action.bytes, update},
-                               [&] { return client.rma.writer.atomic(target, action, operands, old, id); });
 }
 
 // The short paths below are inlined into each caller, where the form of the patch is known. They hand the long paths
@@ -123,12 +94,11 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
-  if (client.accesses.may_cover(target, patch))
-    return accepted(client, target, put_under_access(client, target, patch), request);
+  if (client.accesses.may_cover(target, patch)) return put_under_access(client, target, patch);
   if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
     return FERRY_OK;
   const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
-  return accepted(client, target, with_stable_source(client, target, patch, write), request);
+  return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
 }
 
 Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_type& type, const void* value,
@@ -142,7 +112,7 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   if (const Status status = check(target, Patch(element.data(), to.offset, bytes), element.size(), 1)) return status;
   const Metered metered(CallKind::put, &to, bytes);
   if (client.accesses.may_cover(target, Patch(element.data(), to.offset, bytes)))
-    return accepted(client, target, fill_under_access(client, target, to.offset, bytes, element), request);
+    return fill_under_access(client, target, to.offset, bytes, element);
   return accepted(client, target, client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
 
@@ -159,7 +129,7 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
     model.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
   const Scale factor = scale_of(type, scale);
   if (client.accesses.may_cover(target, patch) && !target.segment->accumulating && !target.segment->in_pool)
-    return accepted(client, target, accumulate_under_access(client, target, patch, model, factor), request);
+    return accumulate_under_access(client, target, patch, model, factor);
   PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
   bool in_range = true;
   const auto add = [&](auto... row) { in_range &= apply_scaled_row(model, factor, row...); };
@@ -176,7 +146,7 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
     return client.rma.writer.write(sum, source);
   };
-  return accepted(client, target, with_stable_source(client, target, patch, write), request);
+  return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
 }
 
 Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {
@@ -206,11 +176,11 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
                       .type = std::uint8_t(type)};
   RequestId id{};
   Status status = client.accesses.may_cover(target, Patch(&operands, at.offset, action.bytes))
-                      ? atomic_under_access(client, target, action, operands, old, id)
+                      ? client.accesses.atomic(target, action, operands, old, id)
                       : client.rma.writer.atomic(target, action, operands, old, id);
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
-  status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
+  if (status != FERRY_ERR_TIMEOUT) status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
   if (status == FERRY_ERR_TIMEOUT) client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
   return status;
 }

@@ -13,7 +13,6 @@ namespace {
     changed |= unsigned(now[i] != *from.agreed_at(word.begin + i)) << i;
   }
   if (changed == 0) return;
-  from.stored_words[from.word_of(word.begin)] = true;
   for (Access& to : open) {
     if (&to == &from || !to.writes() || !to.range.overlaps(word)) continue;
     const PartRange common = to.range.within(word.begin, word.end);
@@ -41,9 +40,7 @@ PartRange PartRange::of(const Target& target, const Patch& patch) {
 }
 
 void Access::begin_sharing() {
-  if (!agreed.empty()) return;
-  stored_words.resize(word_of(range.end - 1) + 1);
-  agreed.assign(start, start + range.size());
+  if (agreed.empty()) agreed.assign(start, start + range.size());
 }
 
 void share_stores(std::list<Access>& open, const PartRange& range) {

@@ -37,21 +37,22 @@ struct Access {
   // Only in place in mirrored memory.
   Hold* hold = nullptr;
   std::optional<LocalPath> path{};
+  bool may_lag = false;  // A read access in place, under which a write has timed out.
   // Only for a write access that has overlapped another. Where two overlap, their `agreed` bytes are the same, so what
   // differs from them is a store that the other has not heard of.
   std::vector<std::byte> agreed{};
-  std::vector<bool> stored_words{};  // Those in which such a store was found.
 
   bool writes() const { return mode == FERRY_WRITE; }
   bool holds_for_writing() const { return hold != nullptr && writes(); }
-  // Whether ferry has surely applied, in these very bytes, all of the rank's writes that have finished.
+  bool writes_in_place() const { return !copy && writes(); }
+  bool needs_mirroring() const { return path && path->is_logged(); }
+  // Whether it is in place, and its copy has been served in one and the same way since it began.
   bool is_served() const { return !copy && (!path || path->is_open()); }
 
   std::byte* at(std::uint64_t offset) const { return start + (offset - range.begin); }
   std::byte* agreed_at(std::uint64_t offset) { return agreed.data() + (offset - range.begin); }
   // The same bytes as `at` after share_stores, but no other thread stores there.
   const std::byte* settled_at(std::uint64_t offset) { return agreed.empty() ? at(offset) : agreed_at(offset); }
-  std::size_t word_of(std::uint64_t offset) const { return offset / kWord - range.begin / kWord; }
 
   void begin_sharing();  // Throws std::bad_alloc, and has then changed nothing.
 };

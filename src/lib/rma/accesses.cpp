@@ -146,41 +146,12 @@ Status Accesses::put_back(Access& access) {
   try {
     std::unique_lock lock(mutex_);
     share_stores(open_, access.range);
-    const std::vector<ferry_piece> pieces = pieces_to_put_back(access);
     lock.unlock();
-    const Status status = put_stores(access.range, access.start, [&] {
-      if (!access.copy && !access.hold) return FERRY_OK;
-      if (pieces.size() == 1)
-        return rma_.writer.put(access.target, Patch(pieces[0].local, pieces[0].offset, pieces[0].bytes));
-      return rma_.writer.put(access.target, Patch(0, pieces));
-    });
+    const Status status = put_stores(access.target, access.range, access.start, &access);
     if (status != FERRY_ERR_NO_MEMORY) return status;
   } catch (const std::bad_alloc&) {
   }
   return explain_if_possible(FERRY_ERR_UNREACHABLE, [] { return "there is no memory left to end the access with"; });
-}
-
-// All of it, but for words that only a write access in place has stored to. Another thread may be storing there still,
-// and the put would land on top of that.
-std::vector<ferry_piece> Accesses::pieces_to_put_back(const Access& access) const {
-  const PartRange& range = access.range;
-  std::vector<PartRange> in_place;
-  for (const Access& other : open_)
-    if (&other != &access && other.writes() && !other.copy && other.range.overlaps(range))
-      in_place.push_back(other.range.within(range.begin, range.end));
-  std::ranges::sort(in_place, {}, &PartRange::begin);
-
-  std::vector<ferry_piece> pieces;
-  std::uint64_t next = range.begin;
-  const auto leave_out = [&](const PartRange& gap) {
-    if (next < gap.begin) pieces.push_back({access.at(next), next, gap.begin - next});
-    next = gap.end;
-  };
-  for (const PartRange& other : in_place)
-    for (std::uint64_t word = other.begin - other.begin % Access::kWord; word < other.end; word += Access::kWord)
-      if (!access.stored_words[access.word_of(word)]) leave_out(other.within(word, word + Access::kWord));
-  leave_out(range.within(range.end, range.end));
-  return pieces;
 }
 
 // ---- Questions ----

@@ -5,11 +5,14 @@
 //
 // The program must not be able to tell an access in place from one in a copy. So a write access shares its memory with
 // no other, and the rank's own transfers to bytes under an access come through here (under_accesses.cpp).
+//
+// Only the rank changes the bytes of its write access in place. The agent could be late, and land on later stores. So
+// the rank stores what a write makes of them, and sends that as Action::stored, for the other copy (in_place_writes.h).
 #pragma once
 
 #include <condition_variable>
 
-#include "lib/rma/access.h"
+#include "lib/rma/outcome.h"
 
 namespace ferry {
 
@@ -23,6 +26,17 @@ class Accesses {
   Status end(void* pointer);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
+  // Calls write(const Patch&) with a source that the write itself cannot change.
+  template <class Issue>
+  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write) {
+    if (!may_overlap(target, patch)) return write(patch);
+    const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
+    patch.cut([next = copy.get()](const Piece& piece) mutable {
+      piece.gather(std::exchange(next, next + piece.bytes));
+      return true;
+    });
+    return write(patch.packed_in(copy.get()));
+  }
   bool is_writing(SegmentId segment);
 
   // ---- The rank's own transfers ----
@@ -33,20 +47,12 @@ class Accesses {
     return count_ > 0 && covers(target, patch, true);
   }
 
-  // What a write does to whole elements of a row, which begin at `offset` in the target.
-  struct Effect {
-    std::size_t element;
-    std::function<void(std::byte* to, const std::byte* from, std::uint64_t offset, std::size_t bytes)> apply;
-
-    static Effect of_put();
-  };
-  using Issue = std::function<Status()>;
-  // Calls `issue`. If that is accepted, every access shows its effect when this returns, and nothing lands later.
-  Status write(const Target& target, const Patch& patch, const Effect& effect, const Issue& issue);
+  // If they are accepted, every write access shows them when they return, and nothing lands there later. So it is with
+  // read accesses, but for those in place after FERRY_ERR_TIMEOUT.
+  Status write(const Target& target, const Write& write, const Patch& patch, const Effect& effect);
+  Status atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& id);
   // A blocking get that shows the stores of write accesses. The patch's local side is in no access.
   Status get(const Target& target, const Patch& patch);
-  // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.
-  Status publish(const Target& target, std::uint64_t offset, std::size_t bytes);
 
  private:
   // Calls on the same bytes go one at a time, in the order of their arrival. So no access that overlaps a turn's range
@@ -68,14 +74,17 @@ class Accesses {
   bool open_in_place(Access& access);
   Status open_in_copy(Access& access);
   Status put_back(Access& access);
-  // For stores that all write accesses have already. `issue` puts them.
-  Status put_stores(const PartRange& range, const std::byte* stores, const Issue& issue);
-  Status write_in_turn(const PartRange& range, const Patch& patch, const Effect& effect, const Issue& issue,
-                       const std::byte* stores);  // As in put_stores, or null.
+  // For stores that all write accesses have already.
+  Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
+  // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.
+  Status publish(const Target& target, const PartRange& element);
+  // These two come before and after a write is issued. `is_stored` is as in put_stores.
+  Status foresee(const PartRange& range, const Patch& patch, const Effect& effect, bool is_stored, const Access* ending,
+                 Outcomes& outcomes);
+  Status show(ShardId shard, Outcomes& outcomes, Status issued);
   Status await_applied(ShardId shard);
-  // These need mutex_ too.
+  // This needs mutex_ too.
   void show_stores(const PartRange& range, const Patch& patch);
-  std::vector<ferry_piece> pieces_to_put_back(const Access& access) const;
 
   bool covers(Target target, Patch patch, bool only_for_writing);
 

@@ -72,8 +72,8 @@ Status Mutexes::ask(ShardId shard) {
 
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
   const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
+  Locker& mine = locker(key);  // Nothing may throw after the fence, or its warning would be lost.
   const Status fenced = rma_.flusher.flush_and_check_mirrors(std::nullopt);
-  Locker& mine = locker(key);
   const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
   if (fenced == FERRY_ERR_TIMEOUT && !under_way)
     return explain(FERRY_ERR_UNREACHABLE, "the fence that unlocking begins with timed out");
@@ -92,11 +92,13 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
   return status;
 }
 
-Status Mutexes::swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands) {
+Status Mutexes::swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands) try {
   if (locker.request == RequestId::none) locker.swap = operands;
   const Action action{
       .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
   return rma_.atomic(target, action, operands, locker, Timeout::usual(attachment_));
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_NO_MEMORY;
 }
 
 Mutexes::Locker& Mutexes::locker(const Key& key) {

@@ -167,7 +167,8 @@ void PieceWriter::send(PendingOp& pending, RequestId request) {
   const Action& action = pending.op->action;
   const Bytes payload(pending.buffer, action.payload_bytes());
   LocalPath path = routes_.shared_memory.path_to(shard, action.segment, reach_of(action, payload));
-  const bool under_own_access = path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload));
+  const bool under_own_access = action.has(Action::stored) ||
+                                (path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload)));
   const bool apply_here = route(path, shard, action, under_own_access) == WriteRoute::shared_memory_logged;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
   routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);

@@ -20,15 +20,8 @@ Status Writer::write(const Write& write, const Patch& patch) {
 }
 
 Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element) {
-  Write write{target.shard, {.segment = target.segment->id, .verb = Verb::put, .flags = Action::fill}};
-
-  PiecewiseWrite whole(*this, write.shard, DeferredWrites::room_for_fill(bytes));
-  for (std::uint64_t done = 0, next; done < bytes; done = next) {
-    next = std::min(bytes, aligned_cut(offset + done, kMaxFill) - offset);
-    for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[(done + i) % element.size()];
-    const Rows row{{offset + done, 0, std::uint32_t(next - done), 1}, nullptr, 0};
-    if (!whole.add(write, Piece(row))) break;
-  }
+  PiecewiseWrite whole(*this, target.shard, DeferredWrites::room_for_fill(bytes));
+  whole.add_fill(describe_fill(target, element), offset, offset, offset + bytes);
   return whole.status();
 }
 
@@ -59,6 +52,17 @@ bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
   if (!any_accepted_ || !may_succeed_later) return false;
   reservation_->defer(write, piece);
   any_deferred_ = true;
+  return true;
+}
+
+bool PiecewiseWrite::add_fill(const Write& fill, std::uint64_t start, std::uint64_t from, std::uint64_t to) {
+  Write write = fill;
+  for (std::uint64_t next; from < to; from = next) {
+    next = std::min(to, aligned_cut(from, kMaxFill));
+    std::ranges::rotate_copy(fill.pattern, &fill.pattern[(from - start) % sizeof(Pattern)], write.pattern.begin());
+    const Rows row{{from, 0, std::uint32_t(next - from), 1}, nullptr, 0};
+    if (!add(write, Piece(row))) return false;
+  }
   return true;
 }
 

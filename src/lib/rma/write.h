@@ -58,6 +58,9 @@ class PiecewiseWrite {
 
   // Returns false once the write is refused or has failed. Further pieces are then of no use.
   bool add(const Write& write, const Piece& piece);
+  // The same for the bytes `from` to `to` of a fill whose pattern begins at `start`.
+  bool add_fill(const Write& fill, std::uint64_t start, std::uint64_t from, std::uint64_t to);
+  void accept() { any_accepted_ = true; }  // Its first part went another way.
   Status status() const;
 
   // A call may wait for one timeout in all. After that no piece waits, and a stage above must not either.

@@ -10,6 +10,7 @@ bool is_well_formed(const Action& action, Bytes payload) {
   if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
   if (payload.size() != action.payload_bytes()) return false;
   if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
+  if (action.has(Action::stored) && action.verb != Verb::put && action.verb != Verb::swap) return false;
   if (action.has(Action::fill))
     return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
   if (action.verb == Verb::tallies) return action.runs == 0 && action.bytes <= kMaxPayload;

@@ -1,0 +1,130 @@
+#include "lib/rma/in_place_writes.h"
+
+namespace ferry {
+namespace {
+
+// The pieces of a patch, cut beforehand since that may need the heap. The patch's bytes must outlive them.
+class Pieces {
+ public:
+  explicit Pieces(const Patch& patch) : room_(DeferredWrites::room_for(patch)) {
+    patch.cut([this](const Piece& piece) {
+      pieces_.push_back({{piece.rows.begin(), piece.rows.end()}, piece.bytes});
+      return true;
+    });
+  }
+  std::uint64_t room() const { return room_; }
+  void add_to(PiecewiseWrite& whole, const Write& write) const {
+    for (const auto& [rows, bytes] : pieces_)
+      if (!whole.add(write, {rows, bytes})) return;
+  }
+
+ private:
+  std::uint64_t room_;
+  std::vector<std::pair<std::vector<Rows>, std::uint32_t>> pieces_;
+};
+
+// One outcome, on its way to both copies.
+class Stored {
+ public:
+  Stored(const Target& target, Outcome& outcome)
+      : outcome_(&outcome),
+        put_{target.shard, describe_put(*target.segment)},
+        pieces_(Patch(0, outcome.rows).untyped()) {
+    put_.model.flags |= Action::stored;
+  }
+  const PartRange& span() const { return outcome_->span; }
+  std::uint64_t room() const { return 2 * pieces_.room(); }
+  void send(PiecewiseWrite& whole) const {
+    if (outcome_->access->needs_mirroring()) pieces_.add_to(whole, put_);
+  }
+  // Only once the write is accepted. A repair that began before the store may have copied the old bytes after the write
+  // had passed. It has closed the gate first, and the outcome then goes once more.
+  void store(PiecewiseWrite& whole) const {
+    if (outcome_->is_shown) return;
+    outcome_->store();
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    whole.accept();
+    if (!outcome_->access->is_served()) send(whole);
+  }
+
+ private:
+  Outcome* outcome_;
+  Write put_;
+  Pieces pieces_;
+};
+
+// `stored` is in the order of offsets. Write accesses in place never overlap.
+std::vector<ferry_piece> rows_outside(const std::vector<Stored>& stored, const Patch& patch) {
+  std::vector<ferry_piece> rows;
+  const auto add = [&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
+    const bool goes_on = !rows.empty() && rows.back().offset + rows.back().bytes == offset &&
+                         static_cast<std::byte*>(rows.back().local) + rows.back().bytes == local;
+    if (goes_on)
+      rows.back().bytes += bytes;
+    else
+      rows.push_back({local, offset, bytes});
+  };
+  patch.cut([&](const Piece& piece) {
+    piece.for_each_row([&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
+      std::uint64_t next = offset;
+      for (const Stored& some : stored) {
+        const PartRange inside = some.span().within(offset, offset + bytes);
+        if (inside.size() == 0) continue;
+        if (next < inside.begin) add(local + (next - offset), next, inside.begin - next);
+        next = inside.end;
+      }
+      if (next < offset + bytes) add(local + (next - offset), next, offset + bytes - next);
+    });
+    return true;
+  });
+  return rows;
+}
+
+bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_ERR_TIMEOUT; }
+
+}  // namespace
+
+Status write_around(Writer& writer, const Target& target, const Write& write, const Patch& patch, Outcomes& outcomes) {
+  const auto as_cut = [&](const Patch& some) { return write.model.verb == Verb::put ? some.untyped() : some; };
+  std::vector<Stored> stored;
+  for (Outcome& outcome : outcomes)
+    if (outcome.is_for_rank_to_store()) stored.emplace_back(target, outcome);
+  if (stored.empty() && !write.is_fill()) return writer.write(write, as_cut(patch));
+  std::ranges::sort(stored, {}, [](const Stored& some) { return some.span().begin; });
+
+  const std::vector<ferry_piece> outside = rows_outside(stored, patch);
+  const std::uint64_t start = PartRange::of(target, patch).begin;
+  std::optional<Pieces> rest;
+  if (!write.is_fill()) rest.emplace(as_cut(Patch(0, outside)));
+  std::uint64_t room = rest ? rest->room() : outside.size() * DeferredWrites::room_for_fill(patch.bytes());
+  for (const Stored& some : stored) room += some.room();
+
+  PiecewiseWrite whole(writer, target.shard, room);
+  if (rest)
+    rest->add_to(whole, write);
+  else
+    for (const ferry_piece& row : outside) whole.add_fill(write, start, row.offset, row.offset + row.bytes);
+  for (const Stored& some : stored) some.send(whole);
+  if (is_accepted(whole.status()))
+    for (const Stored& some : stored) some.store(whole);
+  return whole.status();
+}
+
+Status atomic_in_place(Writer& writer, const Target& target, Action action, Outcome& outcome, std::int64_t before,
+                       std::int64_t* old, RequestId& request) {
+  const Stored stored(target, outcome);
+  PiecewiseWrite whole(writer, target.shard, stored.room());
+  if (const Status status = whole.status()) return status;
+  if (outcome.access->needs_mirroring()) {
+    const std::int64_t after = old_value({.type = action.type}, outcome.bytes.data());
+    action.verb = Verb::swap;
+    action.flags |= Action::stored;
+    if (const Status status = writer.atomic(target, action, {after, before}, old, request)) return status;
+  } else if (old != nullptr) {
+    *old = before;
+  }
+  stored.store(whole);
+  return whole.status();
+}
+
+}  // namespace ferry

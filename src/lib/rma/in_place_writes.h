@@ -1,0 +1,18 @@
+// Writes to bytes that the rank has open for writing in place. The rank stores their outcome itself, and the agent only
+// takes it to the other copy. So such a write waits no longer than any other, and never lands on a later store.
+//
+// What travels is a put or a swap, never a sum: a repair may copy the outcome before the write reaches the new mirror.
+#pragma once
+
+#include "lib/rma/outcome.h"
+
+namespace ferry {
+
+// Issues the write, whole or not at all. Its rows outside such accesses go as they are.
+Status write_around(Writer& writer, const Target& target, const Write& write, const Patch& patch, Outcomes& outcomes);
+
+// As Writer::atomic, for one whose element held `before`.
+Status atomic_in_place(Writer& writer, const Target& target, Action action, Outcome& outcome, std::int64_t before,
+                       std::int64_t* old, RequestId& request);
+
+}  // namespace ferry
