@@ -10,3 +10,6 @@ against `ulimit -d`, which the old ones did not.
 **Test.** `ARankWithoutMemory.CanGiveUpAGetIntoARegisteredBuffer`.
 
 **Cost.** At `vm.max_map_count`, giving up such a get can take longer than `FERRY_TIMEOUT`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read it. If the pages cannot be taken back, abandoning still waits for the get without a
+limit.

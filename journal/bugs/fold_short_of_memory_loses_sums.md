@@ -15,3 +15,6 @@ heap allows, and otherwise asks the agent by a get that allocates nothing (`Read
 
 **Cost.** A phase holds 128 KiB of heap on each rank, and a list of the team's ranks by node. A rank that folds several sets reads their
 keys twice. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran 60 phases and pools with one or two nodes crashing at a random moment, in half of them while
+one rank ran out of heap in the end. No block had a wrong sum, and all survivors had the same status.

@@ -12,3 +12,6 @@ fails only if the memory is lost, or the rank expelled.
 **Test.** `AFailedAllocation.SpoilsNoPhase` and `SpoilsNoPool`.
 
 **Cost.** None known; not measured.
+
+**Attack.** A reviewer who did not write it ran 60 phases and pools with one or two nodes crashing at a random moment, in half of them while
+one rank ran out of heap in the end. No block had a wrong sum, and all survivors had the same status.

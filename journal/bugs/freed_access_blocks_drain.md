@@ -10,3 +10,6 @@ would have let later stores land in another segment's memory.
 **Test.** `OnEveryPath.OneRanksOpenWriteAccessRefusesAFreeOnEveryRank`.
 
 **Cost.** A program must end its write accesses before it frees their segment.
+
+**Attack.** A reviewer who did not write it read the callers of `ferry_free`. libarmci opens no accesses, Python frees by itself only arrays
+that no open access refers to, and Fortran passes the status on. Nothing came of it.

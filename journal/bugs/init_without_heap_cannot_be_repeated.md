@@ -14,3 +14,6 @@ out of the bootstrap's callbacks alone, or abort it while it lists its descripto
 **Test.** `AFailedAllocation.SpoilsNeitherJoiningNorLeaving`.
 
 **Cost.** None known; not measured.
+
+**Attack.** A reviewer who did not write it reran its test, and read `spawn.cpp`. A rank that starts its own agent can still be ended by a
+failed allocation there, before the job has any data.

@@ -16,3 +16,6 @@ that `ferry_test` looks at, or throw in the middle of a wait.
 **Test.** `AFailedAllocation.SpoilsNoTransfer`, and `SpoilsNoMutex` for a part that cannot be mapped.
 
 **Cost.** None known; not measured.
+
+**Attack.** A reviewer who did not write it tried the unlock, and broke it: see
+[unlock_without_heap_drops_warning](unlock_without_heap_drops_warning.md).

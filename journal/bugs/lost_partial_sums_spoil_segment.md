@@ -15,3 +15,7 @@ and the block's earlier value is withheld with them, since it would pass for the
 
 **Cost.** Taking a slot waits for one atomic at the block's home, and can time out there. Each rank has 16 KiB more in a phase's hidden
 segment. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran 60 phases and pools with one or two nodes crashing at a random moment, in half of them while
+one rank ran out of heap in the end. No block had a wrong sum, and all survivors had the same status. But that rank could lose the whole
+segment: see [lost_blocks_without_heap](lost_blocks_without_heap.md).

@@ -19,3 +19,7 @@ or with all later ones. It checks that all ranks get one status, that a refusal 
 
 **Cost.** The signatures are part of the protocol. Each rank keeps 4 bytes of addresses for each rank of the job, to name a group in,
 and a pool takes 8 KiB more. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read every collective for an allocation after its last round, and ran 60 phases and pools with
+one or two nodes crashing at a random moment, in half of them while one rank ran out of heap in the end. No block had a wrong sum, and all
+survivors had the same status.

@@ -15,3 +15,7 @@ arithmetic on an element that an access covers only in part, and a mutex under a
 
 **Cost.** Each transfer reads one more counter, and takes a lock while any access is open. One under an access makes a temporary
 copy, and a get under a write access is complete on return. Not measured.
+
+**Attack.** A reviewer who did not write it ran random puts, sums, fills, atomics, stores and inner accesses under a write access against a
+model, 25 times, while the primary and the mirror were paused, and then crashed the primary. Nothing differed. By reading: libarmci opens no
+accesses, and Python and Fortran pass the new refusals on.

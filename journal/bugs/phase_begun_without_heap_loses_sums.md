@@ -12,3 +12,5 @@ goes ahead on all ranks without partial sums. [Each round has its own signature]
 **Test.** `AFailedAllocation.SpoilsNoPhase`.
 
 **Cost.** None known; not measured.
+
+**Attack.** A reviewer who did not write it read the beginning of a phase and of a pool, and reran the sweeps. Nothing came of it.

@@ -11,3 +11,5 @@ and the long access then showed zeros from 2 MiB on.
 **Test.** `Pause.AccessesOnAnOldCopyKeepTheirBytesAndShowTheRanksOwnWrites`.
 
 **Cost.** That copy. Not measured.
+
+**Attack.** A reviewer who did not write it reran the reproducer and the test, and read how pointers are told apart. Nothing came of it.

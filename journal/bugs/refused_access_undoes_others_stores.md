@@ -11,3 +11,6 @@ its hold in the same way.
 **Test.** `ARankWithoutMemory.KeepsNoHoldOfAnAccessThatWasRefused`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it made each allocation fail in turn in writes under an access, and in the beginning and end of an
+inner one. Nothing came of it.

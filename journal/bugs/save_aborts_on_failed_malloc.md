@@ -11,3 +11,6 @@ the last round of a restore. A restore that is refused for lack of heap frees it
 **Test.** `AFailedAllocation.SpoilsNoSave` and `SpoilsNoRestore`.
 
 **Cost.** None known; not measured.
+
+**Attack.** A reviewer who did not write it read the rounds of a save and of a restore in `api/saves.cpp`, and reran the sweeps. Nothing
+came of it.

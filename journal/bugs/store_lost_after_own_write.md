@@ -12,3 +12,7 @@ instead: see [write_under_access_never_times_out](write_under_access_never_times
 `Pause.AccessesOnAnOldCopyKeepTheirBytesAndShowTheRanksOwnWrites`.
 
 **Cost.** Such a write is worked out in a temporary copy. Not measured.
+
+**Attack.** A reviewer who did not write it found that the first fix never timed out, and replaced it. The same reviewer then ran random
+puts, sums, fills, atomics, stores and inner accesses under a write access against a model, 25 times, while the primary and the mirror were
+paused, and then crashed the primary. Nothing differed. Nobody else has attacked the replacement.

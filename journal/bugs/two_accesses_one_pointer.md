@@ -15,3 +15,7 @@ access is in a deposed copy, and an end could still not tell which access is mea
 
 **Cost.** The later access is copied, and each of two overlapping write accesses keeps one more copy to compare with. Calls on the
 same bytes go one at a time, and each looks through all open accesses. Not measured.
+
+**Attack.** A reviewer who did not write it ran random puts, sums, fills, atomics, stores and inner accesses under a write access against a
+model, 25 times, while the primary and the mirror were paused, and then crashed the primary. Nothing differed. Threads were tried only by
+the test above.

@@ -385,6 +385,31 @@ TEST_P(AFailedAllocation, SpoilsNeitherJoiningNorLeaving) {
   EXPECT_EQ(job.await_exit(), 0);
 }
 
+TEST_P(AFailedAllocation, AddsNoBlockToThoseThatAPhaseHasLost) {
+  Shape ring = shape(5);
+  ring.settings.push_back("FERRY_MIRROR_WIDTH=1");
+  Job job(ring);
+  const ferry_segment segment = job.allocate(2 * kBlock);
+  const ferry_address untouched = {segment, 4, 0}, hot = {segment, 4, kBlock};
+  job.on(0, [=] { put_pattern(untouched, kBlock, 7); });
+  job.on_all([=] { EXPECT_OK(ferry_accumulate_begin(segment)); });
+  job.on(1, [=] {
+    for (int term = 0; term < kTerms; ++term) add_pattern(hot, kBlock, 1);
+    EXPECT_OK(ferry_fence());
+  });
+  job.pause_node(2);  // So that it cannot hand node 1's memory on.
+  job.crash_node(1);
+  job.crash_node(2);
+  job.on_all([=, all = GetParam()] {
+    uint64_t word;
+    allocations_left = 0;
+    heap_stays_full = all;
+    EXPECT_STATUS(once([&] { return ferry_accumulate_end(segment); }), FERRY_ERR_LOST);
+    EXPECT_TRUE(holds_pattern(untouched, kBlock, 7));
+    EXPECT_STATUS(ferry_get(&word, hot, sizeof word, nullptr), FERRY_ERR_LOST);
+  });
+}
+
 TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
 TEST_P(AFailedAllocation, HidesNoWarningOfAnUnlock) { sweep<unlock_after_an_inexact_sum>(); }
 TEST_P(AFailedAllocation, SpoilsNoWriteUnderAnAccess) { sweep<write_under_an_access>(); }

@@ -182,6 +182,7 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   if (!has_nodes_for_partial_sums(client.attachment, segment.team, rounds.failures())) return FERRY_OK;
   std::shared_ptr<PartialSums> sums;
   rounds.prepare([&] {
+    segment.lost.make_room();
     sums = std::make_shared<PartialSums>(client.attachment, client.rma, segment,
                                          PartialPlan(client.attachment, segment, rounds.failures()));
   });

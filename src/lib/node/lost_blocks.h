@@ -12,7 +12,9 @@ class LostBlocks {
  public:
   explicit operator bool() const { return any_; }
 
-  // Without heap for the list, all blocks count as lost.
+  // For the beginning of a phase, since its end cannot be refused. Throws std::bad_alloc.
+  void make_room() { listed_.reserve(listed_.size() + kRoom); }
+  // Beyond that room, and without heap for more, all blocks count as lost.
   void add(Rank rank, std::uint64_t block) noexcept try {
     any_ = true;
     const Block lost{rank, block};
@@ -40,6 +42,7 @@ class LostBlocks {
 
  private:
   using Block = std::pair<Rank, std::uint64_t>;
+  static constexpr std::size_t kRoom = 4096;
   std::vector<Block> listed_;  // Sorted.
   bool any_ = false, all_ = false;
 };

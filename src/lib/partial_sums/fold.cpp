@@ -60,10 +60,13 @@ void Fold::note_lost_blocks(Rank home) {
   const Target marks = marks_of(sums_.scratch(), home);
   const bool has_marks =
       marks.size > 0 && rma_.reader.get_between_rounds(marks, 0, {room_.part.get(), kMarkBytes}) == FERRY_OK;
+  // A part that is lost says so by itself. One of its blocks is enough to make the segment count as spoilt.
+  const bool is_lost = attachment_.is_lost(shard_of(home, segment_.unmirrored));
   for (std::uint64_t block = 0; block * kBlockBytes < segment_.sizes.of(home); ++block) {
     const bool is_marked = !has_marks || load<Mark>(&room_.part[mark_of(block) * sizeof(Mark)]) != 0;
-    if (is_marked && is_broken(SlotKey{.block = block, .rank = raw(home)}.set(sums_.plan().sets)))
-      segment_.lost.add(home, block);
+    if (!is_marked || !is_broken(SlotKey{.block = block, .rank = raw(home)}.set(sums_.plan().sets))) continue;
+    segment_.lost.add(home, block);
+    if (is_lost) return;
   }
 }
 
