@@ -14,7 +14,8 @@ constexpr Duration kWaitForSpare = 20s;     // A machine that is leaving has not
 constexpr Duration kLongestLearning = 30s;  // After that, a learner is only in the way.
 constexpr std::size_t kMostInLine = 3, kMostStarts = 3, kCallsToBeSure = 3;
 
-// Bound, so that nothing else is given it, but not listening, so that callers are turned away at once.
+// Bound, so that nothing else is given it, but not listening, so that callers are turned away at once. A member
+// can listen there all the same, so the port stays held while one starts.
 Fd hold_port(const Keeper& self, std::uint32_t port) {
   Fd socket = listen_tcp({interface_address(self.address), port});
   shutdown(socket.get(), SHUT_RD);
@@ -31,20 +32,20 @@ Membership::Membership(const Keeper& self, const std::vector<Keeper>& members, c
       folder_(folder),
       voters_(wanted_),
       may_have_predecessor_(arrival == Arrival::again) {
+  become_spare();
   if (arrival == Arrival::first && std::ranges::count(members, self.machine, &Keeper::machine) > 0) {
     seat_ = Seat::member;
     std::vector<std::string> peers;
     for (const Keeper& member : members) peers.push_back(etcd_url(member, member.peer_port));
     member_.emplace(self_, peers, EtcdMember::Cluster::fresh, access_, folder_);
-    return;
   }
-  become_spare();
 }
 
 void Membership::become_spare() try {
   seat_ = Seat::none;
   starts_ = 0;
   is_listed_ = false;
+  ports_.clear();
   for (const std::uint32_t port : {self_.port, self_.peer_port}) ports_.push_back(hold_port(self_, port));
   seat_ = Seat::spare;
 } catch (const std::system_error&) {
@@ -161,7 +162,6 @@ void Membership::take(Next next) {
 void Membership::start_learner() try {
   std::vector<std::string> peers;
   for (const RollCall::Member& member : peers_) peers.push_back(member.peer_url);
-  ports_.clear();
   member_.emplace(self_, peers, EtcdMember::Cluster::running, access_, folder_);
 } catch (const std::system_error& error) {
   spdlog::warn("this machine cannot run a member of etcd: {}", error.what());

@@ -59,7 +59,7 @@ class Membership {
   const EtcdAccess access_;
   const std::string folder_;
   Seat seat_ = Seat::none;
-  std::vector<Fd> ports_;  // Held for a spare's member.
+  std::vector<Fd> ports_;  // Held for this machine's member.
   std::optional<EtcdMember> member_;
   bool is_vote_needed_ = false;
   std::optional<Keeper> heir_;
