@@ -385,8 +385,9 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer);
 ferry_status ferry_access_end(void* pointer);
 /* For languages that cannot take a pointer back. The access is always a copy, in ordinary memory of the caller's that
- * is aligned as by malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. */
-ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, ferry_access access, void* copy);
+ * is aligned as by malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. It puts back only
+ * the elements, of `element` bytes each, that a store has changed. So others may work on the rest meanwhile. */
+ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy);
 
 /* A pointer that lasts until the segment is freed. The segment must be unmirrored, since no mirror would hear of the
  * stores, and the rank must be on the caller's node. Order loads and stores with collectives. */

@@ -16,3 +16,6 @@ Raising if the memory is still referred to would not do, since a loop's variable
 
 **Cost.** `access()` and `local_tiles()` are never in place, so a rank needs room for a copy of its tiles. Freeing a segment copies
 each part that an array in place still refers to. One more function in `ferry.h`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it had other ranks add to a tile during its block. The copy's end
+[undid their sums](python_block_overwrites_others.md), which is mended. The windows of `in_place()` were only read.

@@ -87,6 +87,18 @@ class LikeNumPy(unittest.TestCase):
                 self.assertEqual(ferry.allreduce(count), model.size)
                 assert_array_equal(a, model)
 
+    def test_local_tiles_put_back_only_what_was_stored(self):
+        for dtype, mirrored in ("f8", True), ("f4", True), ("i4", False):
+            with ferry.zeros(4 * ferry.size(), dtype, tile=(4,), mirrored=mirrored) as a:
+                with a.local_tiles(write=True) as [((mine,), tile)]:
+                    tile[0] = 7
+                    for first in range(0, a.size, 4):
+                        a.accumulate(slice(first + 1, first + 3), 1)
+                    ferry.barrier()
+                    assert_array_equal(a[mine], [7, 4, 4, 0])
+                    tile[3] = 9
+                assert_array_equal(a, [7, 4, 4, 9] * ferry.size())
+
     def test_save_and_load(self):
         folder = f"saved-{os.getppid()}"
         model = np.arange(210, dtype=np.complex64).reshape(5, 6, 7)

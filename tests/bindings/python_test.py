@@ -122,6 +122,16 @@ class Interface(unittest.TestCase):
             assert_array_equal(view, 1)
             self.assertRaises(ValueError, array.fill, 3)
 
+    def test_an_access_leaves_alone_what_it_did_not_store_to(self):
+        with ferry.alloc(2, np.int64) as segment:
+            with segment[self.me].access(write=True) as array:
+                array[0] = 5
+                ferry.barrier()
+                segment[self.next][1].fetch_add(1)
+                ferry.barrier()
+                self.assertEqual([segment[self.me][i].fetch_add(10) for i in (0, 1)], [5, 1])
+            assert_array_equal(segment[self.me], [15, 11])
+
     def test_an_array_in_place_keeps_its_values_after_its_segment(self):
         with ferry.alloc(100_000, mirrored=False) as segment:
             array = segment[self.me].in_place()

@@ -177,12 +177,13 @@ class RemoteArray(RemoteValues):
 
     @contextlib.contextmanager
     def access(self, write: bool = False) -> Iterator[np.ndarray]:
-        """Yields this contiguous view as an array. Stores count as a put at the end of the block. After that the array
-        is a read-only copy, with the values that it had then."""
+        """Yields this contiguous view as an array. The elements that were changed are put at the end of the block.
+        After that the array is a read-only copy, with the values that it had then."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
         array = np.empty(self.shape, self.dtype)  # A view of it may outlast the block, so NumPy must own the memory.
-        beginning = Attempts(lib.ferry_access_begin_copy, self._address, array.nbytes, bool(write), array.ctypes.data)
+        beginning = Attempts(lib.ferry_access_begin_copy, self._address, array.nbytes, array.itemsize or 1, bool(write),
+                             array.ctypes.data)
         ending = Attempts(lib.ferry_access_end, array.ctypes.data)
         try:
             _accessed[id(array)] = array

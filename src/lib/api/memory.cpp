@@ -6,13 +6,14 @@ using namespace ferry;
 namespace {
 
 Status begin_access(Client& client, ferry_address at, size_t bytes, const ferry_access& access, void** pointer,
-                    void* room) {
+                    void* room, size_t element) {
   Target target;
   if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
   if (const Status status = require(pointer, "the pointer is null")) return status;
+  if (const Status status = require(element > 0 && bytes % element == 0, "those are no whole elements")) return status;
   if (const Status status = client.find(at, access, target)) return status;
   if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
-  return client.accesses.begin(target, at.offset, bytes, access, pointer, room);
+  return client.accesses.begin(target, at.offset, bytes, access, pointer, room, element);
 }
 
 }  // namespace
@@ -39,12 +40,13 @@ ferry_status ferry_buffer_free(void* buffer) {
 }
 
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
-  return in_job(__func__, [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr); });
+  return in_job(__func__, [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr, 1); });
 }
 
-ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, ferry_access access, void* copy) {
-  return in_job(__func__,
-                [&](Client& client) { return begin_access(client, at, bytes, access, copy ? &copy : nullptr, copy); });
+ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy) {
+  return in_job(__func__, [&](Client& client) {
+    return begin_access(client, at, bytes, access, copy ? &copy : nullptr, copy, element);
+  });
 }
 
 ferry_status ferry_access_end(void* pointer) {

@@ -13,6 +13,8 @@ namespace {
     changed |= unsigned(now[i] != *from.agreed_at(word.begin + i)) << i;
   }
   if (changed == 0) return;
+  for (std::uint64_t i = 0; from.element > 0 && i < word.size(); ++i)
+    if (changed >> i & 1) from.changed[(word.begin + i - from.range.begin) / from.element] = true;
   for (Access& to : open) {
     if (&to == &from || !to.writes() || !to.range.overlaps(word)) continue;
     const PartRange common = to.range.within(word.begin, word.end);

@@ -38,9 +38,12 @@ struct Access {
   Hold* hold = nullptr;
   std::optional<LocalPath> path{};
   bool may_lag = false;  // A read access in place, under which a write has timed out.
-  // Only for a write access that has overlapped another. Where two overlap, their `agreed` bytes are the same, so what
-  // differs from them is a store that the other has not heard of.
+  // Only for a write access that has overlapped another, or has an `element`. What differs from these bytes is a store
+  // that share_stores has not found yet.
   std::vector<std::byte> agreed{};
+  // Only for a write access in the caller's memory, which stands for no more than the elements that it has changed.
+  std::size_t element = 0;
+  std::vector<bool> changed{};
 
   bool writes() const { return mode == FERRY_WRITE; }
   bool holds_for_writing() const { return hold != nullptr && writes(); }
@@ -53,6 +56,19 @@ struct Access {
   std::byte* agreed_at(std::uint64_t offset) { return agreed.data() + (offset - range.begin); }
   // The same bytes as `at` after share_stores, but no other thread stores there.
   const std::byte* settled_at(std::uint64_t offset) { return agreed.empty() ? at(offset) : agreed_at(offset); }
+
+  // Calls visit(const PartRange&) for each run within `some` that counts as stored, as of the last share_stores.
+  template <class Visit>
+  void for_each_store(const PartRange& some, Visit visit) const {
+    const PartRange common = range.within(some.begin, some.end);
+    if (common.size() == 0) return;
+    if (element == 0) return visit(common);
+    for (std::size_t i = (common.begin - range.begin) / element; range.begin + i * element < common.end; ++i) {
+      const std::size_t first = i;
+      while (range.begin + i * element < common.end && changed[i]) ++i;
+      if (i > first) visit(common.within(range.begin + first * element, range.begin + i * element));
+    }
+  }
 
   void begin_sharing();  // Throws std::bad_alloc, and has then changed nothing.
 };

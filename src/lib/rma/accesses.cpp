@@ -34,7 +34,7 @@ Status Accesses::Turn::await() {
 // ---- Beginning ----
 
 Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
-                       void* room) {
+                       void* room, std::size_t element) {
   std::list<Access> entry;  // Made first, since nothing may fail once a hold is taken.
   Access& access = entry.emplace_back(Access{target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
   Turn turn(*this, access.range);
@@ -44,6 +44,8 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (std::ranges::count(open_, room, &Access::start) > 0)
       return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
     access.copy = {room, [](void*) {}};
+    access.element = access.writes() ? element : 0;
+    if (access.writes()) access.changed.resize(bytes / element);
   }
   if (access.copy || bytes == 0 || !open_in_place(access)) {
     if (const Status status = open_in_copy(access)) return status;
@@ -52,7 +54,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
   const std::lock_guard lock(mutex_);
   if (access.copy) {
     share_stores(open_, access.range);
-    bool shares = false;
+    bool shares = access.element > 0;
     for (Access& other : open_) {
       if (!access.writes() || !other.writes() || !other.range.overlaps(access.range)) continue;
       other.begin_sharing();

@@ -20,9 +20,9 @@ class Accesses {
  public:
   Accesses(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
 
-  // With `room`, the access is a copy there.
+  // With `room`, the access is a copy there, and puts back only the elements that it has changed.
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
-               void* room = nullptr);
+               void* room = nullptr, std::size_t element = 0);
   Status end(void* pointer);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);

@@ -38,7 +38,15 @@ Status Accesses::atomic(const Target& target, const Action& action, AtomicOperan
 
 Status Accesses::put_stores(const Target& target, const PartRange& range, const std::byte* stores,
                             const Access* ending) {
-  const Patch patch(stores, range.begin, range.size());
+  std::vector<ferry_piece> runs;
+  if (ending != nullptr && ending->element > 0)
+    ending->for_each_store(range, [&](const PartRange& run) {
+      runs.push_back({ending->at(run.begin), run.begin, run.size()});
+    });
+  const bool is_whole =
+      ending == nullptr || ending->element == 0 || (runs.size() == 1 && runs[0].bytes == range.size());
+  if (!is_whole && runs.empty()) return FERRY_OK;
+  const Patch patch = is_whole ? Patch(stores, range.begin, range.size()) : Patch(0, runs);
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, Effect::of_put(), true, ending, outcomes)) return status;
   if (ending != nullptr && !ending->copy && !ending->hold) return show(range.shard, outcomes, FERRY_OK);
@@ -111,7 +119,9 @@ void Accesses::show_stores(const PartRange& range, const Patch& patch) {
   for (Access& access : open_) {
     if (!access.writes() || !access.range.overlaps(range)) continue;
     for_each_row_in(access, patch, [&](std::byte* to, const PartRange& row, std::size_t) {
-      std::memcpy(to, access.settled_at(row.begin), row.size());
+      access.for_each_store(row, [&](const PartRange& run) {
+        std::memcpy(to + (run.begin - row.begin), access.settled_at(run.begin), run.size());
+      });
     });
   }
 }
@@ -119,15 +129,18 @@ void Accesses::show_stores(const PartRange& range, const Patch& patch) {
 Status Accesses::publish(const Target& target, const PartRange& range) {
   std::byte element[Access::kWord];
   std::unique_lock lock(mutex_);
-  bool is_covered = false;
-  for (const Access& access : open_) {
+  share_stores(open_, range);
+  bool is_stored = false;
+  for (Access& access : open_) {
     if (!access.range.overlaps(range)) continue;
     if (access.range.within(range.begin, range.end) != range) return FERRY_OK;  // The atomic will be refused.
-    is_covered |= access.writes();
+    if (!access.writes()) continue;
+    access.for_each_store(range, [&](const PartRange&) {
+      std::memcpy(element, access.settled_at(range.begin), range.size());
+      is_stored = true;
+    });
   }
-  if (!is_covered) return FERRY_OK;
-  share_stores(open_, range);
-  show_stores(range, Patch(element, range.begin, range.size()));
+  if (!is_stored) return FERRY_OK;
   lock.unlock();
   return put_stores(target, range, element, nullptr);
 }
