@@ -9,3 +9,5 @@
 **Test.** The end of every job of `tests/mpi/armci_test.cpp`.
 
 **Cost.** `ARMCI_Finalize` copies the buffers that were not freed. Not measured.
+
+**Attack.** A reviewer who did not write it read the fix and ran the reproducer, and found nothing.

@@ -12,3 +12,6 @@ for half-failed, and the job was lost.
 **Cost.** Under a low limit, more agents that join at once may have to dial again.
 
 **What stays.** `secure_limits` does not count those shares. A job that needs over five eighths of its limit can still be starved by strangers.
+
+**Attack.** A reviewer who did not write it ran the reproducer and read the fix, and found nothing beyond what stays. Hundreds of agents
+that join at once under a low limit were not tried.

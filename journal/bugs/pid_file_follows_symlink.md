@@ -9,3 +9,6 @@
 **Test.** `Run.FollowsNoLinkInPlaceOfThePidFilesDraft`.
 
 **Cost.** None. Such a user can still keep the pid file from being renewed, and ferry then warns.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and read the other places that make files. They use `O_EXCL`, or a folder
+that only the owner can enter. Nothing broke.

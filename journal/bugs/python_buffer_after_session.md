@@ -10,3 +10,6 @@ the same address could be another buffer's.
 **Test.** `Lifetime.ABufferOutlastsItsJob`; `test_arrays_keep_their_values_after_their_job`, in `Bindings.PythonCommunicator`.
 
 **Cost.** `ferry_finalize` copies the buffers that were not freed, and no longer frees them. Speed was not measured.
+
+**Attack.** A reviewer who did not write it used a buffer of one job as the source of a put and the target of a get in the next, and freed
+it there. Nothing broke.

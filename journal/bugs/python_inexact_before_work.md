@@ -15,3 +15,8 @@ block. After `Lost`, a save still saves nothing and `tasks()` begins no pool, as
 `Bindings.PythonLossWhileAPoolBegins`.
 
 **Cost.** `tasks()` has one barrier fewer. Speed was not measured.
+
+**Attack.** A reviewer who did not write it left an inexact sum before `sum`, `copy`, `*` and `@`. Each raised after its work, with the
+right result. Threads were not tried. The pool's replaced test is as strict as the old one, which demanded the bug. One new test failed in 6
+of 146 runs on two cores: its rig let rank 1 stop its own node while rank 0 was still in the collective before. Now rank 0 stops it, and 191
+of 191 runs passed.

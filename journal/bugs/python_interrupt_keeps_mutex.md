@@ -11,3 +11,6 @@ knows what to give back. It also finishes an attempt that had timed out, and goe
 **Test.** `test_an_interruption_leaves_no_mutex_held_and_no_access_open`, in `Bindings.Python`.
 
 **Cost.** While the mutex's node is silent, the exception waits for it. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read the fix and ran the reproducer, and found nothing. Two interruptions in a row were not
+tried.

@@ -9,3 +9,6 @@
 **Test.** `test_nothing_is_pickled_without_its_data`, in `Bindings.PythonValues`.
 
 **Cost.** A handle can no longer be sent to another rank as a pickle. Every rank that can use one has it already.
+
+**Attack.** A reviewer who did not write it pickled and deep-copied an array, a segment, a view and a read under way. All were refused, and
+what had been read still pickles. Nothing broke.

@@ -10,3 +10,5 @@ which store in NumPy, only made a new attribute.
 **Test.** `test_shape_and_type_cannot_be_set`, in `Bindings.PythonValues`.
 
 **Cost.** Not measured.
+
+**Attack.** A reviewer who did not write it set the shape of an array, a segment, a view and a read under way. All were refused.

@@ -9,3 +9,6 @@
 **Test.** `Run.ARankRefusesTheSocketOfAnotherUser`, which needs root.
 
 **Cost.** None. The agent already demanded the same user.
+
+**Attack.** A reviewer who did not write it ran the reproducer, and looked for other named local sockets. There is only this one, and both
+ends now make the same check. Nothing broke.

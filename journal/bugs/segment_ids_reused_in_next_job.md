@@ -12,3 +12,6 @@ always have a new random secret. Ids of groups mix in the same number, and a poo
 
 **Cost.** None. A stale handle still matches if two starts lie within a job's rounds of each other, and the round and the slot fit too.
 That is about one chance in 2^46 for each live segment.
+
+**Attack.** A reviewer who did not write it read, filled, opened and freed arrays and segments of an earlier job, after the next job had
+made its own. All were refused.

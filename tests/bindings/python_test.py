@@ -222,8 +222,9 @@ class Survival(unittest.TestCase):
 def stop_node_of_rank_1():
     """Gives the id of its agent, which leads the node's process group."""
     agent = ferry.allreduce(os.getpgrp() * (ferry.rank() == 1))
-    if ferry.rank() == 1:
-        os.killpg(0, signal.SIGSTOP)
+    while ferry.rank() == 1:  # Were it to stop its node itself, rank 0 might still be waiting for it in that collective.
+        signal.pause()
+    os.killpg(agent, signal.SIGSTOP)
     for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
         while (thread / "stat").read_text().split()[2] != "T":
             pass
