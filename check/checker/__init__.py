@@ -33,7 +33,7 @@ RULES = (
     losses.check_reasons,
     losses.check_reported,
     losses.check_final,
-    losses.check_whole_segment,
+    losses.check_lost_blocks,
     repairs.check_repairs_end,
     repairs.check_warned,
     moves.check_drains,

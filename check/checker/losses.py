@@ -165,12 +165,11 @@ def check_final(history: History):
             yield Violation("lost-is-final", "memory that was reported as lost was read again", (loss, call))
 
 
-def check_whole_segment(history: History):
-    """If a phase lost one part of its segment though that rank's memory is still there, it lost every part."""
-    probes = history.of("phase_probe")
+def check_lost_blocks(history: History):
+    """Bytes whose partial sums were lost are lost for every rank and every verb. That others are whole is `phase`."""
     readable = {get.target: get.start for get in history.of("read") if get.segment == "mirrored" and get.status in DONE}
-    for calls in group(probes, lambda probe: probe.phase).values():
+    for calls in group(history.of("phase_probe", "phase_read"), lambda c: (c.phase, c.target, c.block)).values():
         if loss := next((c for c in calls if c.status == "LOST" and c.end < readable.get(c.target, 0)), None):
             for call in calls:
-                if call.status in DONE:
-                    yield Violation("lost-is-final", "a segment that had lost partial sums was used", (loss, call))
+                if call.status in DONE and (call.op == "phase_probe" or loss.end < call.start):
+                    yield Violation("lost-is-final", "bytes that had lost partial sums were used", (loss, call))

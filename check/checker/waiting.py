@@ -20,6 +20,8 @@ def check_deadlines(history: History):
             if _time_stuck(history, call.rank, call.start, end) - _time_excused(history, call, end) > limit:
                 rule = "access-deadline" if call.under_access else "deadline"
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
+            elif _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+                yield Violation("task-deadline", "it waited as a task may by the header, but not by the brief", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))

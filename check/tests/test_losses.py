@@ -104,13 +104,14 @@ class Losses(Story):
         self.call(0, "fence", 3, 4.5, "LOST")
         self.breaks()
 
-    def test_a_phase_loses_all_of_its_segment_or_only_lost_ranks_parts(self):
+    def test_what_a_phase_has_lost_is_lost_for_everyone(self):
         self.crash(1, 1)
         self.crash(2, 1.5)
         self.call(0, "phase_probe", 3, 3.1, "LOST", segment="phased", phase=1, target=3)
         self.call(0, "phase_probe", 4, 4.1, segment="phased", phase=1, target=0)
-        self.breaks()
         self.read(0, 5, 0)
+        self.breaks()
+        self.call(3, "phase_probe", 2, 2.1, segment="phased", phase=1, target=3)
         self.breaks("lost-is-final")
 
     def test_a_cache_outlives_a_loss_only_until_the_unsealing(self):

@@ -60,3 +60,8 @@ class Machines(Story):
         self.fault("blackout", 1, 70, nodes=[*RANKS])
         self.call(0, "mixed", 2, 70, verb="put", under_access=True)
         self.breaks("access-deadline")
+
+    def test_and_one_in_a_task(self):
+        self.fault("blackout", 1, 70, nodes=[*RANKS])
+        self.call(0, "task_add", 2, 30, target=3)
+        self.breaks("task-deadline")
