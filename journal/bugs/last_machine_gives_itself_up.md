@@ -13,4 +13,5 @@ answer there within twice `FERRY_EXPEL`.
 **Cost.** Two new kinds of event, `miss` and `present`.
 
 **Attack.** A reviewer who did not write it simulated the crash of a machine followed by cuts and pauses of the others, and no
-node ended itself. With a job's own etcd on three machines, two crashes end its quorum, and then the last machine cannot go on.
+node ended itself. With a job's own etcd on three machines, two crashes end its quorum, and then the last machine cannot go on
+([why](two_members_need_each_other.md)). The reproducer now finds etcd off its `PATH`, so it passes only with `FERRY_KEEPERS=one`.

@@ -5,16 +5,19 @@ ended. With machine 0 as the only keeper it [goes on](last_machine_gives_itself_
 
 **Cause.** After the first crash two members were left, and a majority needed both.
 
-**Fix.** Members call each other's launchers once a second. A port that is closed shows a death. A machine that has missed three calls, and whose
-memory has been taken over, is given up too; a paused one still accepts. If two members and no spare are left, the second removes the third and
+**Fix.** Members call each other's launchers once a second. A port that is closed shows a death. A machine that is silent is given up once
+it has been expelled. If two members and no spare are left, the second removes the third and
 then itself, and becomes a spare. When the third is back or has rejoined, the two of them step in. The one that stood back
 goes first. At first the third could, and if its link flapped, the log depended on it and the job ended.
 
-**What remains.** The job cannot outlive the one that is kept, nor a second crash within about five seconds.
+**What remains.** The job cannot outlive the one that is kept. Nor can it outlive a second crash before the first is known, which after a loss of
+power takes `FERRY_EXPEL`. That is the case that first showed, so it is still open (`tests/open`).
 
 **Test.** `launcher.Leaving.TheFirstOfThreeMachinesOutlivesTheOthersInTurn` and `EtcdGrowsFromOneMemberToThreeWhenAMachineRejoins`,
-`OneOfThreeMembersIsReplacedOnItsOwnMachine`, and `lifetimes.power_cuts`.
+`OneOfThreeMembersIsReplacedOnItsOwnMachine`, and `lifetimes.power_cuts.in_turn`.
 
-**Cost.** Up to four calls a second from each member. And one pair of faults is traded for another. If one of three machines is only cut off, and
-the first of the other two crashes before it is back and has a vote again, the job now ends; before, it waited for the cut to heal. No rule can
-serve both cases, since they need majorities that share no machine.
+**Cost.** Up to four calls a second from each member.
+
+**Attack.** The first version also gave up a machine that had been silent for 3 s, which mended the case above. But then a mere cut of one
+machine and the crash of another ended the job, though the cut healed. No rule serves both, since they need majorities that share no machine. A
+reviewer who did not write it took that part out: a cut may cost only time, and two crashes may cost more. `lifetimes.power_cuts.beside_a_cut` shows it.

@@ -105,7 +105,7 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
 }
 
 // The log shows a crash only after FERRY_EXPEL. But a launcher whose port is closed has gone, and its member with it.
-// One of the last three is also given up if its machine answers nothing, and its memory has been taken over.
+// One that is only silent keeps its vote until it is expelled: without it, the next crash could end the job.
 void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
   if (Clock::now() - probed_at_ >= kCallEvery) {
     probed_at_ = Clock::now();
@@ -119,18 +119,12 @@ void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
       pulse.was_refused = last->second.probe.was_reset();
     }
   }
-  const auto strike_out = [&](auto is_dead) {
-    for (Candidate& one : candidates)
-      if (const auto pulse = pulses_.find(one.keeper.machine);
-          one.seat == Seat::member && pulse != pulses_.end() && is_dead(one, pulse->second))
-        one.seat = Seat::none;
-  };
-  strike_out([](const Candidate& one, const Pulse& pulse) {
-    return pulse.was_refused || (pulse.misses >= kCallsToBeSure && !one.is_live);
-  });
-  if (std::ranges::count(candidates, Seat::member, &Candidate::seat) == 3)
-    strike_out(
-        [](const Candidate& one, const Pulse& pulse) { return pulse.misses >= kCallsToBeSure && !one.has_roles; });
+  for (Candidate& one : candidates) {
+    const auto found = pulses_.find(one.keeper.machine);
+    if (one.seat != Seat::member || found == pulses_.end()) continue;
+    const Pulse& pulse = found->second;
+    if (pulse.was_refused || (pulse.misses >= kCallsToBeSure && !one.is_live)) one.seat = Seat::none;
+  }
 }
 
 void Membership::take(Next next) {

@@ -176,7 +176,7 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
   for (const auto* some : {&keepers_, &spares_})
     for (const Keeper& one : *some)
       all.push_back({one, roster.seat(one.machine), roster.is_leaving(one.machine), roster.is_live(one.machine, view),
-                     roster.has_roles(one.machine, view), roster.endpoint(one.machine)});
+                     roster.endpoint(one.machine)});
   return all;
 }
 

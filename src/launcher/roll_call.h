@@ -15,7 +15,7 @@ namespace ferry {
 struct Candidate {
   Keeper keeper;
   Seat seat;
-  bool is_leaving, is_live, has_roles;
+  bool is_leaving, is_live;
   Endpoint launcher;
 
   bool stays_as(Seat wanted) const { return seat == wanted && is_live && !is_leaving; }

@@ -55,11 +55,6 @@ class Roster {
       if (view.is_live(NodeId{machine * nodes_ + i})) return true;
     return false;
   }
-  bool has_roles(std::uint32_t machine, const View& view) const {
-    for (std::uint32_t i = 0; i < nodes_; ++i)
-      if (view.roles_of(NodeId{machine * nodes_ + i}) > 0) return true;
-    return false;
-  }
 
  private:
   const std::uint32_t nodes_;

@@ -18,7 +18,9 @@ add_test(NAME lifetimes.forged_resets
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> "reject with tcp reset")
 add_test(NAME lifetimes.blackout
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/blackout.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
-add_test(NAME lifetimes.power_cuts
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
-set_tests_properties(lifetimes.power_cuts PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+foreach(story in_turn beside_a_cut)
+  add_test(NAME lifetimes.power_cuts.${story}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
+  set_tests_properties(lifetimes.power_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+endforeach()
 set_tests_properties(lifetimes.blackout lifetimes.firewall lifetimes.forged_resets PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

@@ -1,7 +1,9 @@
 #!/bin/bash
-# power_cuts.sh FERRY RANK_PROGRAM: of three machines that run etcd, two lose power in turn, and the first goes on.
+# power_cuts.sh FERRY RANK_PROGRAM STORY: three machines run etcd.
+#   in_turn       Two lose power in turn, and the first goes on.
+#   beside_a_cut  The first loses power while the second is cut off. The cut heals, and the other two go on.
 set -eu
-if [ $# = 2 ]; then
+if [ $# = 3 ]; then
   command -v etcd && unshare --map-root-user --net nft add table ip cut || exit 77
   exec unshare --map-root-user --net "$0" "$@" inside
 fi
@@ -11,6 +13,7 @@ nft add chain ip cut input '{ type filter hook input priority 0; }'
 cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -p) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_LEASE=2s FERRY_EXPEL=8s
+[ "$3" = in_turn ] || FERRY_EXPEL=25s
 
 for machine in 0 1 2; do
   "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
@@ -18,13 +21,26 @@ for machine in 0 1 2; do
   pids[machine]=$!
 done
 await() { timeout 60 sh -c "until grep -qs '$2' output-$1; do sleep 0.05; done"; }
-cut_power() {
+cut_off() {
   nft add rule ip cut input th dport 70${1}0-70${1}9 drop
   nft add rule ip cut input th sport 70${1}0-70${1}9 drop
-  kill -9 "${pids[$1]}"
 }
+cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
 for machine in 0 1 2; do await $machine "is on node"; done
+if [ "$3" = beside_a_cut ]; then
+  cut_off 1
+  kill -STOP "${pids[1]}"  # Its own calls have other ports.
+  sleep 12
+  kill -9 "${pids[0]}"
+  nft flush chain ip cut input
+  kill -CONT "${pids[1]}"
+  await 2 "node 0 has been expelled"
+  touch finish
+  wait "${pids[1]}"
+  wait "${pids[2]}"
+  exit
+fi
 cut_power 1
 await 2 "cannot outlive machine 0"
 await 0 "node 1 has been expelled"
