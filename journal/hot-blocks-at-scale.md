@@ -84,7 +84,6 @@ It is all in `src/lib`, on ordinary mirrored memory; the protocol did not change
 - Adding a whole slot to a block would also add zero to elements that nobody touched. That rounds what a put stored, and
   ruins integers that share the block with doubles. Skipping zeros is wrong too, where terms have cancelled. So the slots of
   exact sums start as -0, which no exact sum yields, and the fold skips those. It costs one block to the buddy per claim.
-  (They now [start as a copy of their block](bugs/partial_sum_leaves_range_alone.md).)
 - If both copies of a set are lost, so is the knowledge of which blocks it held. The whole segment is then
   `FERRY_ERR_LOST`, where without a phase only one rank's part would be. That is the phase's price.
 - Slots are never given back during a phase. A program whose hot blocks move on should end it and begin another.

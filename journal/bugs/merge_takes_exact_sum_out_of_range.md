@@ -13,5 +13,5 @@
 **Cost.** One more copy of the waiting sum for each merge of exact terms.
 
 **Attack.** A reviewer who did not write it read how a refused merge keeps each rank's order, and found no fault. They added
-random terms that take floats, doubles and complex numbers to the edge of the range in a phase, packed and not. Partial sums [had
-the same mistake](partial_sum_leaves_range_alone.md). Merging did not.
+random terms that take floats, doubles and complex numbers to the edge of the range in a phase, packed and not. Partial sums [have
+the same mistake](partial_sum_leaves_range_alone.md), which is still open. Merging did not.

@@ -1,7 +1,4 @@
 // Accumulate-only phases. FERRY_PHASE_NODES decides whether a job uses partial sums.
-#include <array>
-#include <cmath>
-
 #include "behaviour/fixture.h"
 
 namespace ferry::test {
@@ -108,26 +105,22 @@ TEST_F(InPhase, AnExactSumOutOfRangeWarns) {
   EXPECT_OK(ferry_accumulate_end(segment));
 }
 
-// No order of these terms takes their targets out of range, though they would leave it by themselves.
-TEST_F(InPhase, APartialSumHasTheRangeOfItsTarget) {
-  const auto try_type = [&]<class T>(ferry_type type, T range) {
-    const ferry_segment segment = allocate(4 * sizeof(T), {.sums = FERRY_SUMS_EXACT, .quantum = 1});
-    const T most = range - 1, start[] = {-most, most, 0.25, INFINITY};
-    const auto add = [&](T term) {
-      const T terms[] = {term, -term};
-      EXPECT_OK(ferry_accumulate({segment, 0, 0}, terms, sizeof terms, type, nullptr, nullptr));
-    };
-    EXPECT_OK(ferry_put({segment, me, 0}, start, sizeof start, nullptr));
-    EXPECT_OK(ferry_accumulate_begin(segment));
-    for (int i = 0; i < 8; ++i) add(0);
-    EXPECT_OK(ferry_barrier());
-    if (me == 0) add(2);
-    if (me == ranks - 1) add(most), add(range - 6);
-    EXPECT_OK(ferry_accumulate_end(segment));
-    EXPECT_EQ((get<std::array<T, 4>>({segment, 0, 0})), (std::array<T, 4>{range - 4, 4 - range, 0.25, INFINITY}));
+// Only the barrier keeps the target in range, so a partial sum must not go on from what the target held before it.
+TEST_F(InPhase, APartialSumIsNotRoundedForWhatItsTargetOnceHeld) {
+  const ferry_segment segment = allocate(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const double most = 0x1p53 - 1;
+  const auto add = [&](double term) {
+    EXPECT_OK(ferry_accumulate({segment, 0, 0}, &term, 8, FERRY_DOUBLE, nullptr, nullptr));
   };
-  try_type(FERRY_FLOAT, 0x1p24f);
-  try_type(FERRY_DOUBLE, 0x1p53);
+  EXPECT_OK(ferry_put({segment, me, 0}, &most, 8, nullptr));
+  EXPECT_OK(ferry_accumulate_begin(segment));
+  for (int i = 0; i < 8; ++i) add(0);
+  EXPECT_OK(ferry_barrier());
+  if (me == 0) add(-most);
+  EXPECT_OK(ferry_barrier());
+  if (me == ranks - 1) add(2);
+  EXPECT_OK(ferry_accumulate_end(segment));
+  EXPECT_EQ(get<double>({segment, 0, 0}), 2);
 }
 
 TEST_F(InPhase, AllElseIsRefused) {

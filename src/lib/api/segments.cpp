@@ -183,7 +183,7 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   std::shared_ptr<PartialSums> sums;
   rounds.prepare([&] {
     segment.lost.make_room();
-    sums = std::make_shared<PartialSums>(client.attachment, client.rma, segment,
+    sums = std::make_shared<PartialSums>(client.attachment, client.rma,
                                          PartialPlan(client.attachment, segment, rounds.failures()));
   });
   Segment* scratch;

@@ -8,11 +8,11 @@ namespace {
 constexpr std::uint64_t kSomeUsed = 1;  // A flag of the rounds.
 constexpr std::size_t kReadsAhead = 32;
 
-// Calls visit(offset, bytes) for each run of elements that are not zero.
+// Calls visit(offset, bytes) for each run of elements that differ from `blank`.
 template <class Bits, class Visit>
-void for_each_touched(const std::byte* data, std::size_t bytes, Visit visit) {
-  for (std::size_t start = 0, end; start < bytes; start = end + sizeof(Bits)) {
-    for (end = start; end + sizeof(Bits) <= bytes && load<Bits>(data + end) != 0;) end += sizeof(Bits);
+void for_each_touched(const std::byte* data, std::size_t bytes, Bits blank, Visit visit) {
+  for (std::size_t start = 0, end; start < bytes; start = end + sizeof blank) {
+    for (end = start; end + sizeof blank <= bytes && load<Bits>(data + end) != blank;) end += sizeof blank;
     if (end > start) visit(start, end - start);
   }
 }
@@ -44,7 +44,7 @@ Status Fold::run() {
   rounds_.flags = sums_.is_used() ? kSomeUsed : 0;
   if (const Status status = rounds_.run()) return status;
   if (rounds_.flags == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;
-  ahead_.reset(new (std::nothrow) std::byte[std::min(kReadsAhead, 2 * sums_.plan().nodes.size() + 1) * kBlockBytes]);
+  ahead_.reset(new (std::nothrow) std::byte[std::min(kReadsAhead, sums_.plan().nodes.size() + 1) * kBlockBytes]);
   if (const Status status = repeat(&Fold::stage)) return status;
   if (const Status status = rounds_.confirm()) return status;  // Nobody may stage again once a home has changed.
   if (const Status status = repeat(&Fold::commit)) return status;
@@ -91,7 +91,8 @@ void Fold::take_step(void (Fold::*step)(const Block&), std::uint32_t set) {
   for (std::span<const UsedSlot> rest = room_.slots; !rest.empty() && !is_broken(set);) {
     const SlotKey key = rest.front().key;
     const auto end = std::ranges::find_if(rest, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
-    const Target home = home_of(segment_, key);
+    const Rank rank = Rank(key.rank);
+    const Target home{&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
     const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes;
     (this->*step)({home, offset, std::min(kBlockBytes, home.size - offset), {rest.begin(), end}});
     rest = {end, rest.end()};
@@ -125,22 +126,17 @@ SetPlace Fold::place_at(std::uint32_t turn) const {
   return place_of(sums_.scratch(), plan.nodes[(first + turn) % plan.nodes.size()], *listed_);
 }
 
-// The home is read first, and then the base and the sum of each slot.
 void Fold::stage(const Block& block) {
   const auto source = [&](std::size_t i) {
     if (i == 0) return Read{block.home, block.offset};
-    const UsedSlot& slot = block.slots[(i - 1) / 2];
-    const SetPlace place = place_at(slot.turn);
-    if (i % 2 == 0) return Read{place.host, place.sum(slot.way)};
-    return has_base(segment_, slot.key) ? Read{place.host, place.base(slot.way)} : Read{};
+    const SetPlace place = place_at(block.slots[i - 1].turn);
+    return Read{place.host, place.sum(block.slots[i - 1].way)};
   };
-  const bool whole = read(2 * block.slots.size() + 1, block.bytes, source, [&](std::size_t i, const std::byte* data) {
+  const bool whole = read(block.slots.size() + 1, block.bytes, source, [&](std::size_t i, const std::byte* data) {
     if (i == 0)
       std::memcpy(room_.total.get(), data, block.bytes);
-    else if (i % 2 == 1)
-      std::memcpy(room_.base.get(), data, block.bytes);
     else
-      add(block, block.slots[(i - 1) / 2].key, data);
+      add(block, ferry_type(block.slots[i - 1].key.type), data);
   });
   const SetPlace first = place_at(block.slots.front().turn);
   if (whole) put(first.host, first.twin(block.slots.front().way), block.bytes);
@@ -155,24 +151,24 @@ void Fold::commit(const Block& block) {
 }
 
 // Untouched elements keep their bits: they may be of another type, or not yet rounded.
-void Fold::add(const Block& block, SlotKey key, const std::byte* part) {
-  const Action action{.type = std::uint8_t(key.type), .quantum_exponent = segment_.quantum_exponent};
-  std::byte* const total = room_.total.get();
-  const auto add_run = [&](std::size_t at, std::size_t bytes) { add_elements(action, total + at, part + at, bytes); };
-  if (has_base(segment_, key)) {
-    if (!add_gain(action, total, part, room_.base.get(), block.bytes)) rounds_.warn(FERRY_ERR_INEXACT);
-  } else if (size_of(ferry_type(key.type)) == 8) {
-    for_each_touched<std::uint64_t>(part, block.bytes, add_run);
-  } else {
-    for_each_touched<std::uint32_t>(part, block.bytes, add_run);
-  }
+void Fold::add(const Block& block, ferry_type type, const std::byte* part) {
+  const Action action{.type = std::uint8_t(type),
+                      .flags = std::uint8_t(segment_.sums == FERRY_SUMS_EXACT ? Action::exact : 0),
+                      .quantum_exponent = segment_.quantum_exponent};
+  const auto add_run = [&](std::size_t at, std::size_t bytes) {
+    if (!add_elements(action, room_.total.get() + at, part + at, bytes)) rounds_.warn(FERRY_ERR_INEXACT);
+  };
+  if (size_of(type) == 8)
+    for_each_touched(part, block.bytes, untouched<std::uint64_t>(segment_, type), add_run);
+  else
+    for_each_touched(part, block.bytes, untouched<std::uint32_t>(segment_, type), add_run);
 }
 
 // Reading ahead is only for speed. What it has not brought, for whatever reason, is read when its turn comes.
 // A host without a part has no slots, and is passed over.
 template <class Source, class Take>
 bool Fold::read(std::size_t count, std::size_t bytes, Source source, Take take) {
-  const std::size_t window = ahead_ ? std::min(kReadsAhead, 2 * sums_.plan().nodes.size() + 1) : 1;
+  const std::size_t window = ahead_ ? std::min(kReadsAhead, sums_.plan().nodes.size() + 1) : 1;
   const auto buffer = [&](std::size_t i) { return ahead_ ? &ahead_[i % window * bytes] : room_.part.get(); };
   std::array<RequestId, kReadsAhead> requests{};
   std::array<Status, kReadsAhead> statuses{};

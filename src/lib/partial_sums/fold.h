@@ -41,7 +41,7 @@ class Fold {
   SetPlace place_at(std::uint32_t turn) const;
   void stage(const Block& block);
   void commit(const Block& block);
-  void add(const Block& block, SlotKey key, const std::byte* part);
+  void add(const Block& block, ferry_type type, const std::byte* part);
   // Reads `bytes` from each of source(0) to source(count - 1), and calls take(index, data) in that order, until one
   // cannot be read. Returns whether all were.
   template <class Source, class Take>

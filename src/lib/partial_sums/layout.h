@@ -4,11 +4,7 @@
 // the set that it hashes to, so one rank can fold all partial sums of a block by reading one set of every node.
 //
 //   a rank's part:  marks | the keys of its sets | set | set | ...
-//   a set:          kWays slots
-//   a slot:         a partial sum | its twin, in which the fold stages a total | its base
-//
-// A partial sum begins at zero, unless it is an exact one of floats or doubles. That begins as a copy of its block, its
-// base, and so takes only values that the block could have taken. The terms alone might leave the range.
+//   a set:          kWays slots, each a partial sum and its twin, in which the fold stages a total
 //
 // A slot gets its memory when it is taken, so a phase without hot blocks takes none.
 //
@@ -48,22 +44,12 @@ struct SetPlace {
   std::uint64_t index;  // Among the host's sets.
 
   static constexpr std::uint64_t kHeadBytes = kMarkBytes + kMostSets * sizeof(SetKeys),
-                                 kBytes = 3 * kWays * kBlockBytes;
+                                 kBytes = 2 * kWays * kBlockBytes;
   bool exists() const { return host.size > 0; }  // Not if the host failed while the phase began.
   std::uint64_t keys() const { return kMarkBytes + index * sizeof(SetKeys); }
-  std::uint64_t sum(std::uint32_t way) const { return kHeadBytes + index * kBytes + 3 * way * kBlockBytes; }
+  std::uint64_t sum(std::uint32_t way) const { return kHeadBytes + index * kBytes + 2 * way * kBlockBytes; }
   std::uint64_t twin(std::uint32_t way) const { return sum(way) + kBlockBytes; }
-  std::uint64_t base(std::uint32_t way) const { return twin(way) + kBlockBytes; }
 };
-
-inline bool has_base(const Segment& segment, SlotKey key) {
-  return segment.sums == FERRY_SUMS_EXACT && key.type >= FERRY_FLOAT;
-}
-
-inline Target home_of(const Segment& segment, SlotKey key) {
-  const Rank rank = Rank(key.rank);
-  return {&segment, shard_of(rank, segment.unmirrored), segment.sizes.of(rank)};
-}
 
 using Hosts = std::vector<Rank>;  // Of one node.
 

@@ -57,8 +57,8 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     bytes = SetPlace::kHeadBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
 }
 
-PartialSums::PartialSums(const Attachment& attachment, Rma& rma, const Segment& segment, PartialPlan plan)
-    : attachment_(attachment), rma_(rma), segment_(segment), plan_(std::move(plan)), known_(plan_.sets) {
+PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan)
+    : attachment_(attachment), rma_(rma), plan_(std::move(plan)), known_(plan_.sets) {
   fold_room_.slots.reserve(plan_.nodes.size() * kWays);
 }
 
@@ -150,8 +150,8 @@ Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_
 // An attempt that times out, or whose rank dies, wastes its slot and does no other harm.
 Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
   key.state = SlotKey::taken;
-  const std::uint32_t bytes = (has_base(segment_, key) ? 3 : 2) * kBlockBytes;
-  const Action reserve{.segment = scratch_->id, .offset = place.sum(way), .bytes = bytes, .verb = Verb::reserve};
+  const Action reserve{
+      .segment = scratch_->id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
   const Action swap{.segment = scratch_->id,
                     .offset = place.keys() + way * sizeof key,
                     .bytes = sizeof key,
@@ -183,23 +183,15 @@ Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, 
   return status;
 }
 
-// The fold has no use for its room yet, and only one thread takes a slot at a time.
-Status PartialSums::copy_base(const SetPlace& place, std::uint32_t way, SlotKey key) {
-  const Target home = home_of(segment_, key);
-  const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes,
-                      bytes = std::min(kBlockBytes, home.size - offset);
-  std::byte* const base = fold_room_.base.get();
-  if (const Status status = rma_.reader.get(home, Patch(base, offset, bytes), nullptr)) return status;
-  make_base({.type = std::uint8_t(key.type), .quantum_exponent = segment_.quantum_exponent}, base, bytes);
-  if (const Status status = rma_.writer.put(place.host, Patch(base, place.base(way), bytes))) return status;
-  return rma_.writer.put(place.host, Patch(base, place.sum(way), bytes));
-}
-
-// No write is waited for: these and this rank's accumulates apply in order, and other ranks see the key only once
-// it is durable.
+// Nothing is waited for: these writes and this rank's accumulates apply in order, and other ranks see the key only
+// once it is durable.
 Status PartialSums::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
-  if (has_base(segment_, key)) {
-    if (const Status status = copy_base(place, way, key)) return status;
+  const auto type = ferry_type(key.type);
+  const std::uint64_t blank = size_of(type) == 8
+                                  ? untouched<std::uint64_t>(*scratch_, type)
+                                  : untouched<std::uint32_t>(*scratch_, type) * std::uint64_t{0x1'0000'0001};
+  if (blank != 0) {
+    if (const Status status = rma_.writer.fill(place.host, place.sum(way), kBlockBytes, bytes_of(blank))) return status;
   }
   return rma_.writer.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key));
 }

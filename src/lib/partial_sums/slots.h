@@ -32,11 +32,10 @@ class PartialSums {
   struct FoldRoom {
     std::unique_ptr<std::byte[]> total = std::make_unique_for_overwrite<std::byte[]>(kBlockBytes);
     std::unique_ptr<std::byte[]> part = std::make_unique_for_overwrite<std::byte[]>(kBlockBytes);
-    std::unique_ptr<std::byte[]> base = std::make_unique_for_overwrite<std::byte[]>(kBlockBytes);
     std::vector<UsedSlot> slots;  // Of one set, on all nodes.
   };
 
-  PartialSums(const Attachment& attachment, Rma& rma, const Segment& segment, PartialPlan plan);
+  PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan);
   void keep_in(Segment& scratch) { scratch_ = &scratch; }  // Before any other use.
 
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
@@ -55,12 +54,10 @@ class PartialSums {
   Status await_slot(std::uint32_t set, SlotKey key);
   Status look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken);
   Status take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
-  Status copy_base(const SetPlace& place, std::uint32_t way, SlotKey key);
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
   const Attachment& attachment_;
   Rma& rma_;
-  const Segment& segment_;
   const PartialPlan plan_;
   Segment* scratch_ = nullptr;
   FoldRoom fold_room_;
@@ -70,5 +67,12 @@ class PartialSums {
   std::atomic<bool> used_ = false, has_waited_in_vain_ = false;
   std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.
 };
+
+// The bits of a slot's element to which nothing has been added. No exact sum is ever -0, so the fold can tell an
+// untouched element, which it must not round, from one whose terms have cancelled.
+template <class Bits>
+constexpr Bits untouched(const Segment& segment, ferry_type type) {
+  return segment.sums == FERRY_SUMS_EXACT && type >= FERRY_FLOAT ? Bits{1} << (8 * sizeof(Bits) - 1) : 0;
+}
 
 }  // namespace ferry

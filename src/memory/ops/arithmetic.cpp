@@ -66,17 +66,15 @@ FERRY_VECTORISED void add(std::byte* to, const std::byte* from, std::size_t byte
 
 // Adding and subtracting `coarse` rounds to the quantum. At `coarse` and above, every value is a multiple already.
 template <class T>
-[[gnu::always_inline]] inline T rounded(T x, T coarse) {
-  const T shift = std::abs(x) < coarse ? std::copysign(coarse, x) : T{0};
-  return (x + shift) - shift;
-}
-
-template <class T>
 FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::size_t bytes, T coarse,
                                   BeforeImage* before) {
+  const auto round = [coarse](T x) {
+    const T shift = std::abs(x) < coarse ? std::copysign(coarse, x) : T{0};
+    return (x + shift) - shift;
+  };
   std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t> beyond = 0;
   sweep<T>(to, bytes, before, [&](std::size_t at) {
-    const T sum = plus(rounded(load<T>(to + at), coarse), rounded(load<T>(from + at), coarse));
+    const T sum = plus(round(load<T>(to + at)), round(load<T>(from + at)));
     beyond |= std::abs(sum) < 2 * coarse ? 0 : 1;
     store(to + at, sum);
   });
@@ -147,35 +145,6 @@ bool add_elements(const Action& action, std::byte* to, const std::byte* from, st
     add<T>(to, from, bytes, before);
     return true;
   });
-}
-
-void make_base(const Action& sum, std::byte* copy, std::size_t bytes) {
-  const DefaultRounding rounding;
-  const auto make = [&]<class T>(T) {
-    const T limit = 2 * coarse_for<T>(sum.quantum_exponent);
-    for (std::size_t at = 0; at + sizeof(T) <= bytes; at += sizeof(T))
-      if (!(std::abs(load<T>(copy + at)) < limit)) store(copy + at, -T{0});
-  };
-  sum.type == FERRY_FLOAT ? make(float{}) : make(double{});
-}
-
-// The gain alone may be out of range. But of three terms, two of opposite sign have a sum that is not.
-bool add_gain(const Action& sum, std::byte* to, const std::byte* copy, const std::byte* base, std::size_t bytes) {
-  const DefaultRounding rounding;
-  const auto add_all = [&]<class T>(T) {
-    const T coarse = coarse_for<T>(sum.quantum_exponent);
-    bool in_range = true;
-    for (std::size_t at = 0; at + sizeof(T) <= bytes; at += sizeof(T)) {
-      if (std::memcmp(copy + at, base + at, sizeof(T)) == 0) continue;
-      const T old = rounded(load<T>(to + at), coarse), now = load<T>(copy + at);
-      const T then = rounded(load<T>(base + at), coarse);
-      const T total = (now < 0) == (then < 0) ? plus(old, now - then) : plus(old - then, now);
-      in_range &= std::abs(total) < 2 * coarse;
-      store(to + at, total);
-    }
-    return in_range;
-  };
-  return sum.type == FERRY_FLOAT ? add_all(float{}) : add_all(double{});
 }
 
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes) {

@@ -14,12 +14,6 @@ namespace ferry {
 bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
                   BeforeImage* before = nullptr);
 
-// An exact sum of floats or doubles may be continued elsewhere, from a copy of its target: its base. These two begin
-// that, and add what the copy has gained to the target. An element that is out of range continues from -0 instead. So
-// the first term always changes an element's bits, unless it leaves a rounded element as it is.
-void make_base(const Action& sum, std::byte* copy, std::size_t bytes);
-bool add_gain(const Action& sum, std::byte* to, const std::byte* copy, const std::byte* base, std::size_t bytes);
-
 // to = scale * from. This happens once, at the origin.
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes);
 
