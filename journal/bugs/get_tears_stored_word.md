@@ -12,3 +12,5 @@ of the destination, and so may end inside a word.
 **Test.** `Tearing.AGetFromAnOddOffsetReadsWordsThatAreBeingStoredWhole`.
 
 **Cost.** Such gets use loads of 16 bytes, and a lane allocates a buffer for each. Others are as before. Not measured.
+
+**Attack.** A reviewer who did not write it read how it copies short rows and ranges that overlap, ran its test, and found nothing.

@@ -11,3 +11,6 @@ to that one, except the save, and begins again. The round keeps a rank that wake
 **Test.** `Saves.MakeRoomOnADiskThatAKilledJobHasFilled`.
 
 **Cost.** Three more rounds in a save that finds the disk full.
+
+**Attack.** A reviewer who did not write it read whether making room can remove the save, if the highest attempt is saved or is committed
+late, or if the first rank wakes late. They ran its test, and found nothing.

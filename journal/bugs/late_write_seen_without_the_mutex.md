@@ -13,3 +13,6 @@ it has cut off the nodes whose failure the asker knows of. That replaces the wai
 
 **Cost.** Two round trips for each rank of the job, one after the other, once for each failed node and each rank that tries a
 takeover. A second node that is silent delays the takeover until it wakes or is expelled. Not measured.
+
+**Attack.** A reviewer who did not write it had all survivors contend for the mutex of a crashed node, while one had a write access open
+under another's put, on mirrored and unmirrored memory, and after a rank had died alone. Each time one took it over, and the count was right.

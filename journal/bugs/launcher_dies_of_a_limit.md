@@ -12,3 +12,5 @@ reached `ulimit -f`. Every copy on its machine went with it.
 **Test.** `limits.LaunchersOutlive.*`.
 
 **Cost.** `SIGXCPU` to the launcher alone no longer ends a job. Messages to a full log file are lost.
+
+**Attack.** A reviewer who did not write it read which signals its children start with, ran its tests, and found nothing.

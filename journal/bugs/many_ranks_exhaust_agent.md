@@ -13,3 +13,6 @@ floor, since one write is always admitted. In the case above an agent now holds 
 **Test.** `limits.AgentsOutlive.APauseAmongManyRanksUnderALimitOnData`. Without the fix it hung in most runs, not all.
 
 **Cost.** Fewer writes are under way under a tight `ulimit -d`, or `ulimit -v` with many ranks. Not measured.
+
+**Attack.** A reviewer who did not write it read whether a window below one write can stall a stream or a repair. They ran 4 nodes of
+12 ranks under a `ulimit -d` of 32 MiB, and crashed two in turn. The sums were right.
