@@ -150,6 +150,16 @@ TEST_P(Moves, NoMirrorIsGivenUpForANodeThatHasDiedWhileTheStoreHung) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
+// This is expected to fail: see journal/bugs/move_lands_on_dead_node.md.
+TEST_P(Moves, DISABLED_NoMirrorIsGivenUpByAProposalThatHasOutlastedTheNewOne) {
+  leave_proposal_hanging(2 * kLease);
+  job->crash(third_, false);
+  pass(3 * kLease / 4);
+  job->crash(n0, true);
+  job->run_until([&] { return !job->view().is_live(third_); }, 1000 * kLease);
+  EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
 TEST_P(Moves, AProposalThatLandsLateFindsEveryFencedWriteInTheThirdCopy) {
   leave_proposal_hanging(2 * kLease);
   job->cut(n0, third_, kLong);
