@@ -10,3 +10,6 @@ pass.
 **Test.** `Zeros.AStoreIntoOneWordHidesNoOther`, which makes the store at a page fault.
 
 **Cost.** One more copy of the chunks of exact segments. Not measured.
+
+**Attack.** A reviewer who did not write it read the fix, and ran its reproducer again. A chunk now passes for zeros only if each byte
+was zero when it was read. Nothing was found.

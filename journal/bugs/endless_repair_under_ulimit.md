@@ -10,3 +10,6 @@ as long each time, up to twice `FERRY_EXPEL`.
 **Test.** `Room.CopiesThatKeepFailingAreTriedEverMoreRarely`.
 
 **Cost.** Room that comes free may be used up to that much later.
+
+**Attack.** A reviewer who did not write it read the fix, and ran its reproducer and its scenario again after writes had been made to
+wait for two more tries. The shard still goes on alone in the end.

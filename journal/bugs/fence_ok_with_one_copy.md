@@ -15,3 +15,9 @@ confirmed without a live holder of a whole copy.
 
 **Cost.** Gets and writes wait for the whole repair. An earlier measurement of waiting, with 8×4 ranks of 512 MiB on one machine, took
 a silent node's stall from about 1 s to about 3 s; it was not repeated. Three kinds of event and three fields of messages are gone.
+
+**Attack.** A reviewer who did not write it tried crashes while the only spare room was held by a move, or short for a moment. Both
+confirmed writes with one copy, though waiting would have done: see
+[passing_lack_of_room_unprotects](passing_lack_of_room_unprotects.md). The reviewer also read every test that was deleted or replaced.
+The deleted ones needed merges or serving during a repair. But nothing caught the planted bug `serve_past_a_failure` any more, so
+`Holders.NoGetPassesOverAFailedNodesWriteThatADormantCopyMayHave` was added, which does.

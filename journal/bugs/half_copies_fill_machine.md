@@ -9,6 +9,11 @@ needed more.
 **Fix.** A copy that fails is freed, and its node waits ever longer before it offers room again. The paused node's copy stays whole
 meanwhile.
 
-**Test.** `Room.CopiesThatKeepFailingAreTriedEverMoreRarely`, and those of that bug.
+**Test.** `Room.CopiesThatAllFailGiveTheirRoomBackAndCostThePausedMachineNone`, which fails on fb4f3ef. Also
+`Room.CopiesThatKeepFailingAreTriedEverMoreRarely`, and those of that bug.
 
 **Cost.** Nodes of one machine can still begin more copies than fit, which wastes time.
+
+**Attack.** A reviewer who did not write it wrote its scenario, in which every copy for a paused machine fails and another machine then
+crashes. Nothing was lost. After a crash in place of the pause, such failures left writes with one copy: see
+[passing_lack_of_room_unprotects](passing_lack_of_room_unprotects.md).

@@ -10,3 +10,5 @@ shard.
 **Test.** `Room.AMirrorLeavesItsPrimarysMachineThoughItsFirstNodeIsDead`. The simulator's audit demands it at the end of every run.
 
 **Cost.** One more copying of such a shard, during which it serves.
+
+**Attack.** A reviewer who did not write it read the fix and the choice of mirrors, and ran its reproducer again. Nothing was found.

@@ -10,3 +10,5 @@ still holds the shard up.
 **Test.** `Holders.GetsGoOnWhileTheNodeThatIsBackLacksTheStore`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it only read the fix, and found nothing beyond the case that it names.

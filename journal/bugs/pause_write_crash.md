@@ -14,3 +14,7 @@ stories of one crash no longer excuse a loss after a silence.
 
 **Cost.** On two nodes or full ones, writes stand still for the whole pause, or for `FERRY_EXPEL` after a crash that nobody reports. So
 do gets that follow a write from the same node.
+
+**Attack.** A reviewer who did not write it ran a pool with default settings through a pause of 14 s, on two nodes and on three full
+ones, and through a crash at its end on two. With [pause_fails_call_of_task](pause_fails_call_of_task.md) mended, every sum was right.
+Leaving out the tail of a rejoin fails five scenarios. No loss was found.

@@ -10,3 +10,6 @@ and a phase's partial sums have room of their own in the model's formula.
 **Test.** `Room.APoolLeavesTheRoomThatARepairNeeds`.
 
 **Cost.** On nearly full nodes fewer threads can hold a task at once.
+
+**Attack.** A reviewer who did not write it only read the fix, and found nothing beyond the limits that it names and groups' segments,
+which it does not count.

@@ -9,3 +9,5 @@
 **Test.** `Background.APrimaryWithoutTheStoreHearsThatItsRepairHasEnded`.
 
 **Cost.** A little more gossip. Not measured.
+
+**Attack.** A reviewer who did not write it read the fix, and ran its reproducer again. Nothing was found.

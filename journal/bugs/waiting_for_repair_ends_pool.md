@@ -9,5 +9,9 @@ Collectives and `ferry_tasks_next` wait without limit for mirrored memory that a
 the latest. Transfers and fences that wait for a silent node time out as before.
 
 **Test.** `Background.ARepairThatAdvancesIsNewsForThoseWhoWait` and `Pause.OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd`.
+`Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` fails if the library ignores the news.
 
 **Cost.** Two new messages, 32 times in a lease for each stream that waits. Speed was not measured.
+
+**Attack.** A reviewer who did not write it tried gets inside a task, and a pause of the view store together with a node. Both broke
+the loop: see [pause_fails_call_of_task](pause_fails_call_of_task.md). A repair that was slowed to outlast the timeout gave no error.

@@ -158,6 +158,21 @@ TEST_P(Holders, AWriteOfTheNodeThatReturnsDoesNotCostItsCopy) {
   expect_both_copies_to_stay(n0, n1);
 }
 
+// The sum is in the copy of n0 alone. It would come back after a get had shown that its failed writer left none.
+TEST_P(Holders, NoGetPassesOverAFailedNodesWriteThatADormantCopyMayHave) {
+  start_full();
+  job->cut(n0, n1, kLease);
+  issue(r2, accumulate);
+  pass(kLease / 16);
+  job->pause(n0, 8 * kLease);
+  job->crash(n2, true);
+  await([&] { return placement(r0).dormant; });
+  issue(r1, get);
+  pass(2 * kLease);
+  EXPECT_FALSE(is_idle(r1));
+  await([&] { return is_idle(r1); });
+}
+
 // Its writes come through, but it answers no ping.
 TEST_P(Holders, AWriteOfTheSilentNodeItselfCostsNoCopy) {
   start_full();
