@@ -18,3 +18,7 @@ Speed was not measured.
 the same instruction of the nearest Python frame. Correct programs raised: a compiled `a[i] = 2 * a[i]` on a rank's own element, and in
 plain Python a read and a later write through one thread pool, or one helper that calls what it is given, even with a barrier between.
 The reviewer wrote the present fix. It was run with `map()` and with a C extension, but not with Cython itself.
+
+A second reviewer compared the subclass with the plain scalar in sixteen operations, and found no difference. The replaced test did
+demand the refusal of a correct program. **Still open:** the sum goes ahead if the compiled code is itself an operator or a subscript,
+as in `counter += 1` on an extension type. The nearest frame then looks like Python's own subscript.

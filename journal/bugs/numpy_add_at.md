@@ -21,3 +21,5 @@ unrelated call. `scipy.linalg.solve(m, a, overwrite_b=True)` uses the copy for s
 watched (`test_scipy_may_use_its_copy_for_scratch`). A copy could be made writeable with `setflags`, which is now refused on the spot
 (`test_a_watched_copy_cannot_be_made_writeable`). Compiled code that is called directly and ignores the flag still gets the late error.
 `np.add.at(np.asarray(a[...]), ...)` is still silent.
+
+A second reviewer read those two changes, compared watched copies with `get()` for each type, and found nothing more.

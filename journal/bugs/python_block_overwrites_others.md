@@ -15,3 +15,11 @@ rank's own gets, or sent ahead of its atomics. A store of the value that the cop
 
 **Cost.** A Python block that writes needs a second copy of its range, a pass over both at its end, and 24 bytes for each run of changed
 elements. Speed was not measured.
+
+**Attack.** A reviewer who did not write it stored NaNs and zeros of both signs, and a million separate elements. It also compared 150
+random series of nested blocks, stores, puts, sums, gets and atomics with a model, while another rank added to other elements. All
+agreed. No node failed in those runs. What broke needs two ranks to write the same element during one block:
+
+- A store [undid the other rank's atomics](python_store_undoes_atomics.md), which is mended.
+- **Still open.** The block does not see the other rank's fenced write. A later store of the value that the copy began with is lost, and
+  `tile[0] += 1` loses the other's write. Both were right while blocks were in place. Comparing copies cannot find such a store.

@@ -20,3 +20,5 @@ block. After `Lost`, a save still saves nothing and `tasks()` begins no pool, as
 right result. Threads were not tried. The pool's replaced test is as strict as the old one, which demanded the bug. One new test failed in 6
 of 146 runs on two cores: its rig let rank 1 stop its own node while rank 0 was still in the collective before. Now rank 0 stops it, and 191
 of 191 runs passed.
+
+A second reviewer found that the changed rig stops the same node before the same calls, and ran its four tests 30 times on two cores.

@@ -13,3 +13,5 @@
 **Attack.** A reviewer who did not write it broke the first fix, which probed the domain's communicator. With one rank on a node, or
 uneven nodes, that has one member, and MPICH makes no progress in a probe of it. So a rank that waited for a mutex starved the holder's
 send, and the job hung. The reviewer wrote the present fix.
+
+A second reviewer read when the new communicator is made, used and freed, ran the tests under MPICH on two cores, and found nothing.

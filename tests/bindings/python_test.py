@@ -132,6 +132,17 @@ class Interface(unittest.TestCase):
                 self.assertEqual([segment[self.me][i].fetch_add(10) for i in (0, 1)], [5, 1])
             assert_array_equal(segment[self.me], [15, 11])
 
+    def test_a_store_goes_ahead_of_atomics_only_once(self):
+        with ferry.alloc(1, np.int64) as segment:
+            with segment[self.me].access(write=True) as array:
+                array[0] = 100
+                tickets = []
+                for rank in self.me, self.next, self.me, self.next:
+                    tickets.append(segment[rank][0].fetch_add(1))
+                    ferry.barrier()
+            self.assertEqual(tickets, [100, 101, 102, 103])
+            assert_array_equal(segment[self.me], [104])
+
     def test_an_array_in_place_keeps_its_values_after_its_segment(self):
         with ferry.alloc(100_000, mirrored=False) as segment:
             array = segment[self.me].in_place()

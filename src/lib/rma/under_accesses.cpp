@@ -142,7 +142,14 @@ Status Accesses::publish(const Target& target, const PartRange& range) {
   }
   if (!is_stored) return FERRY_OK;
   lock.unlock();
-  return put_stores(target, range, element, nullptr);
+  if (const Status status = put_stores(target, range, element, nullptr)) return status;
+  lock.lock();
+  for (Access& access : open_) {  // Were the store sent again, it would undo other ranks' atomics.
+    if (access.element != range.size() || !access.range.overlaps(range)) continue;
+    const std::uint64_t offset = range.begin - access.range.begin;
+    if (offset % access.element == 0) access.changed[offset / access.element] = false;
+  }
+  return FERRY_OK;
 }
 
 }  // namespace ferry
