@@ -11,3 +11,5 @@ loses more blocks than that, and has no heap either, still gives up the whole se
 **Test.** `AFailedAllocation.AddsNoBlockToThoseThatAPhaseHasLost`.
 
 **Cost.** 64 KiB of heap, mostly never touched, for each segment that has had partial sums.
+
+**Attack.** A reviewer who did not write it only read it, and found nothing beyond the limit that it names.

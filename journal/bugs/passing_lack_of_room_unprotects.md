@@ -14,3 +14,6 @@ despite room are waited for twice after each failure of a node, so a lasting sho
 
 **Cost.** Where copies keep failing, the warning comes about six leases later. An offer may now repeat its number. A node that declines
 because a neighbour on its machine holds the memory for a while is still taken for full. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read it, for an offer that never comes and would hold writes for good, and for offers that
+cross a decline. Nothing was found.

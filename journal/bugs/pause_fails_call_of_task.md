@@ -16,3 +16,7 @@ mirrored memory. Calls outside a task time out as before.
 **Cost.** In those two cases a task's transfer gets no error after `FERRY_TIMEOUT`, as the fifth promise would have it, but waits until the
 node is back or expelled. The right answer was put first. The check's rule `deadline` allows a task's accumulate that time. Other threads
 that work for a task have no such patience. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran a loop without recovery code 24 times, on two and three nodes, with transfers smaller and
+larger than the staging memory. A node or its agent was paused for twice the timeout, with and without the store. No call of a task
+failed, and every sum was right.

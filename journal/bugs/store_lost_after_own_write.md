@@ -15,4 +15,4 @@ instead: see [write_under_access_never_times_out](write_under_access_never_times
 
 **Attack.** A reviewer who did not write it found that the first fix never timed out, and replaced it. The same reviewer then ran random
 puts, sums, fills, atomics, stores and inner accesses under a write access against a model, 25 times, while the primary and the mirror were
-paused, and then crashed the primary. Nothing differed. Nobody else has attacked the replacement.
+paused, and then crashed the primary. Nothing differed. Another reviewer attacked the replacement, as its own file says.

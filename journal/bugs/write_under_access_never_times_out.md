@@ -15,3 +15,8 @@ under a read access still lands by itself, and gives `FERRY_ERR_TIMEOUT` if it i
 
 **Cost.** One more flag in the protocol. An accumulate under a write access in place also mirrors the rank's stores to its elements.
 Other ranks' writes to those bytes, which were always barred, are no longer atomic with it. Speed was not measured.
+
+**Attack.** A reviewer who did not write it broke it twice: see [atomic_under_access_gives_new_value](atomic_under_access_gives_new_value.md)
+and [inexact_sum_under_access_is_forgotten](inexact_sum_under_access_is_forgotten.md). The reviewer also ran random vectors of puts and of
+scaled real and complex sums across the edges of an access, 24 times, while two other ranks added to bytes beside it. A holder was paused or
+the mirror crashed, and then the rank or its node was killed. Nothing differed from a model. Moves and a forged flag were only read.

@@ -77,6 +77,28 @@ TEST(AnInexactSum, OfAFailedRankIsReportedOnce) {
   }
 }
 
+// The access is in place, and its rank works the sum out by itself.
+TEST(AnInexactSum, UnderAnAccessOfAFailedRankIsReported) {
+  for (const auto& [nodes, with_node] : {std::pair{1, false}, {3, false}, {3, true}}) {
+    SCOPED_TRACE(testing::Message() << nodes << " nodes, and the rank's own crashes: " << with_node);
+    Job job({nodes, 3 / nodes});
+    const ferry_address sum{job.allocate(8, kWholeNumbers), 1, 0};
+    job.on(1, [=] {
+      void* pointer;
+      await_in_place(sum);
+      ASSERT_OK(ferry_access_begin(sum, 8, FERRY_WRITE, &pointer));
+      round_and_return(sum);
+      EXPECT_OK(ferry_access_end(pointer));
+      flush(1);
+    });
+    with_node ? job.crash_node(1) : job.crash_rank(1);
+    job.on_all([] {
+      EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+      EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+    });
+  }
+}
+
 TEST_P(InexactSums, OfAFailedRankInAPhaseAreReported) {
   job.on_all([output = output] { EXPECT_OK(ferry_accumulate_begin(output)); });
   job.on(1, [output = output] { round_and_return({output, 2, 0}); });

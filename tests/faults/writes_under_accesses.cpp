@@ -124,6 +124,25 @@ TEST_P(UnderAnAccess, ForReadingASumTimesOutAndCountsOnce) {
   expect_words(2, {0, 2});
 }
 
+// In some rounds the lane comes to the atomic only after the end, and to all that went before it sooner.
+TEST(AnAtomic, GivesItsOldValueThoughItsAccessEndsFirst) {
+  Job job({2, 1});
+  job.on(0, [memory = ferry_address{job.allocate(8), 0, 0}] {
+    await_in_place(memory);
+    for (int64_t round = 0; round < 300; ++round) {
+      void* pointer;
+      int64_t old;
+      ferry_request request;
+      ASSERT_OK(ferry_access_begin(memory, 8, FERRY_WRITE, &pointer));
+      ASSERT_OK(ferry_fetch_add(memory, FERRY_INT64, 1, &old, &request));
+      ASSERT_OK(ferry_access_end(pointer));
+      ASSERT_OK(ferry_wait(&request));
+      ASSERT_EQ(old, round);
+      flush(0);
+    }
+  });
+}
+
 // The access is never ended, so the last copy has only what the sums brought it, and what the repair did.
 TEST(Repair, CountsEachSumUnderAWriteAccessOnce) {
   constexpr size_t kBytes = 600 * KiB;

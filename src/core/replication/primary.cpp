@@ -369,12 +369,14 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
 }
 
 // A write must not land on what its rank has stored since. Once the access has ended it may: the put that ended it
-// follows.
+// follows. But the copy may have its outcome by then, so only the rank knows the old value.
 Result Primary::execute(NodeId from, const Action& action, Bytes payload) {
-  const bool is_stored =
-      action.has(Action::stored) && from == context_.self && replica_.is_under_write_access(range_of(action, payload));
-  if (!is_stored) return replica_.execute(action, payload);
-  return {is_atomic(action.verb) ? load<AtomicOperands>(payload.data()).expected : 0};
+  if (!action.has(Action::stored)) return replica_.execute(action, payload);
+  const bool is_held = from == context_.self && replica_.is_under_write_access(range_of(action, payload));
+  Result result = is_held ? Result{} : replica_.execute(action, payload);
+  if (action.receipt.inexact) gate_.note_inexact(action.receipt);
+  if (is_atomic(action.verb) && result.status == FERRY_OK) result.value = load<AtomicOperands>(payload.data()).expected;
+  return result;
 }
 
 bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {

@@ -43,15 +43,17 @@ thread_local RequestId interrupted_atomic;
 
 [[gnu::cold, gnu::noinline]] Status accumulate_under_access(Client& client, Target target, Patch patch, Action model,
                                                             Scale factor) {
-  bool in_range = true;
+  // The copies may be sent only the outcome, or lack the stores that took the sum out of its range. So the write tells
+  // them, in case this rank fails. It is worked out before it is issued.
+  Write sum{target.shard, model, factor};
   const auto add = [&](std::byte* to, const std::byte* from, std::uint64_t, std::size_t bytes) {
-    in_range &= apply_scaled_row(model, factor, to, from, bytes);
+    if (!apply_scaled_row(model, factor, to, from, bytes)) sum.model.receipt.inexact = true;
   };
-  const Status status =
-      client.accesses.write(target, {target.shard, model, factor}, patch, {size_of(ferry_type(model.type)), add});
-  // The target may lack the stores that took the sum out of its range.
-  if (!in_range && (status == FERRY_OK || status == FERRY_ERR_TIMEOUT))
-    client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
+  const Status status = client.accesses.write(target, sum, patch, {size_of(ferry_type(model.type)), add});
+  if (!sum.model.receipt.inexact || (status != FERRY_OK && status != FERRY_ERR_TIMEOUT)) return status;
+  if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
+    path.gate().note_inexact(model.receipt);  // Nothing is sent to memory without a mirror.
+  client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
   return status;
 }
 

@@ -26,11 +26,12 @@ class Pieces {
 // One outcome, on its way to both copies.
 class Stored {
  public:
-  Stored(const Target& target, Outcome& outcome)
+  Stored(const Target& target, Outcome& outcome, const Receipt& receipt = {})
       : outcome_(&outcome),
         put_{target.shard, describe_put(*target.segment)},
         pieces_(Patch(0, outcome.rows).untyped()) {
     put_.model.flags |= Action::stored;
+    put_.model.receipt = receipt;
   }
   const PartRange& span() const { return outcome_->span; }
   std::uint64_t room() const { return 2 * pieces_.room(); }
@@ -88,7 +89,7 @@ Status write_around(Writer& writer, const Target& target, const Write& write, co
   const auto as_cut = [&](const Patch& some) { return write.model.verb == Verb::put ? some.untyped() : some; };
   std::vector<Stored> stored;
   for (Outcome& outcome : outcomes)
-    if (outcome.is_for_rank_to_store()) stored.emplace_back(target, outcome);
+    if (outcome.is_for_rank_to_store()) stored.emplace_back(target, outcome, write.model.receipt);
   if (stored.empty() && !write.is_fill()) return writer.write(write, as_cut(patch));
   std::ranges::sort(stored, {}, [](const Stored& some) { return some.span().begin; });
 

@@ -57,7 +57,7 @@ struct Action {
     sealed = 4,
     fill = 8,
     // A put or a swap whose rank stores the same bytes itself, through an access in place. The copy that holds that
-    // access leaves them alone. The swap's `expected` is its old value there.
+    // access leaves them alone. The swap's `expected` is its old value, in any copy.
     stored = 16,
     // A get, not of bytes, but of the TaskTally of the receipt's task. Or the define of a pool's segment.
     receipts = 128,

@@ -22,7 +22,7 @@ struct Receipt {
   std::uint64_t task = 0;       // Its number, plus one that is drawn for its pool.
   std::uint32_t cell : 20 = 0;  // Which holds the task (lib/tasks/cell.h).
   std::uint32_t parts : 11 = 0;
-  std::uint32_t inexact : 1 = 0;  // An exact sum left its range in an old copy. A get with this asks about an era.
+  std::uint32_t inexact : 1 = 0;  // An exact sum left its range elsewhere. A get with this asks about an era.
   std::uint32_t first = 0;
   std::uint32_t window = 0;  // Where that begins. Every earlier part is durable, wherever it went.
   std::uint32_t check = 0;   // A hash of where the task has added so far, up to the end of the whole piece.

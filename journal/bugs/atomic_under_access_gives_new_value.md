@@ -1,0 +1,15 @@
+# An atomic under an access gave its new value for the old
+
+**How it showed.** In a review of [write_under_access_never_times_out](write_under_access_never_times_out.md), without any fault. A rank
+began a `ferry_fetch_add` under its own write access in place, ended the access, and then waited. Within a few rounds it got the sum.
+
+**Cause.** The rank had stored the outcome. The primary took the old value from the rank only while the access was open, and afterwards
+from its memory.
+
+**Fix.** A swap with `Action::stored` always gives the old value that its rank found.
+
+**Test.** `AnAtomic.GivesItsOldValueThoughItsAccessEndsFirst`.
+
+**Cost.** None.
+
+**Attack.** Nobody but its author has attacked this fix.

@@ -1,0 +1,15 @@
+# An inexact sum under an access was forgotten when its writer died
+
+**How it showed.** In a review of [write_under_access_never_times_out](write_under_access_never_times_out.md). A rank took an exact sum out
+of its range under its own write access in place, ended the access, and was killed. The survivors read a rounded sum, and no call warned.
+
+**Cause.** The copies were sent only the outcome, so they had no [record of the rounding](phase_forgets_inexact_sum.md).
+
+**Fix.** The write carries the receipt of the sum, marked as inexact. Where nothing is sent, the rank makes the record itself.
+
+**Test.** `AnInexactSum.UnderAnAccessOfAFailedRankIsReported`.
+
+**Cost.** None.
+
+**Attack.** Nobody but its author has attacked this fix. By reading, a narrow case remains. Under an access in a private copy the sum
+itself travels, and loses the mark if it is merged into an earlier one. That matters if only the rank's stores took it out of range.
