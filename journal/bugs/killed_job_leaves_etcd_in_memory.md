@@ -1,0 +1,12 @@
+# Open: killed job leaves etcd in memory
+
+**How it showed.** A batch system ends a job by sending SIGKILL to all its processes (Slurm after KillWait or `scancel -s KILL`, a control
+group's OOM kill). That kills the janitor too. Each machine that ran a member of etcd then keeps 125 MB in /dev/shm, which is RAM, until it
+is rebooted. No later job removes it, so it adds up, and once less than 192 MiB is free, jobs there can no longer outlive machine 0.
+docs/clusters.md: "A job removes its files when it ends. One that is killed leaves a few kilobytes"; ferry.1 names only ~/.ferry-UID.
+
+**Cause.** only Janitor::clean_up (src/launcher/janitor.cpp) removes the scratch folder, whose random name nobody else knows.
+
+**Fix.** None yet. The script says what is known.
+
+**Test.** [`open.killed_job_leaves_etcd_in_memory`](../../tests/open/killed_job_leaves_etcd_in_memory.sh), which is expected to fail.

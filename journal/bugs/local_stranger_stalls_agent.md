@@ -1,0 +1,13 @@
+# Open: local stranger stalls agent
+
+**How it showed.** Without a launcher, as under MPI, another user of the machine calls the agent's abstract socket in a loop, from the
+moment that its name appears in /proc/net/unix. Each call is refused, but the agent's main thread does nothing else for as long as calls
+keep coming. It answers no ping, so its node is expelled and the job is lost. It takes three processes and no secret. docs/clusters.md:
+"Agents accept only those who prove that they know the secret"; a stranger must not be able to expel a node.
+
+**Cause.** RankListener::close_doors (src/agent/rank_listener.cpp) runs `while (listener_ && admit())` until the queue is empty, while it
+can still fill.
+
+**Fix.** None yet. The script says what is known.
+
+**Test.** [`open.local_stranger_stalls_agent`](../../tests/open/local_stranger_stalls_agent.sh), which is expected to fail.

@@ -1,0 +1,98 @@
+#!/bin/sh
+# Of three machines that run the job's etcd, one loses power, and ten seconds later a second one. The third is healthy and has a whole copy of
+# everything, but etcd has no majority, so the job cannot go on. (CONTROL=1: the second crash comes after FERRY_EXPEL.)
+# Cause: a silent member keeps its vote until its machine is expelled. Taking it sooner would let a cut and one crash end the job
+# (journal/bugs/two_members_need_each_other.md). With FERRY_KEEPERS=one the first machine goes on.
+work=$(mktemp -d) && cd "$work" || exit 2
+trap 'rm -rf "$work"' EXIT
+cat >keep.c <<'C'
+#include <ferry.h>
+#include <stdio.h>
+#include <unistd.h>
+/* Every rank fences one word. Once the file `go` exists, the survivors read all the words. */
+int main(void) {
+  ferry_segment s;
+  if (ferry_init() || ferry_alloc(4096, NULL, &s)) return 2;
+  const int me = ferry_rank();
+  long word = 1000 + me;
+  if (ferry_put((ferry_address){s, me, 0}, &word, 8, NULL) || ferry_barrier()) return 2;
+  printf("rank %d ready\n", me), fflush(stdout);
+  while (access("go", F_OK)) usleep(20000);
+  ferry_status status;
+  while ((status = ferry_barrier()) == FERRY_ERR_TIMEOUT) continue;
+  if (status == FERRY_ERR_EXPELLED) return printf("rank %d is expelled\n", me), 0;
+  for (int rank = 0; rank < ferry_size(); ++rank) {
+    while ((status = ferry_get(&word, (ferry_address){s, rank, 0}, 8, NULL)) == FERRY_ERR_UNREACHABLE) continue;
+    if (status == FERRY_ERR_EXPELLED) return printf("rank %d is expelled\n", me), 0;
+    if (status == FERRY_ERR_LOST) printf("rank %d: the word of rank %d is lost\n", me, rank);
+    else if (word != 1000 + rank) printf("rank %d: the word of rank %d is wrong\n", me, rank);
+  }
+  printf("rank %d has read all\n", me), fflush(stdout);
+  ferry_finalize();
+}
+C
+cc -O2 keep.c $(pkg-config --cflags --libs ferry) -o keep || exit 2
+cat >test.py <<'PY'
+import json, os, shutil, signal, subprocess, sys, time, traceback
+CONTROL = "CONTROL" in os.environ
+groups = []
+def text(name): return open(name).read() if os.path.exists(name) else ""
+def nodes_of(name): return [node["group"] for node in json.loads(text(f"pids{name}") or '{"nodes": []}')["nodes"]]
+def send(group, number):
+    try: os.killpg(group, number)
+    except ProcessLookupError: pass
+def finish(status, verdict):
+    for group in groups: send(group, signal.SIGKILL)  # A launcher's janitor then ends its nodes.
+    time.sleep(1)
+    print(verdict, flush=True)
+    os._exit(status)
+def give_up(why): finish(2, f"The set-up failed: {why}")
+sys.excepthook = lambda *error: give_up("".join(traceback.format_exception(*error)))
+signal.signal(signal.SIGTERM, lambda *_: give_up("out of time"))
+def start(command, log=os.devnull):
+    out = open(log, "w")
+    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True)
+    groups.append(process.pid)
+    return process
+def until(condition, seconds):
+    end = time.time() + seconds
+    while not condition() and time.time() < end: time.sleep(0.05)
+    return condition()
+holders = {}
+def inside(machine): return [] if machine is None else ["nsenter", "-t", str(holders[machine].pid), "-n"]
+def sh(command, machine=None):
+    if subprocess.run(inside(machine) + ["sh", "-ec", command]).returncode: give_up(command)
+def address(machine): return f"10.9.0.{machine + 1}"
+def make_machines(count):  # Network namespaces on one bridge, which has 10.9.0.254.
+    sh("ip link set lo up; ip link add br0 type bridge; ip addr add 10.9.0.254/24 dev br0; ip link set br0 up")
+    for m in range(count):
+        holders[m] = start(["unshare", "-n", "sleep", "120"])
+        until(lambda: os.readlink(f"/proc/{holders[m].pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5)
+        sh(f"ip link add v{m} type veth peer name eth0 netns {holders[m].pid}; ip link set v{m} master br0 up")
+        sh(f"ip link set lo up; ip addr add {address(m)}/24 dev eth0; ip link set eth0 up; ip route add default via 10.9.0.254", m)
+def launch(machine, machines, options, program, job="", **settings):  # Unless given, the PATH has no etcd.
+    return start(inside(machine) + ["env", "PATH=/nowhere", *(f"{name}={value}" for name, value in settings.items()),
+                                    shutil.which("ferry"), "run", "--job", f"job{job}", "--machine", str(machine), "--machines", str(machines),
+                                    "--pid-file", f"pids{job}{machine}", *options, "--", *program], f"log{job}{machine}")
+def crash(machine, launcher):  # As a loss of power: nobody is told.
+    sh(f"ip link set v{machine} down")
+    for group in nodes_of(machine) + [launcher.pid]: send(group, signal.SIGKILL)
+
+# ---- The story ----
+make_machines(3)
+launchers = [launch(m, 3, ["--meet-in", os.getcwd(), "--survive"], ["./keep"], FERRY_EXPEL="15s") for m in range(3)]
+if not until(lambda: all("ready" in text(f"log{m}") for m in range(3)), 30): give_up("the job did not start")
+crash(1, launchers[1])
+time.sleep(20 if CONTROL else 10)
+crash(2, launchers[2])
+open("go", "w").close()
+until(lambda: "has read all" in text("log0") or "rank 0 is expelled" in text("log0"), 70)
+print(text("log0"), end="")
+if "has read all" in text("log0") and "the word of" not in text("log0"): finish(0, "The last machine has read every fenced word.")
+finish(1, "The last machine was healthy and had a copy of everything, but gave itself up or never went on.")
+PY
+unshare -n true || exit 2
+timeout 115 unshare -n python3 test.py
+status=$?
+[ $status -le 1 ] || status=2
+exit $status

@@ -1,0 +1,106 @@
+#!/bin/sh
+# Of three machines, one is warned and leaves, so the log moves from etcd to one launcher. The machine then rejoins. Though three machines with etcd
+# are there again, and all memory has two copies, the crash of that one launcher's machine ends the job.
+# Cause: OwnStore::on_move drops etcd for good. Fix: on a leaving, shrink etcd to one member (Membership::stand_back) instead of moving the log.
+work=$(mktemp -d) && cd "$work" || exit 2
+trap 'rm -rf "$work"' EXIT
+cat >keep.c <<'C'
+#include <ferry.h>
+#include <stdio.h>
+#include <unistd.h>
+/* Every rank fences one word. Once the file `go` exists, the survivors read all the words. */
+int main(void) {
+  ferry_segment s;
+  if (ferry_init() || ferry_alloc(4096, NULL, &s)) return 2;
+  const int me = ferry_rank();
+  long word = 1000 + me;
+  if (ferry_put((ferry_address){s, me, 0}, &word, 8, NULL) || ferry_barrier()) return 2;
+  printf("rank %d ready\n", me), fflush(stdout);
+  while (access("go", F_OK)) usleep(20000);
+  ferry_status status;
+  while ((status = ferry_barrier()) == FERRY_ERR_TIMEOUT) continue;
+  if (status == FERRY_ERR_EXPELLED) return printf("rank %d is expelled\n", me), 0;
+  for (int rank = 0; rank < ferry_size(); ++rank) {
+    while ((status = ferry_get(&word, (ferry_address){s, rank, 0}, 8, NULL)) == FERRY_ERR_UNREACHABLE) continue;
+    if (status == FERRY_ERR_EXPELLED) return printf("rank %d is expelled\n", me), 0;
+    if (status == FERRY_ERR_LOST) printf("rank %d: the word of rank %d is lost\n", me, rank);
+    else if (word != 1000 + rank) printf("rank %d: the word of rank %d is wrong\n", me, rank);
+  }
+  printf("rank %d has read all\n", me), fflush(stdout);
+  ferry_finalize();
+}
+C
+cc -O2 keep.c $(pkg-config --cflags --libs ferry) -o keep || exit 2
+cat >test.py <<'PY'
+import json, os, shutil, signal, subprocess, sys, time, traceback
+CONTROL = "CONTROL" in os.environ
+groups = []
+def text(name): return open(name).read() if os.path.exists(name) else ""
+def nodes_of(name): return [node["group"] for node in json.loads(text(f"pids{name}") or '{"nodes": []}')["nodes"]]
+def send(group, number):
+    try: os.killpg(group, number)
+    except ProcessLookupError: pass
+def finish(status, verdict):
+    for group in groups: send(group, signal.SIGKILL)  # A launcher's janitor then ends its nodes.
+    time.sleep(1)
+    print(verdict, flush=True)
+    os._exit(status)
+def give_up(why): finish(2, f"The set-up failed: {why}")
+sys.excepthook = lambda *error: give_up("".join(traceback.format_exception(*error)))
+signal.signal(signal.SIGTERM, lambda *_: give_up("out of time"))
+def start(command, log=os.devnull):
+    out = open(log, "w")
+    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True)
+    groups.append(process.pid)
+    return process
+def until(condition, seconds):
+    end = time.time() + seconds
+    while not condition() and time.time() < end: time.sleep(0.05)
+    return condition()
+holders = {}
+def inside(machine): return [] if machine is None else ["nsenter", "-t", str(holders[machine].pid), "-n"]
+def sh(command, machine=None):
+    if subprocess.run(inside(machine) + ["sh", "-ec", command]).returncode: give_up(command)
+def address(machine): return f"10.9.0.{machine + 1}"
+def make_machines(count):  # Network namespaces on one bridge, which has 10.9.0.254.
+    sh("ip link set lo up; ip link add br0 type bridge; ip addr add 10.9.0.254/24 dev br0; ip link set br0 up")
+    for m in range(count):
+        holders[m] = start(["unshare", "-n", "sleep", "120"])
+        until(lambda: os.readlink(f"/proc/{holders[m].pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5)
+        sh(f"ip link add v{m} type veth peer name eth0 netns {holders[m].pid}; ip link set v{m} master br0 up")
+        sh(f"ip link set lo up; ip addr add {address(m)}/24 dev eth0; ip link set eth0 up; ip route add default via 10.9.0.254", m)
+def launch(machine, machines, options, program, job="", **settings):
+    return start(inside(machine) + ["env", *(f"{name}={value}" for name, value in settings.items()),
+                                    shutil.which("ferry"), "run", "--job", f"job{job}", "--machine", str(machine), "--machines", str(machines),
+                                    "--pid-file", f"pids{job}{machine}", *options, "--", *program], f"log{job}{machine}")
+
+# ---- The story ----
+O = ["--meet-in", os.getcwd(), "--survive"]
+def ready(n):
+    if not until(lambda: all("ready" in text(f"log{m}") for m in range(n)), 30): give_up("the job did not start")
+def power_off(m):
+    sh(f"ip link set v{m} nomaster"); L[m].kill(); L[m].wait()
+def verdict(ms, limit=40):
+    open("go", "w").close()
+    until(lambda: all(L[m].poll() is not None for m in ms), limit)
+    logs = "".join(f"-- {m}\n" + text(f"log{m}") for m in L)
+    print(logs, end="")
+    statuses = [L[m].poll() for m in ms]
+    if "has read all" in logs and "the word of" not in logs and not any(s != 0 for s in statuses): finish(0, "Every fenced word is there.")
+    finish(1, f"The launchers gave {statuses}, and the words were not all read.")
+make_machines(3)
+S = dict(FERRY_LEASE="1s", FERRY_EXPEL="3s")
+L = {m: launch(m, 3, O, ["./keep"], **S) for m in range(3)}; ready(3)
+L[0].terminate()
+if not until(lambda: L[0].poll() is not None, 25): give_up("machine 0 did not leave")
+L[0] = launch(0, 3, O + ["--rejoin"], ["./keep"], **S)
+time.sleep(8)
+keeper = 2 if "taken over" in text("log2") else 1
+L[keeper].kill()
+verdict([3 - keeper], 15)
+PY
+unshare -n true || exit 2
+timeout 115 unshare -n python3 test.py
+status=$?
+[ $status -le 1 ] || status=2
+exit $status
