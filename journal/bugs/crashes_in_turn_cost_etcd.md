@@ -16,3 +16,6 @@ learner, and votes only once it has caught up. Where there is no spare, the firs
 `FolderWithEtcd.JobOutlivesMachineZeroWhoseMemberNeverReturns` demanded that nothing answer at the old port. It now demands a new id there.
 
 **Cost.** A machine that has rejoined takes 125 MB in `/dev/shm`, and as a keeper it stays until the job is over.
+
+**Attack.** A reviewer who did not write it read the change and ran its tests. The test that it changed is as strict: its name promises that the old
+member never returns, which a new id shows, and a caller without the key is still turned away.

@@ -10,3 +10,5 @@ less than `FERRY_EXPEL`. The others finish, give 0, and take the log with them. 
 **Test.** `launcher.AfterTheJob.TheLogStaysForAMachineThatHasYetToHearTheOthers`.
 
 **Cost.** A machine that dies after its last word holds the keepers up for that long.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

@@ -16,3 +16,5 @@ A last holder that is cut off from everybody still looks exactly like one withou
 and the simulator's `Expelling.ALastHolderThatIsOnlyPausedIsNeverTakenForDead`.
 
 **Cost.** A job waits for such a node until it is resumed or killed.
+
+**Attack.** A reviewer who did not write it read the change, and ran 3,000 new seeds of the simulator with `--machines`. No shard was lost.

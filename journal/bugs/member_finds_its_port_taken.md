@@ -11,3 +11,5 @@ launchers and agents on the same host ask the system for free ones.
 **Test.** None of its own, since it takes a race. Every test with a job's own etcd shows that a member can start on ports that are held.
 
 **Cost.** Two descriptors.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

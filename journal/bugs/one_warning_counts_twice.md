@@ -10,3 +10,5 @@ before they could save.
 **Test.** `launcher.AWarning.CountsOnceThoughItsCopyHadToWait`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

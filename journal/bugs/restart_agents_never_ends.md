@@ -10,3 +10,5 @@ that first showed this, the last machine no longer loses its ranks at all: see [
 **Test.** `launcher.Folder.EmptyAgentsAreNotStartedForEver`.
 
 **Cost.** One call a second from a machine that has only empty agents.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

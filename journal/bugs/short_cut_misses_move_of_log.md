@@ -11,3 +11,5 @@ goes on there from the last event that it has. That keeper has the whole log, so
 **Test.** `launcher.Leaving.ALauncherThatMissedAMoveFindsTheLogInTheFolder`.
 
 **Cost.** One read of the shared folder a second for each machine, while the log is silent.
+
+**Attack.** A reviewer who did not write it read the change and ran its test, and found no fault. No other case was run.

@@ -17,3 +17,5 @@ machine's leaving reaches the new log before the note is done, and the test dema
 
 **Attack.** A reviewer who did not write it read the change, and checked that the test still makes the same demands. A machine that misses a move
 [did not find the note](short_cut_misses_move_of_log.md), which has been mended.
+
+A second reviewer put back the test's first order of events, a warning between the offer and the move. It now runs in both orders.

@@ -11,3 +11,5 @@ until it has been watched for a lease, and the expulsion could come first.
 **Test.** The simulator's `Expelling.TheSurvivingHolderIsSparedThoughTheTimeToExpelIsShort`.
 
 **Cost.** An expulsion may wait for a round trip. Not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran 3,000 new seeds of the simulator with `--machines`. No shard was lost.

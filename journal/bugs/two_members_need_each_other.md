@@ -21,3 +21,8 @@ power takes `FERRY_EXPEL`. That is the case that first showed, so it is still op
 **Attack.** The first version also gave up a machine that had been silent for 3 s, which mended the case above. But then a mere cut of one
 machine and the crash of another ended the job, though the cut healed. No rule serves both, since they need majorities that share no machine. A
 reviewer who did not write it took that part out: a cut may cost only time, and two crashes may cost more. `lifetimes.power_cuts.beside_a_cut` shows it.
+
+Another reviewer gave three machines a network namespace each. The second was cut off for 12 s, inwards only, outwards only, by ICMP errors and by
+resets, or was paused; then the first crashed. Only [the resets](resets_cost_a_member_its_vote.md) ended the job. In the other order, the second
+crashed, and the first was then cut off, or paused during or after the shrinking. Only [a pause of its etcd alone](only_member_is_paused.md) ended
+the job. Both have been mended.

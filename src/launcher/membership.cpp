@@ -54,6 +54,11 @@ void Membership::become_spare() try {
 
 Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? Seat::none : seat_; }
 
+std::optional<Keeper> Membership::sole_keeper() const {
+  if (seat() == Seat::spare) return heir_;
+  return is_sole_ ? std::optional(self_) : std::nullopt;
+}
+
 void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (step_.valid() || Clock::now() < step_at_) return;
@@ -81,7 +86,11 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
                            std::ranges::count(candidates, Seat::none, &Candidate::seat) > 0;
   if (stands_back) heir_ = members.front();
   voters_ = std::max(voters_, members.size());
-  if (!steps_in && !withdraws && !tidies && !stands_back) {
+  const bool was_sole = std::exchange(is_sole_, seat() == Seat::member && voters_ == 1);
+  if (is_sole_ && !was_sole) spdlog::info("this machine runs the only member of the job's etcd");
+  // Only etcd can tell whether the others have given up their votes, or have died with them.
+  const bool counts = seat() == Seat::member && !is_member_leaving && members.size() == 1 && voters_ > 1;
+  if (!steps_in && !withdraws && !tidies && !stands_back && !counts) {
     streak_ = {};
     return;
   }
@@ -95,7 +104,10 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
       ++streak_.calls;
       if (steps_in) return step_in(call, place, spares, is_running);
       if (withdraws) return withdraw(call, spares > 0);
-      return tidies ? tidy(call) : stand_back(call, candidates);
+      if (tidies) return tidy(call);
+      if (stands_back) return stand_back(call, candidates);
+      voters_ = call.all.size();
+      return Next::again;
     } catch (const EtcdError& error) {
       spdlog::debug("{}", error.what());
       streak_ = {};  // That etcd has no majority just now says nothing of any member.
@@ -114,9 +126,15 @@ void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
       if (one.seat != Seat::member || one.keeper.machine == self_.machine) continue;
       Pulse& pulse = pulses_.try_emplace(one.keeper.machine, Pulse{Probe(one.launcher)}).first->second;
       const auto last = before.find(one.keeper.machine);
-      if (last == before.end() || last->second.probe.was_accepted()) continue;
-      pulse.misses = last->second.misses + 1;
-      pulse.was_refused = last->second.probe.was_reset();
+      if (last == before.end()) continue;
+      Pulse& old = last->second;
+      if (old.tether && old.tether->is_held_open()) pulse.tether = std::move(old.tether);
+      if (!old.probe.was_accepted()) {
+        pulse.misses = old.misses + 1;
+        pulse.was_refused = !pulse.tether && old.probe.was_reset();
+      } else if (!pulse.tether) {
+        pulse.tether = std::move(old.probe);
+      }
     }
   }
   for (Candidate& one : candidates) {

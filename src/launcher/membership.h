@@ -31,8 +31,7 @@ class Membership {
   bool is_needed() const { return step_.valid() || is_running(); }
   // This machine is leaving, and too few members would stay to outlive a crash.
   bool is_vote_needed() const { return is_vote_needed_; }
-  // The only member, if this machine has stood back for it.
-  std::optional<Keeper> sole_keeper() const { return seat() == Seat::spare ? heir_ : std::nullopt; }
+  std::optional<Keeper> sole_keeper() const;  // The only member, if this machine runs it or has stood back for it.
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
@@ -61,12 +60,13 @@ class Membership {
   Seat seat_ = Seat::none;
   std::vector<Fd> ports_;  // Held for this machine's member.
   std::optional<EtcdMember> member_;
-  bool is_vote_needed_ = false;
+  bool is_vote_needed_ = false, is_sole_ = false;
   std::optional<Keeper> heir_;
   Instant step_at_, probed_at_;
   struct Pulse {  // Of another member's launcher.
     Probe probe;
-    std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
+    std::optional<Probe> tether;  // An earlier call. While it is open, a reset may be a firewall's.
+    std::uint32_t misses = 0;     // Calls in a row that it has not accepted.
     bool was_refused = false;
   };
   std::map<std::uint32_t, Pulse> pulses_;  // By machine.

@@ -1,6 +1,7 @@
 #include "net/probe.h"
 
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "net/socket.h"
@@ -24,5 +25,10 @@ bool Probe::was_reset() const {
 }
 
 bool Probe::was_accepted() const { return is_established(socket_.get()); }
+
+bool Probe::is_held_open() const {
+  pollfd closed{socket_.get(), POLLRDHUP};
+  return was_accepted() && poll(&closed, 1, 0) <= 0;
+}
 
 }  // namespace ferry

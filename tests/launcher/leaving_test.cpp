@@ -214,7 +214,11 @@ TEST_F(Leaving, AnAnnouncementThatComesAgainLateHoldsNobodyUp) {
   expect_success_on({1, 3});
 }
 
-TEST_F(Leaving, ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog) {
+// The move comes while the launcher still lingers after its last node, and once that is over.
+class LeavingAfterAnOffer : public Leaving, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LeavingAfterAnOffer, testing::Values(200, 1000));
+
+TEST_P(LeavingAfterAnOffer, ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog) {
   start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
   for (int machine : {1, 2, 3}) machines[machine].signal(SIGSTOP);
   machines[0].signal(SIGTERM);
@@ -224,7 +228,7 @@ TEST_F(Leaving, ALauncherWhoseNodeDiesAfterItsOfferKeepsTheLog) {
   std::this_thread::sleep_for(200ms);  // Nothing shows that it has made its offer.
   machines[1].signal_node(0, SIGKILL);
   machines[1].await_output("node 1 has died");
-  std::this_thread::sleep_for(1s);  // Nor that it has found itself without work.
+  std::this_thread::sleep_for(GetParam() * 1ms);  // Nor that it has found itself without work.
   for (int machine : {0, 2, 3}) machines[machine].signal(SIGCONT);
   machines[0].expect_end(143);
   expect_success_on({1, 2, 3});
@@ -248,17 +252,32 @@ TEST_F(Leaving, AKeeperThatComesBackEmptyDoesNotStartASecondLog) {
   again.expect_end(1, "this machine kept the job's log");
 }
 
-// A pipe in place of its draft holds machine 1's note up, as a shared folder that hangs would. It is warned meanwhile.
-TEST_F(Leaving, AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors) {
+// Machine 1 is warned between its offer and the move, or else while it notes the move.
+class LeavingDuringAMove : public Leaving, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WarnedBeforeIt, LeavingDuringAMove, testing::Bool());
+
+// A pipe in place of its draft holds machine 1's note up, as a shared folder that hangs would.
+TEST_P(LeavingDuringAMove, AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors) {
   start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
   const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   const auto in_run = [&](const std::string& line) { return shell(fmt::format("cd {} && {}", run.string(), line)); };
   in_run("mkfifo .pipe && ln .pipe ..call && cp .call .stale");
+  const bool is_warned_before = GetParam();
   for (int machine : {2, 3}) machines[machine].signal(SIGSTOP);
+  if (is_warned_before) machines[1].signal(SIGSTOP);
   machines[0].signal(SIGTERM);
-  machines[1].await_output("taken over its log");
+  if (is_warned_before) {
+    await_leaving(0);
+    machines[0].signal(SIGSTOP);
+    machines[1].signal(SIGCONT);
+    std::this_thread::sleep_for(200ms);  // Nothing shows that it has made its offer.
+  } else {
+    machines[1].await_output("taken over its log");
+  }
   machines[1].signal(SIGTERM);
   machines[1].await_output("passing SIGTERM on");
+  machines[0].signal(SIGCONT);
+  machines[1].await_output("taken over its log");
   std::this_thread::sleep_for(200ms);  // Nothing shows that it waits for the pipe.
   in_run("rm ..call");
   for (int machine : {2, 3}) machines[machine].signal(SIGCONT);
@@ -349,6 +368,18 @@ TEST_F(Leaving, TheFirstOfThreeMachinesOutlivesTheOthersInTurn) {
   machines[2].await_output("cannot outlive machine 0");
   crash(2, 0);
   expect_success_on({0});
+}
+
+// A member that had died would be given up after twice FERRY_EXPEL and 15 s.
+TEST_F(Leaving, TheOnlyMemberIsWaitedForWhileItIsPaused) {
+  start_all(3, "FERRY_LEASE=2s FERRY_EXPEL=4s FERRY_LOG=info");
+  crash(1, 0);
+  machines[0].await_output("runs the only member");
+  signal_member(0, SIGSTOP);
+  std::this_thread::sleep_for(28s);
+  ASSERT_TRUE(machines[0].is_running());
+  signal_member(0, SIGCONT);
+  expect_success_on({0, 2});
 }
 
 TEST_F(Leaving, EtcdGrowsFromOneMemberToThreeWhenAMachineRejoins) {

@@ -1,7 +1,8 @@
 #!/bin/bash
 # power_cuts.sh FERRY RANK_PROGRAM STORY: three machines run etcd.
-#   in_turn       Two lose power in turn, and the first goes on.
-#   beside_a_cut  The first loses power while the second is cut off. The cut heals, and the other two go on.
+#   in_turn        Two lose power in turn, and the first goes on.
+#   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
+#   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
 set -eu
 if [ $# = 3 ]; then
   command -v etcd && unshare --map-root-user --net nft add table ip cut || exit 77
@@ -28,8 +29,14 @@ cut_off() {
 cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
 for machine in 0 1 2; do await $machine "is on node"; done
-if [ "$3" = beside_a_cut ]; then
-  cut_off 1
+if [ "$3" = beside_resets ]; then
+  # The third launcher has called the second, whose greeting has come. Half a second later it is acknowledged too.
+  timeout 60 sh -c "until ss -Htnp state established dport = :7013 | grep -q '^[1-9].*pid=${pids[2]},'; do sleep 0.05; done"
+  sleep 0.5
+  nft add rule ip cut input tcp dport 7010-7019 reject with tcp reset
+fi
+if [ "$3" != in_turn ]; then
+  [ "$3" = beside_resets ] || cut_off 1
   kill -STOP "${pids[1]}"  # Its own calls have other ports.
   sleep 12
   kill -9 "${pids[0]}"

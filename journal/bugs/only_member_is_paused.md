@@ -1,0 +1,16 @@
+# One crash and a pause of etcd ended the job
+
+**How it showed.** One of three machines crashed, and etcd [shrank to one member](two_members_need_each_other.md). That process was then stopped,
+while its launcher ran. After twice `FERRY_EXPEL` and 15 s, the launcher gave the job up.
+
+**Cause.** The launcher calls the members, and waits on if a majority accepts. It still counted three, so one was too few.
+
+**Fix.** A member that finds itself alone asks etcd how many there are. If it is the only one, its launcher needs only that one to accept.
+
+**What remains.** A pause that begins within a second or two of the shrinking, before that question has been answered.
+
+**Test.** `launcher.Leaving.TheOnlyMemberIsWaitedForWhileItIsPaused`.
+
+**Cost.** One question a second, until the answer is one or another member has come.
+
+**Attack.** None but its author's.
