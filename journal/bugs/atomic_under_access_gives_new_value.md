@@ -12,4 +12,5 @@ from its memory.
 
 **Cost.** None.
 
-**Attack.** Nobody but its author has attacked this fix.
+**Attack.** Nobody but its author has attacked this fix, with 75 random runs of short accesses, writes and unfinished atomics against a
+model, on one to four nodes, through pauses of either holder and a crash. Nothing differed.

@@ -5,11 +5,11 @@ of its range under its own write access in place, ended the access, and was kill
 
 **Cause.** The copies were sent only the outcome, so they had no [record of the rounding](phase_forgets_inexact_sum.md).
 
-**Fix.** The write carries the receipt of the sum, marked as inexact. Where nothing is sent, the rank makes the record itself.
+**Fix.** The write carries the receipt of the sum, marked as inexact, and a merge keeps the mark. Where nothing is sent, the rank
+makes the record itself.
 
-**Test.** `AnInexactSum.UnderAnAccessOfAFailedRankIsReported`.
+**Test.** `AnInexactSum.UnderAnAccessOfAFailedRankIsReported` and `WithAStoreOfAFailedRankIsReported`.
 
 **Cost.** None.
 
-**Attack.** Nobody but its author has attacked this fix. By reading, a narrow case remains. Under an access in a private copy the sum
-itself travels, and loses the mark if it is merged into an earlier one. That matters if only the rank's stores took it out of range.
+**Attack.** Nobody but its author has attacked this fix.

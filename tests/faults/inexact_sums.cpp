@@ -99,6 +99,31 @@ TEST(AnInexactSum, UnderAnAccessOfAFailedRankIsReported) {
   }
 }
 
+// The access is a copy, so the target lacks the store that takes the sum out of its range. The last term is merged.
+TEST(AnInexactSum, WithAStoreOfAFailedRankIsReported) {
+  Job job({3, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address sum{job.allocate(8, kWholeNumbers), 2, 0};
+  static void* pointer;
+  job.on(1, [=] { ASSERT_OK(ferry_access_begin(sum, 8, FERRY_WRITE, &pointer)); });
+  job.pause_agent(2);
+  job.on(1, [=] {
+    add(sum, 1), add(sum, 1);
+    *static_cast<double*>(pointer) = kTooLarge;
+    add(sum, 1);
+  });
+  await("a merge", [&] { return job.counter(1, &ferry_counters::merges) > 0; });
+  job.resume(2);
+  job.on(1, [] {
+    EXPECT_OK(ferry_access_end(pointer));
+    EXPECT_STATUS(patiently(ferry_fence), FERRY_ERR_INEXACT);
+  });
+  job.crash_rank(1);
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+  });
+}
+
 TEST_P(InexactSums, OfAFailedRankInAPhaseAreReported) {
   job.on_all([output = output] { EXPECT_OK(ferry_accumulate_begin(output)); });
   job.on(1, [output = output] { round_and_return({output, 2, 0}); });

@@ -33,7 +33,10 @@ struct Receipt {
   bool is_followed_by(const Receipt& next) const {
     return task == next.task && window == next.window && end() == next.first && parts + next.parts < 1 << 11;
   }
-  void extend(const Receipt& next) { parts += next.parts, check = next.check | (is_empty() ? check : 0); }
+  void extend(const Receipt& next) {
+    parts += next.parts, check = next.check | (is_empty() ? check : 0);
+    inexact |= next.inexact;
+  }
   // If this is for a row that begins at offset `start`, the one for its bytes `from` to `to`, cut between blocks.
   Receipt of_blocks(std::uint64_t start, std::uint64_t from, std::uint64_t to) const {
     if (is_empty()) return *this;
