@@ -41,6 +41,8 @@ Fd dial_tcp(Endpoint to) {
   return connect(fd.get(), name.address(), sizeof name) == 0 ? std::move(fd) : Fd();
 }
 
+bool is_established(int fd) { return fd >= 0; }  // These sockets connect at once, or not at all.
+
 Fd accept_tcp(int listener) { return Fd(accept4(listener, nullptr, nullptr, kSocketFlags)); }
 
 Fd bind_udp(Endpoint at) {
