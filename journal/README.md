@@ -83,3 +83,5 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [mixed-loads](mixed-loads.md) | Loads that mix everything on the same words, a bound on a lane's turn, and a stricter audit of losses |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
 | [reviews](reviews.md) | What separate reviews of the code and the tests found |
+| [bugs](bugs/README.md) | One page for each bug since `fb4f3ef`, mended or open |
+| [what-correctness-cost](what-correctness-cost.md) | The stalls and rates before and after those fixes |
