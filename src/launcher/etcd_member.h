@@ -38,7 +38,7 @@ class EtcdMember {
   void end();
 
   const std::string log_path_;
-  pid_t pid_;          // 0 once it has been reaped.
+  pid_t pid_;  // 0 once it has been reaped.
 };
 
 }  // namespace ferry

@@ -15,7 +15,7 @@ struct EtcdRun {
   // Holds every key of the run. So any launcher can remove the run, and a late append
   // cannot bring a key back. It outlasts any pause: to etcd, a job that is suspended looks like one that has died.
   std::int64_t lease = 0;
-  std::int64_t revision = 0;  // No event is as old as this.
+  std::int64_t revision = 0;                 // No event is as old as this.
   std::map<std::string, std::string> notes;  // Keys beside the log, to be put back if etcd loses them.
 
   static constexpr std::chrono::seconds kLeaseLife = std::chrono::years(10);
