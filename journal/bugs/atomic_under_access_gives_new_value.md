@@ -12,5 +12,8 @@ from its memory.
 
 **Cost.** None.
 
-**Attack.** Nobody but its author has attacked this fix, with 75 random runs of short accesses, writes and unfinished atomics against a
+**Attack.** Its author attacked this fix with 75 random runs of short accesses, writes and unfinished atomics against a
 model, on one to four nodes, through pauses of either holder and a crash. Nothing differed.
+
+A reviewer who did not write it ran 19,200 random 32-bit adds, swaps and compare-swaps of both signs against a model, on one to three nodes
+and without faults. Eight were under way at a time, most under short accesses with stores before and after. Nothing differed.

@@ -12,4 +12,6 @@ makes the record itself.
 
 **Cost.** None.
 
-**Attack.** Nobody but its author has attacked this fix.
+**Attack.** A reviewer who did not write it took the last element of a 640 KB sum out of its range and back, and killed the writer. The access
+was whole, nested, or on the end of the sum only; the memory was the writer's or another's, mirrored or not, on one node or three. A survivor was
+warned in all 24 cases, and in none of 8 that stayed in range. The mark in a merge was only read.

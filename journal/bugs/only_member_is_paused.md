@@ -13,4 +13,6 @@ while its launcher ran. After twice `FERRY_EXPEL` and 15 s, the launcher gave th
 
 **Cost.** One question a second, until the answer is one or another member has come.
 
-**Attack.** None but its author's.
+**Attack.** A reviewer who did not write it crashed two of four machines in turn, so that a spare first stepped in and then stood back, and stopped
+the only member for 30 s. The job waited, and a fenced word was kept. With three machines and the only member killed instead, both launchers
+gave up after 24 s, as they should. Each was run once.

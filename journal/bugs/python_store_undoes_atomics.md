@@ -13,4 +13,6 @@ the same size as the block's elements.
 
 **Cost.** None.
 
-**Attack.** Nobody but its author has tried to break it.
+**Attack.** A reviewer who did not write it let two ranks draw tickets under nested blocks, and after sums and compare-swaps, with both sizes of
+integer, mirrored and not. Those were right. **Still open:** [a store that the rank has replaced by a put](python_store_outlives_own_put.md) is sent
+all the same. By reading only, so is one whose first sending timed out.

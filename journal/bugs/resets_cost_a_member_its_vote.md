@@ -15,4 +15,6 @@ kernel closes it when that launcher ends. While it is open, a reset counts as si
 
 **Cost.** One idle connection from each member to each other. After a machine's reboot, its vote stays until it is expelled or rejoins.
 
-**Attack.** None but its author's.
+**Attack.** A reviewer who did not write it let the firewall answer for 18 s while the launcher behind it ran on, and then crashed the first
+machine. The idle calls stayed open, and a fenced word was kept. By reading only: 128 other idle callers of that launcher push the idle call out,
+and a reset is then believed again.

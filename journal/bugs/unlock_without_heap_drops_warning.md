@@ -10,3 +10,5 @@ any later one gave `FERRY_ERR_INEXACT`.
 **Test.** `AFailedAllocation.HidesNoWarningOfAnUnlock`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.
