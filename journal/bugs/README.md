@@ -57,6 +57,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Python block misses a store](python_block_misses_a_store.md)
 - [Python exception hangs mpi job](python_exception_hangs_mpi_job.md)
 - [Python never times out](python_never_times_out.md)
+- [A Python block's store is sent though the rank's put has replaced it](python_store_outlives_own_put.md)
 - [Refused allocation keeps room](refused_allocation_keeps_room.md)
 - [Repeat with other local stride](repeat_with_other_local_stride.md)
 - [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
@@ -124,6 +125,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
 - [A machine with a wrong MTU expelled healthy nodes](half_failed_machine_expels_others.md)
+- [Two calls on a half-failed node outlasted their timeout](half_failed_node_outwaits_timeout.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
 - [Idle connections to the log's port ended a job](idle_connections_end_mpi_job.md)
 - [An inexact sum under an access was forgotten when its writer died](inexact_sum_under_access_is_forgotten.md)

@@ -7,6 +7,8 @@
 # With the argument `control`, the same code is called as a function, and is refused.
 timeout -s KILL 25 /usr/bin/python3 - "$@" <<'END'
 import functools, operator, sys
+import os
+sys.excepthook = lambda *error: (print(error, flush=True), os._exit(2))
 try:
     import ferry
     ferry.init()

@@ -7,6 +7,8 @@
 # With the argument `control`, the target is np.asarray(a), which is reported.
 timeout -s KILL 25 /usr/bin/python3 - "$@" <<'END'
 import sys
+import os
+sys.excepthook = lambda *error: (print(error, flush=True), os._exit(2))
 try:
     import ferry, numpy as np
     ferry.init()
