@@ -91,8 +91,6 @@ def summarise(verdicts: list[job.Verdict]) -> Counter:
     )
     print(f"{injected.total()} faults: {tally(injected)}")
     print(f"{statuses.total():,} calls: {tally(statuses)}")
-    if known := sum((verdict.known for verdict in verdicts), Counter()):
-        print(f"known issues: {tally(known)}")
     print(f"violations: {tally(broken)}", flush=True)
     return broken
 

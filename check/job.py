@@ -14,7 +14,6 @@ from .nemesis.cluster import Cluster, Shape
 from .nemesis.nemesis import Nemesis, Stuck
 
 EXAMPLES_PER_RULE = 3
-KNOWN_ISSUES = {"task-deadline"}  # These fail a job whose faults are drawn. In one with a script they are only counted.
 
 
 @dataclass
@@ -36,7 +35,6 @@ class Verdict:
     statuses: Counter
     broken: Counter  # Violations by rule.
     examples: str
-    known: Counter = field(default_factory=Counter)  # Violations that are known issues, by rule.
 
 
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
@@ -131,8 +129,6 @@ def run(plan: Plan) -> Verdict:
         except Stuck:
             pass  # It is in the list of faults, where the checker finds it.
     verdict = verdict_on(History.load(plan.directory, Settings()))
-    if not plan.faults:
-        verdict.known = Counter({rule: verdict.broken.pop(rule) for rule in KNOWN_ISSUES & set(verdict.broken)})
     if verdict.broken:
         (plan.directory / "violations.txt").write_text(verdict.examples + "\n")
     elif not plan.keep:

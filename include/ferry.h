@@ -10,8 +10,7 @@
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
  *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
- *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
- *    waits as long for mirrored memory.
+ *    failed, and for mirrored memory until its silent node is back or expelled.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -267,6 +266,9 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  * every run makes the same ones (segment, rank, type, offsets and shape) in the same order. A run that is seen to
  * differ gets FERRY_ERR_TASK. Values are not compared: each element of an accumulate is that of one run or another.
  * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
+ *
+ * A task's calls time out like any others. If its thread goes on without making a refused transfer again, or adds to an
+ * output while a wait has timed out, the run adds nothing more, and ferry_tasks_next hands it the same task again.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

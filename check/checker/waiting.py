@@ -17,11 +17,10 @@ def check_deadlines(history: History):
         limit = (2 if call.waits or call.first else 1) * timeout + SLACK  # Those stand for more than one call.
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
         if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
-            if _time_stuck(history, call.rank, call.start, end) - _time_excused(history, call, end) > limit:
-                rule = "access-deadline" if call.under_access else "deadline"
+            if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+                rule = "task-deadline" if call.op == "task_add" else "deadline"
+                rule = "access-deadline" if call.under_access else rule
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
-            elif _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
-                yield Violation("task-deadline", "it waited as a task may by the header, but not by the brief", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
@@ -36,15 +35,6 @@ def _time_stuck(history, rank, start, end) -> float:
     """A timeout counts from the last progress, which a full link may stretch for as long as it is full."""
     slow = (fault.noticed_over for fault in history.faults if fault.effect == "slow" and fault.start < end)
     return history.time_awake(rank, min(end, max([start, *slow])), end)
-
-
-def _time_excused(history, call, end) -> float:
-    """A task's call waits for memory that awaits a holder, and for a silent store until FERRY_EXPEL is over."""
-    if call.op != "task_add" or call.segment == "unmirrored":
-        return _time_in_repair(history, call)
-    faults = (fault for fault in history.faults if fault.effect not in HARMLESS)
-    troubled = sum(max(0, min(end, fault.noticed_over) - max(call.start, fault.start)) for fault in faults)
-    return _time_at_risk(history, call) + min(troubled, history.settings.expel)
 
 
 def _time_at_risk(history, call) -> float:

@@ -8,14 +8,14 @@ that takes a pause of 10 to 30 s. The guide's programs did not show it, since th
 **Cause.** Only `ferry_tasks_next` and collectives had patience, and only with memory that the view said awaited a holder. A silent store
 says nothing.
 
-**Fix.** A thread has the same patience while it has a task. While the store is silent, for up to `FERRY_EXPEL`, patience covers all
-mirrored memory. Calls outside a task time out as before.
+**Fix.** At first a thread had the same patience while it had a task, which [broke the timeout](task_waits_without_timeout.md). Now such
+a run is begun again. While the store is silent, for up to `FERRY_EXPEL`, patience covers all
+mirrored memory.
 
-**Test.** `Pause.OfOneOfTwoNodesFailsNoCallOfATask` and `Pause.OfANodeAndTheStoreOnlyDelaysAPool`.
+**Test.** `TaskInAPause.*` and `Pause.OfANodeAndTheStoreOnlyDelaysAPool`.
 
-**Cost.** In those two cases a task's transfer gets no error after `FERRY_TIMEOUT`, as the fifth promise would have it, but waits until the
-node is back or expelled. The right answer was put first. The check's rule `deadline` allows a task's accumulate that time. Other threads
-that work for a task have no such patience. Speed was not measured.
+**Cost.** `ferry_tasks_next` and collectives wait longer for a silent store. Other threads
+that work for a task must look at their statuses. Speed was not measured.
 
 **Attack.** A reviewer who did not write it ran a loop without recovery code 24 times, on two and three nodes, with transfers smaller and
 larger than the staging memory. A node or its agent was paused for twice the timeout, with and without the store. No call of a task

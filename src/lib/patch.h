@@ -19,6 +19,13 @@ inline bool intersect(const void* a, std::size_t a_bytes, const void* b, std::si
   return a_start < b_start + b_bytes && b_start < a_start + a_bytes;
 }
 
+template <class... Words>
+constexpr std::uint64_t hash_of(Words... words) {
+  std::uint64_t hash = 0;
+  ((hash = scramble(hash + std::uint64_t(words) + 1)), ...);
+  return hash;
+}
+
 // Where a piece of at most `most` bytes may end, so that no aligned element lies in two pieces.
 constexpr std::uint64_t aligned_cut(std::uint64_t start, std::uint64_t most) {
   return (start + most) - (start + most) % size_of(FERRY_COMPLEX_DOUBLE);
@@ -137,6 +144,9 @@ class Patch {
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
   bool rows_may_overlap_locally() const;
+  // Of where its bytes are, and not of their values. These two also take a patch that has not been checked.
+  std::uint64_t hash_of_remote_side() const;
+  std::uint64_t hash_of_local_side() const;
   // The same remote bytes, but with the local rows laid end to end in `copy`, in the order in which they are cut.
   Patch packed_in(std::byte* copy) const {
     Patch packed = *this;

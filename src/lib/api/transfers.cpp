@@ -2,6 +2,7 @@
 #include "lib/api/client.h"
 #include "lib/collectives/untold_sums.h"
 #include "lib/partial_sums/redirect.h"
+#include "lib/tasks/lapses.h"
 
 namespace ferry {
 namespace {
@@ -183,8 +184,20 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
   if (status != FERRY_ERR_TIMEOUT) status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
-  if (status == FERRY_ERR_TIMEOUT) client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
+  if (status != FERRY_ERR_TIMEOUT) return status;
+  client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
+  if (old != nullptr) Lapses::mine().note_late(client.rma.requests, id);
   return status;
+}
+
+// The frame around all transfers. `call` is a function's __func__, so its address tells them apart.
+template <class Body>
+Status transfer(const char* call, const ferry_address& at, const Patch& patch, Body body) {
+  const auto name = [&] {
+    const Patch copy = patch;
+    return hash_of(call, at.segment.id, at.rank, copy.hash_of_remote_side(), copy.hash_of_local_side());
+  };
+  return in_job(call, [&](Client& client) { return Lapses::mine().watch(name, [&] { return body(client, patch); }); });
 }
 
 // Runs body(client, id) for a live request, and retires the handle unless the request still is.
@@ -201,7 +214,9 @@ Status with_request(const char* call, ferry_request* request, Body body) {
   });
 }
 
-Status null_shape() { return explain(FERRY_ERR_ARGUMENT, "the shape or the list of pieces is null"); }
+Status null_shape(const char* call) {
+  return in_job(call, [](Client&) { return explain(FERRY_ERR_ARGUMENT, "the shape or the list of pieces is null"); });
+}
 
 }  // namespace
 }  // namespace ferry
@@ -211,77 +226,84 @@ using namespace ferry;
 // ---- Transfers ----
 
 [[gnu::flatten]] ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return put(client, to, {from, to.offset, bytes}, request); });
+  return transfer(__func__, to, {from, to.offset, bytes},
+                  [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return fill(client, to, bytes, type, value, request); });
+  return transfer(__func__, to, {value, to.offset, bytes},
+                  [&](Client& client, const Patch&) { return fill(client, to, bytes, type, value, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return get(client, from, {to, from.offset, bytes}, request); });
+  return transfer(__func__, from, {to, from.offset, bytes},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
                                                const void* scale, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return accumulate(client, to, {from, to.offset, bytes}, type, scale, request);
+  return transfer(__func__, to, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return shape ? put(client, to, {from, to.offset, *shape}, request) : null_shape();
-  });
+  if (shape == nullptr) return null_shape(__func__);
+  return transfer(__func__, to, {from, to.offset, *shape},
+                  [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return shape ? get(client, from, {to, from.offset, *shape}, request) : null_shape();
-  });
+  if (shape == nullptr) return null_shape(__func__);
+  return transfer(__func__, from, {to, from.offset, *shape},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
                                       const void* scale, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return shape ? accumulate(client, to, {from, to.offset, *shape}, type, scale, request) : null_shape();
+  if (shape == nullptr) return null_shape(__func__);
+  return transfer(__func__, to, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return pieces || count == 0 ? put(client, to, {to.offset, {pieces, count}}, request) : null_shape();
-  });
+  if (pieces == nullptr && count > 0) return null_shape(__func__);
+  return transfer(__func__, to, {to.offset, {pieces, count}},
+                  [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return pieces || count == 0 ? get(client, from, {from.offset, {pieces, count}}, request) : null_shape();
-  });
+  if (pieces == nullptr && count > 0) return null_shape(__func__);
+  return transfer(__func__, from, {from.offset, {pieces, count}},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
                                      const void* scale, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
-    return pieces || count == 0 ? accumulate(client, to, {to.offset, {pieces, count}}, type, scale, request)
-                                : null_shape();
+  if (pieces == nullptr && count > 0) return null_shape(__func__);
+  return transfer(__func__, to, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 // ---- Atomics and mutexes ----
 
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request) {
-  return in_job(__func__,
-                [&](Client& client) { return atomic(client, Verb::fetch_add, at, type, {add}, old, request); });
+  return transfer(__func__, at, {old, at.offset, 0}, [&](Client& client, const Patch&) {
+    return atomic(client, Verb::fetch_add, at, type, {add}, old, request);
+  });
 }
 
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request) {
-  return in_job(__func__, [&](Client& client) { return atomic(client, Verb::swap, at, type, {value}, old, request); });
+  return transfer(__func__, at, {old, at.offset, 0}, [&](Client& client, const Patch&) {
+    return atomic(client, Verb::swap, at, type, {value}, old, request);
+  });
 }
 
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
                                 ferry_request* request) {
-  return in_job(__func__, [&](Client& client) {
+  return transfer(__func__, at, {old, at.offset, 0}, [&](Client& client, const Patch&) {
     return atomic(client, Verb::compare_swap, at, type, {value, expected}, old, request);
   });
 }
@@ -307,7 +329,9 @@ ferry_status ferry_unlock(ferry_address mutex) {
 ferry_status ferry_wait(ferry_request* request) {
   return with_request(__func__, request, [](Client& client, RequestId id) {
     const Metered metered(CallKind::wait);
-    return client.rma.requests.wait(id, Timeout::usual(client.attachment));
+    const Status status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
+    if (status == FERRY_ERR_TIMEOUT) Lapses::mine().note_late(client.rma.requests, id);
+    return status;
   });
 }
 

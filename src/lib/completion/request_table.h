@@ -18,6 +18,7 @@ struct Request {
   bool open = false;
   std::int64_t value = 0;       // The old value of an atomic.
   std::int64_t* old = nullptr;  // Only a wait stores `value` there, so a caller that never waits may free it.
+  std::uint64_t mark = 0;       // See Requests::mark.
 };
 
 class RequestTable {
@@ -33,9 +34,8 @@ class RequestTable {
     if (free_.empty()) grow();
     const std::uint32_t index = free_.back();
     free_.pop_back();
-    const std::uint32_t generation = ++generations_;
-    requests_[index] = {.generation = generation, .open = true};
-    return RequestId{std::uint64_t{generation} << 32 | (index + 1)};
+    requests_[index] = {.generation = ++generations_, .open = true};
+    return id_of(index);
   }
   void close(RequestId id) {
     (*this)[id].open = false;
@@ -48,12 +48,20 @@ class RequestTable {
     return index < requests_.size() && requests_[index].open && requests_[index].generation == raw(id) >> 32;
   }
   Request& operator[](RequestId id) { return requests_[index_of(id)]; }
+  RequestId find_marked(std::uint64_t mark) const {
+    for (std::uint32_t index = 0; index < requests_.size(); ++index)
+      if (requests_[index].open && requests_[index].mark == mark) return id_of(index);
+    return RequestId::none;
+  }
 
  private:
   void grow() {
     if (free_.capacity() <= requests_.size()) free_.reserve(2 * requests_.size() + 1);  // Closing must not fail.
     requests_.emplace_back();
     free_.push_back(requests_.size() - 1);
+  }
+  RequestId id_of(std::uint32_t index) const {
+    return RequestId{std::uint64_t{requests_[index].generation} << 32 | (index + 1)};
   }
   static std::uint32_t index_of(RequestId id) { return std::uint32_t(raw(id)) - 1; }
 

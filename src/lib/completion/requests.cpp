@@ -39,6 +39,16 @@ bool Requests::is_complete(RequestId id) {
   return request.unfinished_ops == 0;
 }
 
+void Requests::mark(RequestId id, std::uint64_t mark) {
+  const Lock lock = in_flight_.lock();
+  in_flight_.requests()[id].mark = mark;
+}
+
+RequestId Requests::find_marked(std::uint64_t mark) {
+  const Lock lock = in_flight_.lock();
+  return in_flight_.requests().find_marked(mark);
+}
+
 void Requests::abandon(RequestId id) {
   Lock lock = in_flight_.lock();
   if (in_flight_.requests().is_open(id)) abandon(lock, id);

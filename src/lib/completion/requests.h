@@ -19,6 +19,10 @@ class Requests {
   Status wait(RequestId id, Timeout timeout);
   bool is_complete(RequestId id);
 
+  // Lets an open request be found again, for as long as it is open. `mark` is not 0.
+  void mark(RequestId id, std::uint64_t mark);
+  RequestId find_marked(std::uint64_t mark);
+
   // Closes the request if it is open. Its ops go on, but touch none of the caller's memory.
   void abandon(RequestId id);
   // Waits for the gets from that segment whose data somebody still wants. Their requests stay open.

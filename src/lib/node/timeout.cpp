@@ -1,17 +1,11 @@
 #include "lib/node/timeout.h"
 
-#include <atomic>
 #include <utility>
 
 namespace ferry {
 namespace {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local int patience = 0;
-// A thread has a task if these two are equal.
-constinit std::atomic<std::uint64_t> era = 1;
-[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint64_t era_of_task = 0;
-
-bool is_patient() { return patience > 0 || era_of_task == era; }
 
 bool store_may_be_paused(const Attachment& attachment) {
   const Instant now = Clock::now(), until = attachment.memory().header().in_job_until;
@@ -23,16 +17,12 @@ bool store_may_be_paused(const Attachment& attachment) {
 Patience::Patience() { ++patience; }
 Patience::~Patience() { --patience; }
 
-void Patience::begin_task() { era_of_task = era; }
-void Patience::end_task() { era_of_task = 0; }
-void Patience::end_all_tasks() { ++era; }
-
 bool RecoveryWatch::has_news(const Attachment& attachment, ShardId shard) {
   if (is_unmirrored(shard)) return false;
   const RankEntry& entry = attachment.memory().entry(owner_of(shard));
   const std::uint32_t news = entry.repair_news;
   if (std::exchange(seen_, news) != news) return true;
-  return is_patient() && (entry.awaits_holder || store_may_be_paused(attachment));
+  return patience > 0 && (entry.awaits_holder || store_may_be_paused(attachment));
 }
 
 Status Timeout::check(const Attachment& attachment) {

@@ -34,11 +34,6 @@ class Patience {
   Patience();
   Patience(const Patience&) = delete;
   ~Patience();
-
-  // A thread has the same patience while it has a task, since a pool's loop has no code for calls that fail.
-  static void begin_task();
-  static void end_task();
-  static void end_all_tasks();  // Of every thread.
 };
 
 // Tells a wait whether the recovery of a shard counts as progress.

@@ -38,6 +38,11 @@ PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_
   if (status_ == FERRY_OK) reservation_.emplace(writer.deferred_, room_to_defer);
 }
 
+PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch, Late)
+    : writer_(writer), destination_(destination), status_(FERRY_ERR_TIMEOUT), any_accepted_(true) {
+  reservation_.emplace(writer.deferred_, DeferredWrites::room_for(patch));
+}
+
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
   if (status_ == FERRY_OK) {
     try {

@@ -55,6 +55,9 @@ class PiecewiseWrite {
   PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer);
   PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch)
       : PiecewiseWrite(writer, destination, DeferredWrites::room_for(patch)) {}
+  // For a write that has just been refused for a timeout. It defers every piece, and so accepts it after all.
+  struct Late {};
+  PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch, Late);
 
   // Returns false once the write is refused or has failed. Further pieces are then of no use.
   bool add(const Write& write, const Piece& piece);

@@ -55,33 +55,67 @@ bool Counted::differs_at(const Receipt& piece) const {
 
 // ---- Attempt ----
 
-Attempt::Attempt(Rma& rma, Receipt name, bool in_order, Counted counted)
-    : rma_(rma), in_order_(in_order), counted_(std::move(counted)), last_(name) {
+Attempt::Attempt(Rma& rma, std::optional<Receipt> name, bool in_order, Counted counted)
+    : rma_(rma),
+      has_receipts_(name),
+      in_order_(in_order),
+      counted_(std::move(counted)),
+      last_(name.value_or(Receipt{})) {
   last_.window = counted_.window();
 }
 
 // A call that is refused for now will be made again, and must then get the same numbers. One that is refused for good
 // uses its numbers up, since an earlier run may have reached the target before it was lost.
-Status Attempt::accumulate(PartialSums* sums, Write write, const Patch& patch) {
-  const std::uint64_t reach = last_.end() + most_parts(patch);
-  if (reach > UINT32_MAX) return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");
-  // To move the window would erase the bits of parts that a later run has yet to come to. So that run diverts nothing.
-  if (!counted_.is_empty()) sums = nullptr;
-  if (in_order_ || (sums != nullptr && reach - last_.window > kWindowParts)) {
-    if (const Status status = move_window()) return status;
-  }
-
-  write.model.receipt = last_;
-  Status status;
-  if (const auto rows = patch.as_one_run(); rows && sums == nullptr && counted_.is_empty()) {
-    write.model.receipt = receipt_after(last_, write, Piece(*rows));
-    status = rma_.writer.write(write, patch);
-  } else {
-    status = accumulate_by_pieces(sums, write, patch);
+Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& patch) {
+  const Calls made{made_.count + 1, hash_of(made_.hash, write.model.segment, write.destination, write.model.type,
+                                            patch.hash_of_remote_side())};
+  if (made.count <= taken_.count) {
+    made_ = made;
+    differs_ |= made.count == taken_.count && made != taken_;
+    return differs_ ? FERRY_ERR_TASK : FERRY_OK;
   }
   if (differs_) return FERRY_ERR_TASK;
-  if (status != FERRY_ERR_UNREACHABLE && status != FERRY_ERR_NO_MEMORY) last_ = write.model.receipt;
+  Write numbered = write;
+  if (has_receipts_) {
+    const std::uint64_t reach = last_.end() + most_parts(patch);
+    if (reach > UINT32_MAX) return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");
+    // To move the window would erase the bits of parts that a later run has yet to come to. So that run diverts
+    // nothing.
+    if (!counted_.is_empty()) sums = nullptr;
+    if (in_order_ || (sums != nullptr && reach - last_.window > kWindowParts)) {
+      if (const Status status = move_window()) return status;
+    }
+  }
+
+  Status status = issue(sums, numbered, patch);
+  if (status == FERRY_ERR_UNREACHABLE) status = defer(numbered, patch);
+  if (differs_) return FERRY_ERR_TASK;
+  if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) return status;
+  if (has_receipts_) last_ = numbered.model.receipt;
+  made_ = taken_ = made;
   return status;
+}
+
+// These leave the receipt of the last piece in `write`.
+Status Attempt::issue(PartialSums* sums, Write& write, const Patch& patch) {
+  if (!has_receipts_)
+    return sums != nullptr ? accumulate_in_phase(rma_.writer, *sums, write, patch) : rma_.writer.write(write, patch);
+  if (const auto rows = patch.as_one_run(); rows && sums == nullptr && counted_.is_empty()) {
+    write.model.receipt = receipt_after(last_, write, Piece(*rows));
+    return rma_.writer.write(write, patch);
+  }
+  PiecewiseWrite whole(rma_.writer, write.shard, patch);
+  return accumulate_by_pieces(whole, sums, write, patch);
+}
+
+// Each call that comes here has waited for a whole timeout, so what is deferred grows slowly.
+Status Attempt::defer(Write& write, const Patch& patch) try {
+  PiecewiseWrite whole(rma_.writer, write.shard, patch, PiecewiseWrite::Late{});
+  if (has_receipts_) return accumulate_by_pieces(whole, nullptr, write, patch);
+  patch.cut([&](const Piece& piece) { return whole.add(write, piece); });
+  return whole.status();
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_UNREACHABLE;
 }
 
 Status Attempt::move_window() {
@@ -91,10 +125,8 @@ Status Attempt::move_window() {
   return status;
 }
 
-// Leaves the receipt of the last piece in `write`.
-Status Attempt::accumulate_by_pieces(PartialSums* sums, Write& write, const Patch& patch) {
-  PiecewiseWrite whole(rma_.writer, write.shard, patch);
-  Receipt& receipt = write.model.receipt;
+Status Attempt::accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch) {
+  Receipt& receipt = write.model.receipt = last_;
   bool going = true;
   patch.cut([&](const Piece& piece) {
     receipt = receipt_after(receipt, write, piece);

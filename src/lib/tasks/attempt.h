@@ -1,6 +1,6 @@
-// One run of one task. It is the stage above write that numbers the task's accumulates, gives each piece its receipt,
-// and drops the parts that an earlier run has added (memory/ops/receipt.h). It belongs to the thread that runs the
-// task.
+// One thread's work on one task. It is the stage above write that numbers the task's accumulates, gives each piece its
+// receipt, and drops the parts that an earlier run has added (memory/ops/receipt.h). It belongs to the thread that runs
+// the task.
 #pragma once
 
 #include <map>
@@ -33,25 +33,37 @@ class Counted {
 
 class Attempt {
  public:
-  // `name` has the task and its cell. With `in_order`, each call applies only after all earlier ones.
-  Attempt(Rma& rma, Receipt name, bool in_order, Counted counted = {});
+  // `name` has the task and its cell, if there are to be receipts. With `in_order`, each call applies only after all
+  // earlier ones.
+  Attempt(Rma& rma, std::optional<Receipt> name, bool in_order, Counted counted = {});
 
   // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
-  Status accumulate(PartialSums* sums, Write write, const Patch& patch);
+  // A call that times out is accepted if at all possible, since the program may not look at its status.
+  Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
+  // Its thread begins the task again. The calls that it has made so far will be dropped.
+  void rewind() { made_ = {}; }
 
   // At the end of the task: whether it has made every accumulate that an earlier run left a receipt for.
-  bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end(); }
+  bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end() && made_ == taken_; }
 
  private:
+  struct Calls {
+    std::uint64_t count = 0, hash = 0;
+    bool operator==(const Calls&) const = default;
+  };
+
+  Status issue(PartialSums* sums, Write& write, const Patch& patch);
+  Status defer(Write& write, const Patch& patch);
   Status move_window();
-  Status accumulate_by_pieces(PartialSums* sums, Write& write, const Patch& patch);
+  Status accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch);
   bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
   bool add(PiecewiseWrite& out, Write write, const Piece& piece) const;
 
   Rma& rma_;
-  const bool in_order_;
+  const bool has_receipts_, in_order_;
   const Counted counted_;
-  Receipt last_;  // Of the latest piece, but with the present window.
+  Receipt last_;        // Of the latest piece, but with the present window.
+  Calls made_, taken_;  // Since the last rewind, and in all.
   bool differs_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "lib/node/meters.h"
+#include "lib/tasks/lapses.h"
 
 namespace ferry {
 namespace {
@@ -59,8 +60,7 @@ Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patc
   Worker* me = find_worker();
   if (me == nullptr || me->step != Worker::running)
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
-  if (plan_.hidden->unmirrored)  // No task of this pool is ever run again, so none needs receipts.
-    return sums != nullptr ? accumulate_in_phase(rma_.writer, *sums, write, patch) : rma_.writer.write(write, patch);
+  if (Lapses::mine().spoil_run(rma_.requests)) return FERRY_OK;  // The next run makes this call again.
   const Status status = me->attempt->accumulate(sums, write, patch);
   if (status != FERRY_ERR_TASK) return status;
   return explain(status,
@@ -83,7 +83,7 @@ Status Pool::next(std::int64_t& task) {
     me = find_worker();
   } while (me == nullptr || me->step != Worker::running);
   task = me->held.value.task();
-  Patience::begin_task();
+  Lapses::mine().begin_run();
   return FERRY_OK;
 }
 
@@ -100,7 +100,7 @@ Status Pool::advance(Worker& me) try {
       me.step = Worker::running;
       return FERRY_OK;
     case Worker::running:
-      return finish(me);
+      return Lapses::mine().spoil_run(rma_.requests) ? rewind(me) : finish(me);
     case Worker::releasing:
       return release(me);
   }
@@ -158,7 +158,19 @@ Status Pool::gather(Worker& me) {
 
 void Pool::start_attempt(Worker& me, Counted counted) {
   const bool in_order = attachment_.memory().shape().nodes == 1;  // See memory/shard/unlogged_tasks.h.
-  me.attempt.emplace(rma_, ledger_.name_of(me.held.cell, me.held.value.task()), in_order, std::move(counted));
+  std::optional<Receipt> name;  // With an unmirrored output no other thread ever runs the task, so it needs none.
+  if (!plan_.hidden->unmirrored) name = ledger_.name_of(me.held.cell, me.held.value.task());
+  me.attempt.emplace(rma_, name, in_order, std::move(counted));
+}
+
+// The thread knows what it has added, so the task stays in its cell as it is, and may be begun any number of times.
+Status Pool::rewind(Worker& me) {
+  Lapses::mine().abandon_late(rma_.requests);
+  me.attempt->rewind();
+  const std::lock_guard lock(mutex_);
+  ++retaken_, ++repeated_;
+  gave_back_ = true;
+  return FERRY_OK;
 }
 
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool. Once a task has left its cell
@@ -216,7 +228,6 @@ void Pool::give_back(Worker& me) {
 void Pool::retire(Worker& me) {
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
   current_worker = {};
-  Patience::end_task();
   changed_.notify_all();
 }
 
@@ -291,7 +302,6 @@ Status Pool::leave() {
   std::unique_lock lock(mutex_);
   while (!workers_.empty()) give_back(workers_.front());
   serial_ = ++last_serial;
-  Patience::end_all_tasks();
   share_ = {};
   leaving_ = true;
   return await_work(lock);

@@ -6,6 +6,7 @@
 //     sums them up in one tally for each cell, which the cell's next task replaces.
 //  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
 //     run them again without the parts that have one, and meet again.
+//  4. A run that has passed over a call that timed out is begun again by its own thread (lapses.h).
 //
 // journal/task-pools.md has the reasoning.
 #pragma once
@@ -75,6 +76,7 @@ class Pool {
   Status enrol(Worker& me);
   Status claim(Worker& me);
   Status gather(Worker& me);
+  Status rewind(Worker& me);
   Status finish(Worker& me);
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted);

@@ -1,0 +1,46 @@
+// The calls of one thread that timed out during its task, and that the program has not made up for.
+//
+// A pool's loop need not look at statuses. One that does not would go on to add terms made of bytes that never came. So
+// a run that goes on after such a lapse is spoilt: it adds nothing more, and its thread is handed the task again.
+//
+// A refused call is made up for if the thread's next transfer is the very same, and a request once it is closed.
+#pragma once
+
+#include "lib/completion/requests.h"
+
+namespace ferry {
+
+class Lapses {
+ public:
+  // The calling thread's. Those from outside a task are forgotten when the next run begins.
+  static Lapses& mine() { return mine_; }
+
+  void begin_run();
+
+  // Makes a transfer, which is known by what name() gives.
+  template <class Name, class Call>
+  [[gnu::always_inline]] Status watch(Name name, Call call) {
+    if (refused_) [[unlikely]]
+      spoilt_ |= *std::exchange(refused_, {}) != name();
+    const Status status = call();
+    if (status == FERRY_ERR_UNREACHABLE) [[unlikely]]
+      refused_ = name();
+    return status;
+  }
+  // After a wait for it has timed out.
+  void note_late(Requests& requests, RequestId request);
+
+  // To be asked whenever the thread goes on to add, or to end its run. Once true it stays so.
+  bool spoil_run(Requests& requests);
+  // Their data must not land in the midst of the next run.
+  void abandon_late(Requests& requests);
+
+ private:
+  std::uint64_t run_ = 0;  // Marks its late requests. No two runs in a process have the same.
+  std::optional<std::uint64_t> refused_;
+  bool may_have_late_ = false, spoilt_ = false;
+
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local Lapses mine_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,137 @@
+// A task's calls time out like any others, and the pool's sums are right whether or not the program looks at them.
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+ferry_tasks pool;
+int64_t task;
+
+void begin(Job& job, ferry_segment output) {
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &output, 1, &pool); })); });
+}
+bool next() {
+  EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+  return task >= 0;
+}
+ferry_status add(ferry_address to, int64_t term) {
+  return ferry_accumulate(to, &term, sizeof term, FERRY_INT64, nullptr, nullptr);
+}
+void expect_end(Job& job, ferry_address sum, uint64_t total, int64_t repeats) {
+  job.on_all([=] {
+    EXPECT_FALSE(next());
+    ferry_tasks_report report{.size = sizeof report};
+    EXPECT_OK(ferry_tasks_progress(pool, &report));
+    EXPECT_EQ(report.repeated, repeats);
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), total);
+  });
+}
+
+// One of two nodes is paused while rank 0 has the only task. So writes wait, and gets wait behind them.
+class TaskInAPause : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    job.on(0, [input = input] { put(input, 42), flush(0); });
+    begin(job, sum.segment);
+    job.on(0, [sum = sum] {
+      EXPECT_TRUE(next());
+      EXPECT_OK(add(sum, 1000));
+    });
+    job.pause_node(1);
+    await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+    job.on(0, [input = input] { put(input, 42); });
+  }
+
+  Job job{{2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s", "FERRY_STAGING=1MiB"}}};
+  const ferry_address sum = {job.allocate(MiB, {.unmirrored = GetParam()}), GetParam() ? 1 : 0, 0};
+  const ferry_address input = {job.allocate(8), 0, 0};
+};
+INSTANTIATE_TEST_SUITE_P(Unmirrored, TaskInAPause, testing::Bool());
+
+int64_t first, second;
+
+TEST_P(TaskInAPause, IsRunAgainIfItPassesOverAGetThatFailed) {
+  job.on(0, [input = input] {
+    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return ferry_get(&first, input, 8, nullptr); });
+  });
+  job.resume(1);
+  job.on(0, [sum = sum, input = input] {
+    const auto rest = [=] {
+      EXPECT_OK(patiently([=] { return ferry_get(&second, input, 8, nullptr); }));
+      EXPECT_OK(add(sum, first + second));
+    };
+    rest();
+    ASSERT_TRUE(next());
+    EXPECT_OK(add(sum, 1000));
+    EXPECT_OK(patiently([=] { return ferry_get(&first, input, 8, nullptr); }));
+    rest();
+  });
+  expect_end(job, sum, 1084, 1);
+}
+
+TEST_P(TaskInAPause, IsRunAgainIfItPassesOverAWait) {
+  job.on(0, [sum = sum, input = input] {
+    ferry_request request;
+    EXPECT_OK(ferry_get(&second, input, 8, &request));
+    expect_timeout(FERRY_ERR_TIMEOUT, [&] { return ferry_wait(&request); });
+    EXPECT_OK(add(sum, second));
+    EXPECT_TRUE(next());
+  });
+  job.resume(1);
+  job.on(0, [sum = sum, input = input] {
+    EXPECT_OK(add(sum, 1000));
+    EXPECT_OK(patiently([=] { return ferry_get(&first, input, 8, nullptr); }));
+    EXPECT_OK(add(sum, first));
+    EXPECT_EQ(second, 0);  // The get that was passed over must not land in this run.
+  });
+  expect_end(job, sum, 1042, 1);
+}
+
+TEST_P(TaskInAPause, FailsThePoolIfItsNextRunDiffers) {
+  job.on(0, [sum = sum, input = input] {
+    EXPECT_STATUS(ferry_get(&first, input, 8, nullptr), FERRY_ERR_UNREACHABLE);
+    EXPECT_TRUE(next());
+    EXPECT_STATUS(add({sum.segment, sum.rank, 8}, 1000), FERRY_ERR_TASK);
+  });
+  job.resume(1);
+  job.on_all([] {
+    EXPECT_STATUS(patiently([] { return ferry_tasks_next(pool, &task); }), FERRY_ERR_TASK);
+    EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_TASK);
+  });
+}
+
+TEST_P(TaskInAPause, RunsOnceIfItTriesAgain) {
+  static ferry_request request;
+  job.on(0, [input = input] {
+    EXPECT_OK(ferry_get(&second, input, 8, &request));
+    EXPECT_STATUS(ferry_wait(&request), FERRY_ERR_TIMEOUT);
+    EXPECT_STATUS(ferry_get(&first, input, 8, nullptr), FERRY_ERR_UNREACHABLE);
+  });
+  job.resume(1);
+  job.on(0, [sum = sum, input = input] {
+    EXPECT_OK(patiently([=] { return ferry_get(&first, input, 8, nullptr); }));
+    EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+    EXPECT_OK(add(sum, first + second));
+  });
+  expect_end(job, sum, 1084, 0);
+}
+
+TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOut) {
+  const int64_t calls = job.on(0, [sum = sum] {
+    const std::vector<int64_t> ones(128 * KiB / 8, 1);
+    int64_t calls = 0;
+    for (int timeouts = 0; timeouts < 2; ++calls) {
+      const ferry_status status = ferry_accumulate(sum, ones.data(), 128 * KiB, FERRY_INT64, nullptr, nullptr);
+      if (status != FERRY_OK) ++timeouts;
+      EXPECT_STATUS(status, status == FERRY_OK ? FERRY_OK : FERRY_ERR_TIMEOUT);
+    }
+    return calls;
+  });
+  job.resume(1);
+  expect_end(job, sum, 1000 + calls, 0);
+}
+
+}  // namespace
+}  // namespace ferry::test
