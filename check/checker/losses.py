@@ -35,13 +35,13 @@ def _crashed(history, fault) -> set[int]:
 
 
 def takes_copies(history: History, fault: Fault) -> bool:
-    """A node that is only silent keeps its copies for as long as they are needed, up to ten times FERRY_EXPEL.
+    """A node that is only silent keeps its copies for as long as they are needed.
 
     Unless it was expelled with no room for new ones, which the job has then said.
     """
     if not _crashed(history, fault) or _held_nothing(history, fault):
         return False
-    if fault.effect == "destroy" or fault.healed - fault.start > 0.8 * 10 * history.settings.expel:
+    if fault.effect == "destroy":
         return True
     calls = history.of("flush", "fence", "collective")
     return any(call.status == "UNPROTECTED" and fault.start + history.grace(fault) < call.end for call in calls)

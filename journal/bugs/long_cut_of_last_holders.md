@@ -1,12 +1,20 @@
-# Open: long cut of last holders
+# A long cut of the last holders lost their memory
 
-**How it showed.** Both holders of a fenced word are cut off from the rest of the job and from its log, for more than ten times FERRY_EXPEL
-(five minutes by default). Nothing crashes. They are taken for crashed, and the word is lost. An outage of the whole network of that length
-ends the job.
+**How it showed.** Both holders of a fenced word were cut off from the rest of the job and from its log for more than ten times
+`FERRY_EXPEL`. Nothing crashed. They were expelled, and the word was lost. An outage of the whole network of that length ended the job.
 
-**Cause.** no packet tells such machines from ones that have lost power, and collectives would wait for those for ever. So Expulsions::judge
-gives them up after kExpelsForLastCopies, and their launchers give up the log as late (OwnStore::silence_limit).
+**Cause.** No packet tells such machines from ones that have lost power, so three timers gave them up: in `Expulsions::judge`, in
+their own launchers, and in a launcher that had no ranks left.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** No silence ends a last holder. It goes only when it is known to be dead, in one of four ways. Its launcher reports that. A
+new agent joins in its place. Its kernel closes an idle connection that each watcher keeps to it (`agent/exit_watch.h`); a firewall
+can forge a reset, but not that. Or the operator says `ferry drain JOB NODE --gone`, as a launcher's warning suggests. A launcher waits
+without limit for keepers that answer nothing.
 
-**Test.** [`open.long_cut_of_last_holders`](../../tests/open/long_cut_of_last_holders.sh), which is expected to fail.
+**Test.** `lifetimes.last_holders.cut` and `Expelling.BothHoldersOutlastAnyCut` fail without the fix. `lifetimes.last_holders.killed`
+and `.power`, and `Expelling.BothHoldersGoOnTheOperatorsWordOrWhenReplaced`, show that a real double crash still ends. The simulator's
+random runs have an operator, who speaks only if a shard has no copy but on dead nodes. `check/` no longer excuses a long silence.
+
+**Cost.** Availability. If both holders of some memory lose power, or the machines that keep the log do, the job waits until somebody
+acts; it used to go on or end after five minutes. Transfers time out meanwhile, and collectives wait. The same holds if both are killed
+with their launchers, and no node that watched them is left. Each agent has two more descriptors for each partner. Speed not measured.

@@ -9,8 +9,7 @@ process still holds its connections open, and accepts new ones.
 **Fix.** Time does not count against a last holder while the conductor's connection to it is established. An agent without a
 launcher dials the store once more before it gives up, and waits on if that call is accepted.
 
-A last holder that is cut off from everybody still looks exactly like one without power, and is given up after ten times
-`FERRY_EXPEL`. So is one whose whole machine is frozen.
+The first half has since given way to a simpler rule: [no silence ends a last holder](long_cut_of_last_holders.md).
 
 **Test.** `faults.Pause.OfBothHoldersLosesNothingHoweverLongItLasts`, `lifetimes.Unlaunched.TheyWaitForItHoweverLongThePauseLasts`,
 and the simulator's `Expelling.ALastHolderThatIsOnlyPausedIsNeverTakenForDead`.

@@ -1,10 +1,15 @@
-# Open: stuck last holders lose data
+# Stuck last holders lost their memory
 
-**How it showed.** A lane is stuck on each of the two nodes that hold a rank's memory, as under a debugger, for over eleven times
-FERRY_EXPEL. Nothing crashes, but both are expelled, and the fenced data is lost.
+**How it showed.** A lane was stuck on each of the two nodes that held a rank's memory, as under a debugger, for over eleven times
+`FERRY_EXPEL`. Nothing crashed, but both were expelled, and the fenced data was lost.
 
-**Cause.** a node whose lane is stuck expels itself in the end, even if it has a last copy (core/conductor/expulsions.cpp).
+**Cause.** A node whose lane was stuck expelled itself in the end, even with a last copy. It also counted on the other copy as long
+as that was in the view, even if its node was silent. So one crash and one stuck lane were enough, after three times `FERRY_EXPEL`.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A sick node expels itself only if each of its shards has a copy on a node that answers it (`Expulsions::has_last_copies`).
 
-**Test.** [`open.stuck_last_holders_lose_data`](../../tests/open/stuck_last_holders_lose_data.sh), which is expected to fail.
+**Test.** `Expelling.BothHoldersOutlastTheirStuckLanes`, `Expelling.AStuckHolderStaysWhileTheOtherIsDeadAndUnreported` and
+`Half.ALoneNodeWithAStuckLaneKeepsItsMemory`. The last replaces a test that demanded that the node give up.
+
+**Cost.** Availability. A job whose last holder stays stuck, even a job of one node, waits until the lane runs or the agent is killed.
+`ferry status` names the lane.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/config.h"
+#include "agent/exit_watch.h"
 #include "agent/lane_thread.h"
 #include "agent/lifeline.h"
 #include "agent/orphan_detector.h"
@@ -36,6 +37,8 @@ class Agent final : public Worker {
   void read_lifeline();
   std::optional<int> exit_status(Instant now);
   void send(NodeId to, const Message& message, Bytes payload) override;
+  void watch_for_exit(NodeId node) override { exit_watch_.watch(node, Clock::now()); }
+  bool has_exited(NodeId node) override { return exit_watch_.has_exited(node); }
   EventLog& event_log() override { return *log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     conductor_.on_message(from, message, payload.bytes());
@@ -55,6 +58,7 @@ class Agent final : public Worker {
   Datagrams datagrams_;
   RankListener rank_listener_;
   Tethers tethers_{name_.node, conductor_.view(), dialler_};
+  ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
   std::uint64_t shown_version_ = 0;

@@ -39,7 +39,6 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   bool is_link_full() final { return transport_->is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }
   PacketCounts packets(NodeId node) final { return transport_->packets(node); }
-  bool is_held_open(NodeId node) final { return transport_->is_held_open(node); }
   void wake(Op& op) final { wake_all(op.state); }
   void propose(Event event) final {
     event.author = name_.node;

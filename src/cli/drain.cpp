@@ -12,6 +12,7 @@
 namespace ferry::cli {
 namespace {
 
+using inspect::DrainOrder;
 using inspect::Snapshot;
 
 constexpr Duration kPatience = 30s;  // Without any sign of progress.
@@ -19,7 +20,7 @@ constexpr Duration kPatience = 30s;  // Without any sign of progress.
 struct Options {
   Observer observer;
   std::uint32_t node = 0;
-  bool undo = false, force = false, no_wait = false;
+  bool undo = false, force = false, no_wait = false, gone = false;
 };
 
 std::uint32_t healthy_node(const Snapshot& job) {
@@ -55,16 +56,29 @@ bool await(Observer& observer, const std::function<bool(const Snapshot&)>& is_do
   return false;
 }
 
+int give_up(Observer& observer, const Snapshot& job, std::uint32_t node) {
+  const auto has_failed = [&](const Snapshot& now) { return health_of(now, node) == inspect::Health::failed; };
+  if (job.nodes.contains(node) && !has_failed(job))
+    throw std::runtime_error(fmt::format("node {} has not gone: its agent is still there", node));
+  observer.order({node, DrainOrder::give_up, healthy_node(job)}, job);
+  // The job may end at once, for the memory that it has lost.
+  for (const Instant until = Clock::now() + kPatience; Clock::now() < until; std::this_thread::sleep_for(200ms))
+    if (const std::optional<Snapshot> now = observer.look(); !now || has_failed(*now))
+      return fmt::print("node {} has been given up\n", node), 0;
+  throw std::runtime_error("the job has not taken the order yet; its view store may be down");
+}
+
 int drain(Options& options) {
   const std::uint32_t node = options.node;
   const Snapshot job = options.observer.look().value();
   if (node >= job.view.nodes)
     throw std::invalid_argument(fmt::format("the job has only {}", inspect::counted(job.view.nodes, "node")));
+  if (options.gone) return give_up(options.observer, job, node);
   if (!options.undo && !options.force)
     if (const std::string obstacle = obstacle_to_draining(job, node); !obstacle.empty())
       throw std::runtime_error(fmt::format("node {} cannot be drained: {}; --force moves what it can", node, obstacle));
 
-  options.observer.order({node, options.undo, healthy_node(job)}, job);
+  options.observer.order({node, options.undo ? DrainOrder::undo : DrainOrder::drain, healthy_node(job)}, job);
   if (!await(options.observer, [&](const Snapshot& now) { return is_drained(now, node) != options.undo; }))
     throw std::runtime_error("the job has not taken the order yet; its view store may be down");
   if (options.undo || options.no_wait) {
@@ -89,6 +103,8 @@ Action define_drain(CLI::App& command) {
   command.add_flag("--undo", options->undo, "Let the node hold shards again, and take its own back");
   command.add_flag("--no-wait", options->no_wait, "Return once the job has taken the order");
   command.add_flag("--force", options->force, "Move what can be moved, even if that may not be all");
+  command.add_flag("--gone", options->gone, "The node is dead for good: give it up, even with the last copies")
+      ->excludes("--undo");
   options->observer.define(command);
   command.get_option("job")->required()->description("The job's name");
   command.add_option("node", options->node, "The node's number")->required()->type_name("NODE")->group("Positionals");

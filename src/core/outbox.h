@@ -30,8 +30,9 @@ class Outbox {
   // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.
   virtual std::uint64_t bytes_moved(NodeId) { return 0; }
   virtual PacketCounts packets(NodeId) { return {}; }  // That it has sent, likewise.
-  // Whether the kernel at its other end holds it open. That of a paused process does.
-  virtual bool is_held_open(NodeId) { return false; }
+  // Whether that node's agent is proved to have ended. That can be known only if it was watched while it ran.
+  virtual bool has_exited(NodeId) { return false; }
+  virtual void watch_for_exit(NodeId) {}
 
   virtual void wake(Op& op) = 0;
 

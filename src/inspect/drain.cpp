@@ -41,8 +41,10 @@ void deliver(const DrainOrder& order, const Snapshot& seen_here) {
   if (!file || fstat(file.get(), &about) != 0) throw std::runtime_error("cannot reach the agent's memory");
   Window window(file.get(), about.st_size, AddressRange::Access::write);
   if (!window.keep(0, sizeof(NodeHeader))) throw std::runtime_error("cannot map the agent's memory");
-  NodeMemory::open(window).entry(NodeId{order.node}).order =
-      order.undo ? OperatorOrder::undo_drain : OperatorOrder::drain;
+  NodeMemory::open(window).entry(NodeId{order.node}).order = order.what == DrainOrder::give_up ? OperatorOrder::give_up
+                                                             : order.what == DrainOrder::undo
+                                                                 ? OperatorOrder::undo_drain
+                                                                 : OperatorOrder::drain;
 }
 
 }  // namespace ferry::inspect

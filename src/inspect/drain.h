@@ -9,7 +9,7 @@ namespace ferry::inspect {
 
 struct DrainOrder {
   std::uint32_t node = 0;
-  std::uint32_t undo = false;
+  enum What : std::uint32_t { drain, undo, give_up } what = drain;
   std::uint32_t via = 0;  // The node whose agent is to propose it.
 };
 

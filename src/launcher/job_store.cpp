@@ -168,7 +168,8 @@ bool JobStore::is_needed_by_others(const View& view) const {
 }
 
 // Questions are counted, and not time, so that a launcher that has been paused does not blame the store.
-bool JobStore::is_lost() {
+// Keepers that answer nothing may only be cut off, so a machine that `holds_data` waits for them without limit.
+bool JobStore::is_lost(bool holds_data) {
   if (!own_ || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
   asked_at_ = Clock::now();
   // Only the last questions come with calls, which wait in a queue at a keeper that is paused.
@@ -177,7 +178,10 @@ bool JobStore::is_lost() {
   if (++unanswered_ >= most_for(dead)) {
     const OwnStore::Fate fate = own_->fate_of_keepers(roster_);
     if (fate == paused) unanswered_ = 0;
-    is_given_up_ = unanswered_ > most_for(fate);
+    const bool waits_on = holds_data && fate == unreachable;
+    if (waits_on && unanswered_ == most_for(fate))
+      spdlog::warn("the job's log has long been out of reach; this machine waits for it, until you end its launcher");
+    is_given_up_ = !waits_on && unanswered_ > most_for(fate);
   }
   log_->confirm(Instant{});  // The server's own rounds count from 1, so this answer tells it nothing.
   return is_given_up_;

@@ -45,7 +45,7 @@ class JobStore {
   bool is_needed_by_others(const View& view) const;
 
   // Asked again and again. True if the job's own store has not answered for so long that it must be gone.
-  bool is_lost();
+  bool is_lost(bool holds_data);
   // The log shows an abort, so a store that is the job's own may go at any moment.
   void on_end();
   // If the job has ended, removes it for every machine. The others still receive the events that they have not seen.

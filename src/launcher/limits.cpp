@@ -63,7 +63,8 @@ void secure_limits(const Plan& plan) {
   // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
   const std::uint64_t remote_ranks = std::uint64_t{plan.all_nodes() - 1} * plan.ranks_per_node;
   const std::uint64_t of_ranks = remote_ranks <= plan.settings.direct_gets ? lanes * remote_ranks : 0;
-  const std::uint64_t in_agent = 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + of_ranks;
+  const std::uint64_t exit_watches = 2 * std::min<std::uint64_t>(plan.all_nodes(), 4 * plan.settings.mirror_width);
+  const std::uint64_t in_agent = exit_watches + 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + of_ranks;
   require(std::max<std::uint64_t>(in_agent, 3 * plan.nodes) + kSlack, "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 

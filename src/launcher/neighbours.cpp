@@ -24,8 +24,8 @@ Neighbours::Verdict Neighbours::look(const View& view) {
       if (view.is_live(node) && !plan_.is_here(node)) call(view.node(node).endpoint);
   }
   if (answering) return Verdict::there;
-  const Duration limit = (have_all_refused_ ? kExpelsInDoubt : kExpelsForLastCopies) * plan_.settings.expel;
-  return unanswered_ > 2 + limit / kCallEvery ? Verdict::gone : Verdict::unknown;
+  const Duration limit = kExpelsInDoubt * plan_.settings.expel;
+  return have_all_refused_ && unanswered_ > 2 + limit / kCallEvery ? Verdict::gone : Verdict::unknown;
 }
 
 }  // namespace ferry

@@ -13,8 +13,8 @@ class Neighbours {
   explicit Neighbours(const Plan& plan) : plan_(plan) {}
 
   enum class Verdict { there, unknown, gone };
-  // Asked again and again. They are gone once none has answered for twice FERRY_EXPEL and all refuse, or else after as
-  // long as the last copies of some memory are waited for.
+  // Asked again and again. They are gone once none has answered for twice FERRY_EXPEL and all refuse. Silent ones
+  // may only be cut off, and need this machine's copies or its log when they are back.
   Verdict look(const View& view);
 
  private:

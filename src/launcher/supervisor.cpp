@@ -68,7 +68,7 @@ bool Supervisor::look_for_others() {
 void Supervisor::step() {
   for (const int signal : signals_.take()) on_signal(signal);
   read_log();
-  if (store_.is_lost()) {
+  if (store_.is_lost(view_.started() && !over_at_ && !ending_)) {
     is_log_gone_ = true;
     if (!over_at_) end_here(1, store_.own()->loss());  // Afterwards no rank needs it.
   }
@@ -163,6 +163,14 @@ void Supervisor::on_event(const Event& event) {
       break;
     case EventKind::expel:
       on_expel(event);
+      break;
+    case EventKind::miss:
+      if (event.status == kHasLastCopies && plan_.is_here(event.author) &&
+          awaited_.insert(event.subject_incarnation).second)
+        spdlog::warn(
+            "node {0} is silent, and is waited for since it has the last copy of some memory; if it has gone for good, "
+            "say `ferry drain {1} {0} --gone`",
+            raw(event.subject), plan_.job);
       break;
     case EventKind::agent_exited:
       if (!plan_.is_here(event.subject) && !ending_)

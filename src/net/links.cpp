@@ -215,12 +215,6 @@ PacketCounts Links::packets(NodeId node) {
   return dialled ? tcp_packets(dialled->socket.get()) : PacketCounts{};
 }
 
-// Pings, or keepalives during the handshake, end a connection soon after the other kernel has stopped answering.
-bool Links::is_held_open(NodeId node) {
-  const auto& dialled = peers_[node].dialled;
-  return dialled && is_established(dialled->socket.get());
-}
-
 bool Links::congested(NodeId node) {
   const bool is_short = file_.memory().header().short_of_memory.load(std::memory_order_relaxed);
   if (!is_short && backlog_ + flow_control_.held_bytes() < most_backlog_) return false;

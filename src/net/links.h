@@ -42,7 +42,6 @@ class Links {
   bool is_link_full() const { return flow_control_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   PacketCounts packets(NodeId node);
-  bool is_held_open(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
   Instant next_flush() const { return flow_control_.next_poll(); }

@@ -41,7 +41,6 @@ class TcpTransport final : public AgentTransport {
   bool is_link_full() const override { return links_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
   PacketCounts packets(NodeId node) override { return links_.packets(node); }
-  bool is_held_open(NodeId node) override { return links_.is_held_open(node); }
 
   bool flush() override {
     const bool any_reset = links_.flush();

@@ -43,7 +43,6 @@ class AgentTransport {
   virtual bool is_link_full() const = 0;
   virtual std::uint64_t bytes_moved(NodeId node) = 0;
   virtual PacketCounts packets(NodeId node) = 0;
-  virtual bool is_held_open(NodeId node) = 0;
   // Sends what waits and reports resets, and returns whether there were any. Not to be called from the listener.
   virtual bool flush() = 0;
   virtual Instant next_flush() const = 0;  // When it is due, even if nothing else happens.

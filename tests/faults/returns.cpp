@@ -323,7 +323,6 @@ TEST(Pause, OfOneOfTwoNodesHoldsWritesBackSoThatTheOthersCrashLosesNothing) {
 }
 
 // The pause outlasts the timeout several times, and so the loop would end early if it saw that.
-// Holders that have lost power would be given up after ten times FERRY_EXPEL.
 TEST(Pause, OfBothHoldersLosesNothingHoweverLongItLasts) {
   Job job(ring(3, 1, "2s"));
   const ferry_address word = {job.allocate(8), 0, 0};

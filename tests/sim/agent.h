@@ -44,7 +44,6 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   void lend(NodeId to, const Message& message, Bytes payload) override;
   bool congested(NodeId node) override;
   bool is_link_full() override { return link_is_full.value_or(around_.world.now() % 8ms < 1ms); }
-  bool is_held_open(NodeId node) override { return around_.network.is_held_open(port, node); }
   void wake(Op& op) override;
   void propose(Event event) override;
   void confirm(Instant asked) override;

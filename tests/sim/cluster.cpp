@@ -137,6 +137,23 @@ void Cluster::crash(NodeId node, bool reported) {
   // A job that has not started has no way to notice silence, and its launchers give up.
   if (reported || !view().started()) return end_agent(agent(node), Agent::End::kill, {});
   agent(node).end(Agent::End::power_cut);
+  if (has_operator) world.after(10 * config.rules.expel, [this, &dead = agent(node)] { call_operator(dead); });
+}
+
+// The operator speaks only where the job cannot help itself: if a shard has no copy but on the dead.
+void Cluster::call_operator(Agent& dead) {
+  if (!view().is_live(dead.node, dead.incarnation)) return;
+  std::vector<NodeId> all_dead;
+  for (NodeId node{0}; raw(node) < nodes(); node = NodeId{raw(node) + 1})
+    if (!agent(node).is_running()) all_dead.push_back(node);
+  if (!agent(dead.node).is_running() && view().is_among_last_holders(dead.node, all_dead)) give_up(dead.node);
+  world.after(config.rules.expel, [this, &dead] { call_operator(dead); });
+}
+
+void Cluster::give_up(NodeId node) {
+  world.trace("the operator says that n{} has gone", raw(node));
+  for (Machine& machine : machines)
+    if (machine.agents.back()->is_running()) machine.agents.back()->memory.entry(node).order = OperatorOrder::give_up;
 }
 
 void Cluster::end_agent(Agent& agent, Agent::End how, Duration lingering) {

@@ -44,6 +44,7 @@ class Cluster : public Surroundings {
   // Agent and ranks at once. Unless `reported`, the launcher died with them.
   void crash(NodeId node, bool reported);
   void drain(NodeId node, bool drained);  // As `ferry drain`, through any agent that runs.
+  void give_up(NodeId node);              // As `ferry drain --gone`.
   void restart(NodeId node);              // Does nothing while an agent runs there.
 
   // Ends every fault, demands that the job finishes and every shard is home and mirrored, and audits what is left.
@@ -52,6 +53,7 @@ class Cluster : public Surroundings {
   // Demands, with the faults still there, that no rank waits for good.
   void require_no_hang();
 
+  bool has_operator = true;  // Who gives up the last holders of a shard, long after they have lost power.
   Model model{world, config.exact_sums};
   std::deque<Process> processes;
   std::function<void(const Placement&)> on_placement = [](const Placement&) {};  // It has just changed.
@@ -60,6 +62,7 @@ class Cluster : public Surroundings {
 
  private:
   void end_agent(Agent& agent, Agent::End how, Duration lingering);
+  void call_operator(Agent& dead);
   void announce(const Agent& agent, EventKind kind);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);

@@ -90,10 +90,37 @@ TEST_P(Expelling, ALastHolderThatIsOnlyPausedIsNeverTakenForDead) {
   EXPECT_FALSE(is_lost(r0));
 }
 
-TEST_P(Expelling, BothHoldersAreTakenForDeadInTheEnd) {
+TEST_P(Expelling, BothHoldersOutlastAnyCut) {
   start_ring(6);
+  for (const NodeId holder : {n0, n1}) job->isolate(holder, 14 * kExpel), job->store.cut_off(holder, 14 * kExpel);
+  pass(15 * kExpel);
+  EXPECT_EQ(job->view().failures(), 0);
+}
+
+TEST_P(Expelling, BothHoldersOutlastTheirStuckLanes) {
+  start_ring(5);
+  for (const NodeId holder : {n0, n1}) job->half_fail(holder, Cluster::Half::stuck_lane, 14 * kExpel, {});
+  pass(16 * kExpel);
+  EXPECT_FALSE(is_lost(r0));
+}
+
+TEST_P(Expelling, AStuckHolderStaysWhileTheOtherIsDeadAndUnreported) {
+  start_ring(5);
+  job->half_fail(n1, Cluster::Half::stuck_lane, 8 * kExpel, {});
+  job->store.cut_off(n1, kExpel);  // So that it takes nothing over.
+  job->crash(n0, false);
+  pass(12 * kExpel);
+  EXPECT_FALSE(is_lost(r0));
+}
+
+TEST_P(Expelling, BothHoldersGoOnTheOperatorsWordOrWhenReplaced) {
+  start_ring(6);
+  job->has_operator = false;
   for (const NodeId holder : {n0, n1}) job->crash(holder, false);
   pass(11 * kExpel);
+  job->give_up(n0);
+  job->restart(n1);
+  pass(kLease);
   EXPECT_TRUE(is_lost(r0));
   EXPECT_EQ(job->view().failures(), 2);
 }

@@ -99,10 +99,11 @@ TEST_P(Half, OfTwoNodesTheOneWithTheStuckLaneGoes) {
   expect_only_n0_is_expelled();
 }
 
-TEST_P(Half, ALoneNodeWithAStuckLaneGivesUp) {
+TEST_P(Half, ALoneNodeWithAStuckLaneKeepsItsMemory) {
   start({.node_of = {0}});
   job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
-  EXPECT_TRUE(job->run_until([&] { return !job->agent(n0).is_running(); }));
+  EXPECT_FALSE(job->run_until([&] { return !job->agent(n0).is_running(); }));
+  EXPECT_EQ(job->agent(n0).memory.header().agent.ailment, Ailment::stuck_lane);
 }
 
 TEST_P(Half, NoDescriptors) {

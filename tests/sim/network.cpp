@@ -228,11 +228,6 @@ void Network::close(Port& port, bool silently) {
     if (connection) sever(*connection, false);
 }
 
-bool Network::is_held_open(const Port& from, NodeId to) const {
-  const auto& connection = from.dialled[raw(to)];
-  return connection && !connection->broken && !is_cut(from.node, to) && !is_cut(to, from.node);
-}
-
 void Network::reset(NodeId dialler, NodeId acceptor, bool noticed) {
   for (Port* port : ports_)
     if (port->node == dialler && port->dialled[raw(acceptor)]) sever(*port->dialled[raw(acceptor)], noticed);

@@ -160,9 +160,12 @@ void Conductor::take_orders() {
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
     std::atomic<OperatorOrder>& order = memory_.entry(node).order;
     if (order == OperatorOrder::none) continue;
-    const bool drains = order.exchange(OperatorOrder::none) == OperatorOrder::drain;
-    outbox_.propose(
-        {.kind = drains ? EventKind::vacate : EventKind::reoccupy, .subject = node, .status = raw(Vacancy::drained)});
+    const OperatorOrder taken = order.exchange(OperatorOrder::none);
+    const EventKind kind = taken == OperatorOrder::drain ? EventKind::vacate : EventKind::reoccupy;
+    if (taken == OperatorOrder::give_up)
+      expulsions_.give_up(node);
+    else
+      outbox_.propose({.kind = kind, .subject = node, .status = raw(Vacancy::drained)});
   }
 }
 

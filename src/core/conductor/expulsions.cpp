@@ -53,24 +53,33 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
   std::erase_if(absent_, [&](const auto& entry) {
     return !liveness_.is_silent(entry.first, now) || !view_.is_live(entry.first, entry.second.incarnation);
   });
-  for (const NodeId node : liveness_.watched())
-    if (liveness_.is_silent(node, now) && view_.is_live(node))
+  for (const NodeId node : liveness_.watched()) {
+    if (!view_.is_live(node)) continue;
+    if (liveness_.is_connected(node, now)) outbox_.watch_for_exit(node);
+    if (liveness_.is_silent(node, now))
       absent_.try_emplace(node, Absence{view_.node(node).incarnation, store_is_up ? lease() : Duration{}});
+  }
 
   // Nothing is proposed unless the store is answering: it would land much too late.
   if (!store_is_up) return;
-  if (watchdog_.is_unfit()) {
-    const bool is_last = view_.is_last_holder(self_), is_needed = is_last && view_.layout().nodes() > 1;
-    if (watchdog_.is_hopeless(1 + (is_needed ? kExpelsForLastCopies : kExpelsInDoubt)))
-      expel(self_, is_last ? kLastResort : 0);
-  }
+  if (watchdog_.is_hopeless(1 + kExpelsInDoubt) && !has_last_copies(now)) expel(self_, 0);
   for (auto& [node, absence] : absent_) {
-    // A last holder whose kernel still answers for it has not crashed, however long it is paused.
-    const bool is_only_paused =
-        absence.question == Absence::asked && now < absence.spared_until && outbox_.is_held_open(node);
-    if (absence.question != Absence::asking && !is_only_paused) absence.unseen += elapsed;
+    if (absence.question != Absence::asking) absence.unseen += elapsed;
     judge(node, absence, now);
   }
+}
+
+void Expulsions::give_up(NodeId node) {
+  accused_.erase(node);
+  if (node != self_ && view_.is_live(node)) expel(node, kLastResort);
+}
+
+// Whether some shard has no copy but here and on nodes that do not answer.
+bool Expulsions::has_last_copies(Instant now) const {
+  std::vector<NodeId> unheard = liveness_.watched();
+  std::erase_if(unheard, [&](NodeId node) { return liveness_.is_connected(node, now); });
+  unheard.push_back(self_);
+  return view_.is_among_last_holders(self_, unheard);
 }
 
 void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
@@ -93,12 +102,15 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
     const bool spares = spares_only_copies(node, now);
     if (!spares || !view_.holds_only_copy(node)) expel(node, spares ? kSparesOnlyCopies : 0);
   } else if (absence.question == Absence::asked) {
-    if (absence.unseen >= (is_needed ? kExpelsForLastCopies : kExpelsInDoubt) * limit)
+    if (absence.unseen >= kExpelsInDoubt * limit && (!is_needed || outbox_.has_exited(node)))
       expel(node, is_needed ? kLastResort : 0);
   } else if (absence.question == Absence::not_asked && absence.unseen >= limit) {
     absence.question = Absence::asking;
     absence.unseen = limit;
-    outbox_.propose({.kind = EventKind::miss, .subject = node, .subject_incarnation = info.incarnation});
+    outbox_.propose({.kind = EventKind::miss,
+                     .subject = node,
+                     .subject_incarnation = info.incarnation,
+                     .status = is_needed ? kHasLastCopies : 0});
   }
 }
 

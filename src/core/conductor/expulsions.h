@@ -3,7 +3,9 @@
 // A node that has been silent for FERRY_EXPEL is expelled, unless this one must give way to it: because the fault may
 // well be on this side, or because that node has more to lose. It is then asked for in the log. If it answers there, it
 // stays, and in turn watches the node that asked. It goes only once the log has not heard of it for far longer either.
-// The last holder of a shard also stays while its kernel answers for it.
+//
+// No length of silence expels the last holders of a shard, since nothing tells a cut from a loss of power. They go only
+// when their end is known: from their launcher, their kernel, a new agent in their place, or the job's operator.
 #pragma once
 
 #include <map>
@@ -20,6 +22,7 @@ class Expulsions : ConductorPart {
 
   void on_event(const Event& event, bool took_effect);  // The view has just applied it.
   void add_watched(std::set<NodeId>& others, Instant now);
+  void give_up(NodeId node);  // The operator knows that it has gone for good.
   // `elapsed` leaves out time for which this thread did not run.
   void poll(Instant now, Duration elapsed, bool store_is_up);
 
@@ -32,6 +35,7 @@ class Expulsions : ConductorPart {
   };
 
   void judge(NodeId node, Absence& absence, Instant now);
+  bool has_last_copies(Instant now) const;
   bool may_be_needed(NodeId node, Instant now) const;
   bool must_give_way(NodeId node, Instant now) const;
   bool spares_only_copies(NodeId node, Instant now) const;

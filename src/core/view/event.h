@@ -64,8 +64,8 @@ struct JobRules {
   std::uint32_t unused = 0;
 };
 
-// In units of JobRules::expel: how long to wait for a node that shows no sign of life at all, when in doubt, and when
-// giving it up would lose mirrored memory. Nothing tells one that has lost power from one that is cut off.
+// In units of JobRules::expel: how long to wait for a node that shows no sign of life at all, when in doubt, and for
+// the keepers of the log. Nothing tells one that has lost power from one that is cut off.
 inline constexpr int kExpelsInDoubt = 2, kExpelsForLastCopies = 10;
 
 // Marks a promote or remirror that goes on without a mirror because the shard's other holder is silent, and a
@@ -77,8 +77,10 @@ inline constexpr std::uint32_t kUnlessStarted = 1;
 inline constexpr std::int32_t kDespiteRoom = 3;
 // Marks an expel that is void if its subject holds the only copy of a shard by then.
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
-// Marks one that may take a last copy, since its subject must be taken for dead.
+// Marks one that may take a last copy, since its subject is known to be dead.
 inline constexpr std::int32_t kLastResort = 3;
+// Marks a miss whose subject is waited for without limit, since mirrored memory would be lost with it.
+inline constexpr std::int32_t kHasLastCopies = 1;
 
 struct Event {
   EventKind kind{};

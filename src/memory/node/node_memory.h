@@ -80,7 +80,7 @@ struct RankEntry {
 };
 
 // What `ferry drain` asks for. It is the only thing that anybody outside the job writes.
-enum class OperatorOrder : std::uint8_t { none, drain, undo_drain };
+enum class OperatorOrder : std::uint8_t { none, drain, undo_drain, give_up };
 
 struct NodeEntry {
   std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.

@@ -1,0 +1,43 @@
+#include "agent/exit_watch.h"
+
+#include <poll.h>
+
+namespace ferry {
+namespace {
+
+// POLLRDHUP alone once the other end has closed, and with more after a reset.
+short news_of(const Fd& socket) {
+  pollfd look{socket.get(), POLLRDHUP};
+  poll(&look, 1, 0);
+  return look.revents;
+}
+
+}  // namespace
+
+// A dial that fails is repeated only rarely, since it may have failed for want of a descriptor.
+void ExitWatch::watch(NodeId node, Instant now) {
+  const NodeInfo& info = view_.node(node);
+  Line& line = lines_[node];
+  if (now < line.look_at) return;
+  line.look_at = now + view_.rules().lease;
+  if (line.socket && line.incarnation == info.incarnation && news_of(line.socket) == 0) return;
+  line.look_at = kNever;
+  dialler_.dial(info.endpoint, {self_, kChannel, view_.node(self_).incarnation}, {node, kChannel, info.incarnation},
+                Rank{}, [this, &line, incarnation = info.incarnation](Fd socket) {
+                  line.look_at = Clock::now() + (socket ? view_.rules().lease : view_.rules().expel);
+                  if (socket) line.incarnation = incarnation, line.socket = std::move(socket);
+                });
+}
+
+bool ExitWatch::has_exited(NodeId node) const {
+  const auto found = lines_.find(node);
+  return found != lines_.end() && found->second.incarnation == view_.node(node).incarnation &&
+         news_of(found->second.socket) == POLLRDHUP;
+}
+
+void ExitWatch::adopt(Fd socket) {
+  std::erase_if(adopted_, [](const Fd& old) { return news_of(old) != 0; });
+  adopted_.push_back(std::move(socket));
+}
+
+}  // namespace ferry

@@ -1,0 +1,40 @@
+// Proves that another agent's process has ended, where no launcher is left to say so.
+//
+// It keeps an idle connection to that agent, whose kernel closes it in good order when the process ends. Nothing else
+// does: a cut, a pause or a loss of power leaves it open, and a firewall can forge only a reset.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "core/view/view.h"
+#include "net/dialler.h"
+
+namespace ferry {
+
+class ExitWatch {
+ public:
+  static constexpr std::uint32_t kChannel = UINT32_MAX - 1;  // In place of a lane.
+
+  ExitWatch(NodeId self, const View& view, Dialler& dialler) : self_(self), view_(view), dialler_(dialler) {}
+
+  void watch(NodeId node, Instant now);  // It has just answered.
+  bool has_exited(NodeId node) const;
+  // The other end of another agent's watch. It stays open for as long as that end does.
+  void adopt(Fd socket);
+
+ private:
+  struct Line {
+    Incarnation incarnation{};
+    Fd socket;
+    Instant look_at;  // kNever during a dial.
+  };
+
+  const NodeId self_;
+  const View& view_;
+  Dialler& dialler_;
+  std::map<NodeId, Line> lines_;
+  std::vector<Fd> adopted_;
+};
+
+}  // namespace ferry
