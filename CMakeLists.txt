@@ -44,6 +44,7 @@ macro(optional_package name module purpose)
 endmacro()
 optional_package(curl libcurl "etcd")
 optional_package(crypto libcrypto "etcd")
+optional_package(ssl libssl "etcd")
 optional_package(ncurses ncursesw "`ferry top`")
 optional_package(httplib cpp-httplib "`ferry metrics --port`")
 

@@ -1,4 +1,4 @@
-# Open: idle connections kill etcd
+# Idle connections kill etcd
 
 **How it showed.** Somebody without the job's secret holds idle connections to two of the members of etcd that ferry started. They run out
 of descriptors, and die when they next list their data folder, as they do every 30 s. They are never started again, so the job ends on every
@@ -9,6 +9,11 @@ has failed.
 **Cause.** EtcdMember (src/launcher/etcd_member.cpp) lets etcd listen itself. etcd has no deadline for a handshake on its client port, and
 no cap on its peer port. Agents and launchers have both (Acceptor, LogServer).
 
-**Fix.** None yet. The script says what is known.
+**Fix.** etcd listens only on Unix sockets in the launcher's private folder. The launcher owns both ports (store/etcd_door.h), speaks TLS
+there, and passes on only callers that have shown the job's key. Each port gives the others a sixteenth of the descriptors, and 10 s. The
+ports close when the member ends, so a dead member still refuses calls.
 
-**Test.** [`open.idle_connections_kill_etcd`](../../tests/open/idle_connections_kill_etcd.sh), which is expected to fail.
+**Test.** `FolderWithEtcd.CallersWithoutTheKeyAreFewAndDoNotStay`.
+
+**Cost.** One more hop on each call to a member (not measured), two threads, and libssl. A member does not answer while its launcher is
+paused. A flood that never stops can still push out a new caller in the middle of its handshake, which then dials again.

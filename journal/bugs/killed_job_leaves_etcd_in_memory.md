@@ -1,4 +1,4 @@
-# Open: killed job leaves etcd in memory
+# Killed job leaves etcd in memory
 
 **How it showed.** A batch system ends a job by sending SIGKILL to all its processes (Slurm after KillWait or `scancel -s KILL`, a control
 group's OOM kill). That kills the janitor too. Each machine that ran a member of etcd then keeps 125 MB in /dev/shm, which is RAM, until it
@@ -7,6 +7,9 @@ docs/clusters.md: "A job removes its files when it ends. One that is killed leav
 
 **Cause.** only Janitor::clean_up (src/launcher/janitor.cpp) removes the scratch folder, whose random name nobody else knows.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A launcher holds a lock on its folder (launcher/scratch.h). Every `ferry run` first removes this user's folders whose lock nobody
+holds.
 
-**Test.** [`open.killed_job_leaves_etcd_in_memory`](../../tests/open/killed_job_leaves_etcd_in_memory.sh), which is expected to fail.
+**Test.** `FolderWithEtcd.TheNextLauncherClearsUpAfterOneThatWasKilledWithItsJanitor`.
+
+**Cost.** One listing of /dev/shm at the start. The memory stays taken until that user next runs ferry on the machine.

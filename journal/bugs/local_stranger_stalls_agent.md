@@ -1,4 +1,4 @@
-# Open: local stranger stalls agent
+# Local stranger stalls agent
 
 **How it showed.** Without a launcher, as under MPI, another user of the machine calls the agent's abstract socket in a loop, from the
 moment that its name appears in /proc/net/unix. Each call is refused, but the agent's main thread does nothing else for as long as calls
@@ -8,6 +8,9 @@ keep coming. It answers no ping, so its node is expelled and the job is lost. It
 **Cause.** RankListener::close_doors (src/agent/rank_listener.cpp) runs `while (listener_ && admit())` until the queue is empty, while it
 can still fill.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The loop takes one queue's worth of calls at most. Those of the ranks were in the queue before it began, so none is missed. Also,
+`secure_limits` now counts the descriptors that strangers may hold at a process's ports, which are at most three in eight.
 
-**Test.** [`open.local_stranger_stalls_agent`](../../tests/open/local_stranger_stalls_agent.sh), which is expected to fail.
+**Test.** `RankListener.ClosesItsDoorsThoughStrangersKeepCalling`, and `Run.LeavesRoomForTheDescriptorsOfStrangers`.
+
+**Cost.** `ferry run` asks for up to 60% more by `ulimit -Hn`, so a job that only just fitted is now refused, with the number that it needs.

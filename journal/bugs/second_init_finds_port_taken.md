@@ -1,4 +1,4 @@
-# Open: second init finds port taken
+# Second init finds port taken
 
 **How it showed.** With FERRY_PORT set, a program that calls ARMCI_Init again after ARMCI_Finalize (GA_Terminate, then GA_Initialize; or a
 second ferry_init_mpi) is aborted with "cannot listen ...: Address already in use". Without FERRY_PORT the same program runs.
@@ -6,6 +6,8 @@ second ferry_init_mpi) is aborted with "cannot listen ...: Address already in us
 **Cause.** ferry_finalize (lib/api/job.cpp) returns while the node's agent still has its port, and choose_endpoint
 (lib/startup/bootstrap.cpp) tries that port only once.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A port that is in use is tried again for 10 s, twice the time in which the agent of a job that has ended must go.
 
-**Test.** [`open.second_init_finds_port_taken`](../../tests/open/second_init_finds_port_taken.sh), which is expected to fail.
+**Test.** `Unlaunched.APortThatIsAboutToBeFreeIsWaitedFor`.
+
+**Cost.** The error for a port that another program holds comes 10 s later.

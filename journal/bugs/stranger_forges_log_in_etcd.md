@@ -1,10 +1,18 @@
-# Open: stranger forges log in etcd
+# Stranger forges log in etcd
 
 **How it showed.** K42. With --etcd http://..., a stranger who knows no secret appends an event to the job's log, and the job ends with the
 status that the stranger chose.
 
 **Cause.** batches of events (store/etcd_log.cpp) have neither a signature nor a checksum.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Each batch ends with a seal (store/etcd_seal.h): a signature, by a key from the job's secret, over its etcd key, its events, and a
+digest of all the batches that its writer had read. An entry without a right seal is passed over, and so is a repeat of a batch. A reader
+that meets a batch whose writer had read another log, or a key that was written twice before it could read it, takes nothing more and ends
+the job. Machine 0 signs its decision too, with the machines' tickets, so an earlier run cannot be passed off as this one. The key that
+launchers leave in etcd is now good only for looking; an order needs the secret. Whoever can write to etcd can still stall a job, or end it
+with status 1 by deleting its keys: no signature can prevent that.
 
-**Test.** [`open.stranger_forges_log_in_etcd`](../../tests/open/stranger_forges_log_in_etcd.sh), which is expected to fail.
+**Test.** `EtcdLog.TakesNoEventFromAStranger`, `IsNotReadInAnOrderThatAStrangerHasChosen` and `IsNotReadWithABatchLeftOut`;
+`EtcdMeeting.ADecisionWithoutTheSecretIsNotObeyed`; `Status.AsksEveryMachineThroughEtcd`.
+
+**Cost.** 72 bytes more in each batch, and a new format in etcd. `ferry drain --etcd` needs `--secret-file`. Speed was not measured.

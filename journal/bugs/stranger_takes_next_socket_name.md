@@ -1,10 +1,12 @@
-# Open: stranger takes next socket name
+# Stranger takes next socket name
 
 **How it showed.** Under MPI, another user of the machine sees the name of node 0's socket, and takes that of node 1 first. The job cannot
 start. The stranger gets no data.
 
 **Cause.** start_agents (lib/startup/bootstrap.cpp) makes all names from one random word and the node's number.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The first rank of each node draws a random word of its own for the name.
 
-**Test.** [`open.stranger_takes_next_socket_name`](../../tests/open/stranger_takes_next_socket_name.sh), which is expected to fail.
+**Test.** `Unlaunched.OneSocketsNameDoesNotGiveAwayTheNext`.
+
+**Cost.** One more allgather of 8 bytes at the start.

@@ -1,4 +1,4 @@
-# Open: ulimit v stops etcd
+# Ulimit v stops etcd
 
 **How it showed.** Under a `ulimit -v` of 8 or 11 GiB (16 is enough), a job with --survive on three machines or more cannot start if etcd is
 installed. Every member dies at once, since etcd maps 10 GiB for its database. The launchers wait for --start-timeout and exit with 1.
@@ -8,6 +8,10 @@ settings."
 **Cause.** can_run_member (src/launcher/own_store.cpp) looks only at /dev/shm, and settings_of (etcd_member.cpp) leaves etcd's quota at its
 default.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The member's quota is an eighth of `ulimit -v`, and just under 2 GiB at most, and etcd maps only about that much. A machine that
+allows less than 1.5 GiB by `ulimit -v`, 256 MiB by `ulimit -d` or 80 MiB by `ulimit -f` counts as one without etcd, so no member is started
+only to die.
 
-**Test.** [`open.ulimit_v_stops_etcd`](../../tests/open/ulimit_v_stops_etcd.sh), which is expected to fail.
+**Test.** `OwnEtcd.RunsUnderALimitOnAddresses` and `OwnEtcd.IsNotStartedUnderALimitThatWouldEndIt`.
+
+**Cost.** Under such a limit the log has less room, but 192 MiB at least.

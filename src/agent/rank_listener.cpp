@@ -7,6 +7,7 @@
 
 #include "base/sys/descriptors.h"
 #include "base/sys/newer_linux.h"
+#include "net/local.h"
 
 namespace ferry {
 namespace {
@@ -61,8 +62,9 @@ void RankListener::wait_for_descriptors() {
   poller_.close(listener_);
 }
 
+// The ranks' calls are in the queue already, so one queue's worth has them all. Strangers may fill it up for ever.
 void RankListener::close_doors() {
-  while (listener_ && admit()) continue;
+  for (int calls = 0; calls <= kRankBacklog && listener_ && admit(); ++calls) continue;
   if (resume_at_ != kNever) return;
   closing_ = false;
   poller_.close(listener_);

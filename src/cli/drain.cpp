@@ -106,6 +106,7 @@ Action define_drain(CLI::App& command) {
   command.add_flag("--gone", options->gone, "The node is dead for good: give it up, even with the last copies")
       ->excludes("--undo");
   options->observer.define(command);
+  options->observer.define_secret(command);
   command.get_option("job")->required()->description("The job's name");
   command.add_option("node", options->node, "The node's number")->required()->type_name("NODE")->group("Positionals");
   return [options] { return drain(*options); };

@@ -1,5 +1,7 @@
 #include "cli/etcd_options.h"
 
+#include <fmt/format.h>
+
 #include "base/sys/files.h"
 
 namespace ferry::cli {
@@ -8,6 +10,12 @@ std::string read_secret(const std::string& path) {
   std::string text = contents_of(path).value_or("");
   while (text.ends_with('\n')) text.pop_back();
   if (text.empty()) throw std::invalid_argument(path + " is empty or cannot be read");
+  return text;
+}
+
+std::string read_jobs_secret(const std::string& path) {
+  std::string text;
+  for (unsigned char byte : read_secret(path)) text += fmt::format("{:02x}", byte);
   return text;
 }
 

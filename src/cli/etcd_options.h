@@ -9,6 +9,8 @@ namespace ferry::cli {
 
 // Without its last line breaks. Throws std::invalid_argument.
 std::string read_secret(const std::string& path);
+// The same in hexadecimal: the file may hold any bytes, but they travel to the agents as JSON.
+std::string read_jobs_secret(const std::string& path);
 
 class EtcdOptions {
  public:

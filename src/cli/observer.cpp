@@ -17,6 +17,12 @@ void Observer::define(CLI::App& command) {
   etcd_.define_credentials(command);
 }
 
+// Whoever can read etcd may look at a job, but only those who have its secret may change it.
+void Observer::define_secret(CLI::App& command) {
+  CLI::Option* secret = command.add_option("--secret-file", secret_file_, "Holds the job's secret")->type_name("FILE");
+  command.get_option("--etcd")->needs(secret->needs("--etcd"));
+}
+
 std::optional<inspect::Snapshot> Observer::look() {
   inspect::Snapshot seen;
   if (etcd_.is_given()) {
@@ -40,7 +46,8 @@ std::optional<inspect::Snapshot> Observer::look() {
 
 void Observer::order(const inspect::DrainOrder& order, const inspect::Snapshot& seen) const {
   if (contacts_.empty()) return deliver(order, seen);
-  inspect::inquire(contacts_, {}, order);
+  if (inspect::inquire(contacts_, {}, order).nodes.empty() && !secret_file_.empty())
+    throw std::runtime_error("no launcher has confirmed the order; does " + secret_file_ + " hold the job's secret?");
 }
 
 inspect::Contacts Observer::contacts_in_etcd() const {
@@ -52,7 +59,9 @@ inspect::Contacts Observer::contacts_in_etcd() const {
   if (jobs.size() > 1) throw std::runtime_error(fmt::format("which job? etcd knows of {}", fmt::join(names, ", ")));
   inspect::Contacts contacts;
   for (const std::string& text : jobs.begin()->second) {
-    const auto contact = nlohmann::json::parse(text).get<inspect::Contact>();
+    auto contact = nlohmann::json::parse(text).get<inspect::Contact>();
+    if (!secret_file_.empty())
+      contact.order_key = inspect::order_key_from(Secret(read_jobs_secret(secret_file_), names.front()));
     contacts[contact.first_node] = contact;
   }
   return contacts;

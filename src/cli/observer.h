@@ -9,6 +9,7 @@ namespace ferry::cli {
 class Observer {
  public:
   void define(CLI::App& command);
+  void define_secret(CLI::App& command);  // After that, if there will be orders.
 
   // The first call chooses the job, or throws. Later ones give nothing once it has ended.
   std::optional<inspect::Snapshot> look();
@@ -18,7 +19,7 @@ class Observer {
   inspect::Snapshot choose_here() const;
   inspect::Contacts contacts_in_etcd() const;
 
-  std::string job_;
+  std::string job_, secret_file_;
   EtcdOptions etcd_;
   std::optional<std::uint64_t> fingerprint_;
   inspect::Contacts contacts_;

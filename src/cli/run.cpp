@@ -49,8 +49,7 @@ void place_machine(Options& options) {
 
 void complete_for_etcd(Options& options) {
   Plan& plan = options.plan;
-  // The file may hold any bytes, but they travel to the agents as JSON.
-  for (unsigned char byte : read_secret(options.secret_file)) plan.secret += fmt::format("{:02x}", byte);
+  plan.secret = read_jobs_secret(options.secret_file);
   plan.etcd = options.etcd.access();
 }
 

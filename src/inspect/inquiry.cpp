@@ -40,7 +40,9 @@ std::string transcript(const SignedQuestion& asked, std::string_view packed) {
   return std::string(reinterpret_cast<const char*>(&asked), sizeof asked).append(packed);
 }
 
-Secret secret_of(const Contact& contact) { return Secret(contact.key, kPurpose); }
+Secret secret_of(const Contact& contact, bool has_order) {
+  return Secret(has_order ? contact.order_key : contact.key, kPurpose);
+}
 
 // The launcher's side of one connection. Its socket is readable only once all of the question has come, or never will.
 struct Caller {
@@ -55,11 +57,11 @@ struct Caller {
 
 // Waits for nobody who has not signed.
 void answer(const Caller& caller, const Contact& self) try {
-  const Secret secret = secret_of(self);
   const int socket = caller.socket.get();
   SignedQuestion asked;
   if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return;
   const Question& question = asked.question;
+  const Secret secret = secret_of(self, question.has_order);
   if (question.nonce != caller.nonce || question.to != self.endpoint ||
       !secret.verify(bytes_of(question), asked.signature))
     return;
@@ -116,14 +118,17 @@ bool is_complete(const Snapshot& job) {
 
 }  // namespace
 
+std::string order_key_from(const Secret& secret) { return secret.derive("a key for orders"); }
+
 Respondent::Respondent(Endpoint listen, std::uint32_t first_node, const Secret& secret)
     : listener_(listen_tcp(listen)),
       file_(or_throw(memfd_create(kFileName, MFD_CLOEXEC), "memfd_create")),
-      contact_{first_node, local_endpoint(listener_.get()), secret.derive(kPurpose)},
+      contact_{first_node, local_endpoint(listener_.get()), secret.derive(kPurpose), order_key_from(secret)},
       thread_(std::bind_front(&Respondent::run, this)) {}
 
 void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
-  const std::string line = nlohmann::json(Contact{first_node, endpoint, contact_.key}).dump() + '\n';
+  const std::string line =
+      nlohmann::json(Contact{first_node, endpoint, contact_.key, contact_.order_key}).dump() + '\n';
   if (write(file_.get(), line.data(), line.size()) < 0) spdlog::debug("observers will not see node {}", first_node);
 }
 
@@ -164,7 +169,7 @@ Snapshot inquire(const Contacts& contacts, Snapshot seen, const std::optional<Dr
   for (const auto& [node, contact] : contacts)
     if (!is_complete(seen))
       calls.push_back({dial_tcp(contact.endpoint),
-                       secret_of(contact),
+                       secret_of(contact, bool(order)),
                        {{{}, contact.endpoint, bool(order), order.value_or(DrainOrder{})}}});
   for (const Instant until = Clock::now() + kAnswerWithin;
        !calls.empty() && !is_complete(seen) && Clock::now() < until;) {

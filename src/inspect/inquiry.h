@@ -12,14 +12,19 @@
 
 namespace ferry::inspect {
 
-// How to ask one launcher. The key is good for that alone: it does not give away the job's secret.
+// How to ask one launcher. Neither key gives away the job's secret.
 struct Contact {
   std::uint32_t first_node = 0;
   Endpoint endpoint;
   std::string key;
+  std::string order_key;  // Signs a question that has an order.
+
+  Contact for_looking() const { return {first_node, endpoint, key}; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Contact, first_node, endpoint, key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Contact, first_node, endpoint, key, order_key)
 using Contacts = std::map<std::uint32_t, Contact>;  // By their first nodes.
+
+std::string order_key_from(const Secret& secret);
 
 // The launcher's side. It has a thread of its own, and so never delays the job's log.
 class Respondent {

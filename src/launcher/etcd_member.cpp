@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <signal.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -11,32 +12,48 @@
 
 #include "base/sys/programs.h"
 #include "launcher/process.h"
+#include "net/socket.h"
 
 namespace ferry {
 namespace {
+
+// etcd wants the name of a socket to look like a host and a port, and makes it in its current folder.
+const std::string kClientSocket = "clients:0", kPeerSocket = "peers:0";
+
+std::uint64_t limit_on(int resource) {
+  rlimit limit{};
+  getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+// etcd maps about this much for its database, but 10 GiB if the quota is its default of exactly 2 GiB.
+std::uint64_t quota() { return std::min<std::uint64_t>(limit_on(RLIMIT_AS) / 8, 2047 * MiB); }
 
 // Variables, and not flags, because etcd ignores a variable that its version does not know.
 std::vector<std::string> settings_of(const Keeper& self, std::vector<std::string> peers, EtcdMember::Cluster cluster,
                                      const EtcdAccess& access, const std::string& folder) {
   for (std::string& peer : peers) peer = peer + '=' + peer;  // Each is named after its URL.
   std::vector<std::string> settings = {
-      "ETCD_NAME=" + etcd_url(self, self.peer_port), "ETCD_DATA_DIR=" + folder + "/etcd",
+      "ETCD_NAME=" + etcd_url(self, self.peer_port),
+      "ETCD_DATA_DIR=" + folder + "/etcd",
       cluster == EtcdMember::Cluster::fresh ? "ETCD_INITIAL_CLUSTER_STATE=new" : "ETCD_INITIAL_CLUSTER_STATE=existing",
-      "ETCD_LISTEN_CLIENT_URLS=" + etcd_url(self, self.port), "ETCD_ADVERTISE_CLIENT_URLS=" + etcd_url(self, self.port),
-      "ETCD_LISTEN_PEER_URLS=" + etcd_url(self, self.peer_port),
+      "ETCD_LISTEN_CLIENT_URLS=unix://" + kClientSocket,
+      "ETCD_ADVERTISE_CLIENT_URLS=" + etcd_url(self, self.port),
+      "ETCD_LISTEN_PEER_URLS=unix://" + kPeerSocket,
       "ETCD_INITIAL_ADVERTISE_PEER_URLS=" + etcd_url(self, self.peer_port),
-      fmt::format("ETCD_INITIAL_CLUSTER={}", fmt::join(peers, ",")), "ETCD_AUTO_COMPACTION_RETENTION=1",
+      fmt::format("ETCD_INITIAL_CLUSTER={}", fmt::join(peers, ",")),
+      "ETCD_AUTO_COMPACTION_RETENTION=1",
       "ETCD_PRE_VOTE=true",                // A member that was cut off does not unseat the leader when it is back.
       "ETCD_STRICT_RECONFIG_CHECK=false",  // Launchers count the members that stay, and do not wait 5 s for it.
-      // A machine with several addresses may call from one that the certificate does not list.
-      "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true", "ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
-      "ETCD_LOGGER=zap", "ETCD_LOG_LEVEL=error", "ETCD_UNSUPPORTED_ARCH=arm64", "GOMAXPROCS=2"};
-  for (const std::string side : {"ETCD_", "ETCD_PEER_"}) {
-    settings.push_back(side + "CERT_FILE=" + access.cert_file);
-    settings.push_back(side + "KEY_FILE=" + access.key_file);
-    settings.push_back(side + "TRUSTED_CA_FILE=" + access.ca_file);
-    settings.push_back(side + "CLIENT_CERT_AUTH=true");
-  }
+      "ETCD_PEER_CERT_FILE=" + access.cert_file,
+      "ETCD_PEER_KEY_FILE=" + access.key_file,
+      "ETCD_PEER_TRUSTED_CA_FILE=" + access.ca_file,
+      fmt::format("ETCD_QUOTA_BACKEND_BYTES={}", quota()),
+      "MALLOC_ARENA_MAX=1",  // Each further one would take 64 MiB of addresses.
+      "ETCD_LOGGER=zap",
+      "ETCD_LOG_LEVEL=error",
+      "ETCD_UNSUPPORTED_ARCH=arm64",
+      "GOMAXPROCS=2"};
   return settings;
 }
 
@@ -49,6 +66,11 @@ std::string find_etcd() {
   return "";
 }
 
+// Its runtime reserves about 900 MiB of addresses, and each file of its log takes 64 MB at once.
+bool do_limits_allow_a_member() {
+  return limit_on(RLIMIT_AS) >= 1536 * MiB && limit_on(RLIMIT_DATA) >= 256 * MiB && limit_on(RLIMIT_FSIZE) >= 80 * MiB;
+}
+
 std::string etcd_url(const Keeper& member, std::uint32_t port) {
   return fmt::format("https://{}:{}", member.address, port);
 }
@@ -57,13 +79,23 @@ std::string etcd_url(const Keeper& member, std::uint32_t port) {
 EtcdMember::EtcdMember(const Keeper& self, const std::vector<std::string>& peers, Cluster cluster,
                        const EtcdAccess& access, const std::string& folder)
     : log_path_(folder + "/etcd.log") {
-  std::filesystem::remove_all(folder + "/etcd");  // Of a learner that failed to start.
+  for (const std::string& of_earlier_member : {std::string("etcd"), kClientSocket, kPeerSocket})
+    std::filesystem::remove_all(folder + '/' + of_earlier_member);
   const Fd log(
       or_throw(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + log_path_));
-  pid_ = spawn({.path = find_etcd(),
+  try {
+    doors_.emplace_back(Endpoint{interface_address(self.address), self.port}, folder + '/' + kClientSocket, access);
+    doors_.emplace_back(Endpoint{interface_address(self.address), self.peer_port}, folder + '/' + kPeerSocket, access);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("this machine cannot run a member of etcd: {}", error.what());
+    doors_.clear();
+    return;
+  }
+  pid_ = spawn({.path = std::filesystem::absolute(find_etcd()),
                 .arguments = {"etcd"},
                 .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
                 .environment = settings_of(self, peers, cluster, access, folder),
+                .folder = folder,
                 .warnings = Command::Warnings::ignored_by_force});
 }
 
@@ -79,6 +111,7 @@ void EtcdMember::check() {
 void EtcdMember::on_child_exit(pid_t pid) {
   if (pid != pid_) return;
   pid_ = 0;
+  doors_.clear();
   std::string last_words;
   std::ifstream log(log_path_);
   for (std::string line; std::getline(log, line);)

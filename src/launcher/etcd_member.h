@@ -7,14 +7,16 @@
 
 #include <sys/types.h>
 
+#include <list>
 #include <vector>
 
 #include "launcher/keeper.h"
-#include "store/etcd_client.h"
+#include "store/etcd_door.h"
 
 namespace ferry {
 
-std::string find_etcd();  // The program. Empty if there is none.
+std::string find_etcd();          // The program. Empty if there is none.
+bool do_limits_allow_a_member();  // Those of ulimit.
 std::string etcd_url(const Keeper& member, std::uint32_t port);
 
 class EtcdMember {
@@ -38,7 +40,8 @@ class EtcdMember {
   void end();
 
   const std::string log_path_;
-  pid_t pid_;  // 0 once it has been reaped.
+  std::list<EtcdDoor> doors_;  // Closed once it has ended, so that callers can tell that from a pause.
+  pid_t pid_ = 0;              // 0 once it has been reaped.
 };
 
 }  // namespace ferry

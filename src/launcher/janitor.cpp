@@ -12,6 +12,7 @@
 
 #include "base/sys/files.h"
 #include "base/time/clock.h"
+#include "launcher/scratch.h"
 #include "net/secret.h"
 
 namespace ferry {
@@ -40,11 +41,6 @@ std::vector<pid_t> children() {
   return found;
 }
 
-std::string name_scratch() {
-  const std::string parent = access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
-  return parent + "/ferry-" + random_name();
-}
-
 }  // namespace
 
 struct Janitor::Shared {
@@ -54,6 +50,7 @@ struct Janitor::Shared {
 
 Janitor::Janitor(std::string pid_file)
     : pid_file_(std::move(pid_file)), mark_("ferry-" + random_name()), scratch_(name_scratch()) {
+  remove_abandoned_scratch();
   void* shared = mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   or_throw(shared == MAP_FAILED ? -1 : 0, "mmap");
   shared_ = new (shared) Shared;

@@ -36,13 +36,14 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
   }
   const Secret secret(secret_, plan.job);
   terms.proof = secret.derive("a proof for the meeting");
+  terms.signing_key = secret.derive("a key for what goes into etcd");
   if (etcd_) {
     const Admission admission = plan.rejoin ? find_running_job(*etcd_, terms) : meet(*etcd_, terms);
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
   if (plan.meets_others()) respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
-  if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact()).dump());
+  if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact().for_looking()).dump());
   // Any machine of a job that keeps its own log may come to serve it to the others.
   Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
   if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();

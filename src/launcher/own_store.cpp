@@ -2,11 +2,11 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
 
+#include "launcher/scratch.h"
 #include "net/secret.h"
 #include "net/socket.h"
 #include "store/certificate.h"
@@ -22,7 +22,8 @@ constexpr Duration kLookEvery = 1s;
 
 // A member reserves 125 MB for its logs as it starts, and dies without them.
 bool can_run_member(const std::filesystem::path& scratch) {
-  return can_use_etcd() && !find_etcd().empty() && std::filesystem::space(scratch.parent_path()).available >= 192 * MiB;
+  return can_use_etcd() && !find_etcd().empty() && do_limits_allow_a_member() &&
+         std::filesystem::space(scratch.parent_path()).available >= 192 * MiB;
 }
 
 std::string names_of(const std::vector<Keeper>& keepers) {
@@ -59,7 +60,8 @@ Json decide(const Plan& plan, const std::vector<Json>& offers) {
           "with --survive this job needs etcd, or it would not outlive {}; {}. To run it all the same, set "
           "FERRY_KEEPERS=one",
           first,
-          can_use_etcd() ? "install that on three of its machines that have 192 MiB free in /dev/shm, or use --etcd"
+          can_use_etcd() ? "install that on three of its machines that have 192 MiB free in /dev/shm, and allow 1.5 "
+                           "GiB by ulimit -v, 256 MiB by ulimit -d and 80 MiB by ulimit -f; or use --etcd"
                          : "but this ferry was built without libcurl or OpenSSL"));
     decision["keepers"] = Json::array({offers.front()});
     if (plan.survive)
@@ -119,7 +121,7 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
   keepers_ = decision.at("keepers").get<std::vector<Keeper>>();
   moves_ = decision.value("moves", 0);
   if (!decision.contains("certificate")) return;
-  or_throw(mkdir(scratch.c_str(), S_IRWXU), "cannot make " + scratch);
+  scratch_lock_ = make_scratch(scratch);
   const std::string certificate = write_file(scratch + "/certificate.pem", decision.at("certificate"));
   etcd_ = EtcdAccess{.ca_file = certificate,
                      .cert_file = certificate,

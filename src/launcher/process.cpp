@@ -48,7 +48,7 @@ void forbid_handling_sigterm() {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execvpe(command.path.c_str(), argv, envp);
+  if (command.folder.empty() || chdir(command.folder.c_str()) == 0) execvpe(command.path.c_str(), argv, envp);
   error = errno;
   _exit(127);
 }

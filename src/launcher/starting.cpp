@@ -97,6 +97,7 @@ void Supervisor::start_all() {
 Node& Supervisor::start_agent(NodeId id) {
   config_.node = raw(id);
   config_.incarnation = load<std::uint64_t>(random_nonce().data()) | 1;
+  incarnations_.insert(Incarnation{config_.incarnation});
   config_.listen.port = plan_.settings.port ? plan_.settings.port + raw(id) - raw(plan_.first_node()) : 0;
   Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
   owners_[node.group()] = &node;
@@ -109,13 +110,18 @@ void Supervisor::restart_agents() {
   if (ending_ || warning_ || is_finished()) restarts_.clear();
   bool restarted = false;
   for (const auto& [node, due] : std::exchange(restarts_, {})) {
-    if (Clock::now() < due) {
+    // A new agent would depose the other launcher's, which that would then start again, and so on for ever.
+    const bool is_taken_over = view_.is_live(node) && !incarnations_.contains(view_.node(node).incarnation);
+    if (is_taken_over && taken_over_.insert(node).second)
+      spdlog::warn("another launcher has started an agent for node {}; this one stands by while that lives", raw(node));
+    if (is_taken_over || Clock::now() < due) {
       restarts_[node] = due;
       continue;
     }
     try {
       spdlog::warn("starting an empty agent for node {}", raw(node));
       start_agent(node).finish_starting();
+      taken_over_.erase(node);
       restarted = true;
     } catch (const std::system_error& error) {
       spdlog::warn("{}; the job goes on without it for now", error.what());

@@ -82,6 +82,8 @@ class Supervisor {
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
+  std::set<Incarnation> incarnations_;  // Of all the agents that this launcher has started.
+  std::set<NodeId> taken_over_;         // These have another launcher's agent, and the user has been told.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
 

@@ -65,7 +65,7 @@ void Acceptor::tidy(Instant now) {
   }
   if (callers_.empty()) return;
   callers_.remove_if([](const Caller& caller) { return !caller.socket; });
-  const std::size_t most = most_strangers(4);
+  const std::size_t most = most_strangers(kSharesOfAgentPort);
   while (!callers_.empty() && (callers_.size() > most || now - callers_.front().since > kPatience)) {
     poller_.close(callers_.front().socket);
     callers_.pop_front();

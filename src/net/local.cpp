@@ -23,7 +23,7 @@ Fd socket_at(const std::string& name, int (*attach)(int, const sockaddr*, sockle
 Fd listen_for_ranks(const std::string& name) {
   const char* complaint = "cannot make a socket for the ranks";
   Fd listener = socket_at(name, bind, complaint);
-  or_throw(listen(listener.get(), SOMAXCONN), complaint);
+  or_throw(listen(listener.get(), kRankBacklog), complaint);
   return listener;
 }
 

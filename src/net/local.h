@@ -11,6 +11,7 @@ namespace ferry {
 
 // Where an agent finds them when it starts; agent/config.h says what they carry.
 inline constexpr int kLifelineFd = 3, kRankListenerFd = 4;
+inline constexpr int kRankBacklog = 4096;  // The kernel lets at most one more call than this wait.
 
 // The name is abstract, and is given without the leading NUL.
 Fd listen_for_ranks(const std::string& name);

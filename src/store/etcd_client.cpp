@@ -38,7 +38,8 @@ std::int64_t number(const Json& object, const char* field) { return std::atoll(o
 std::int64_t revision_of(const Json& reply) { return number(reply.value("header", Json::object()), "revision"); }
 
 EtcdClient::Entry entry_of(const Json& kv) {
-  return {from_base64(kv.value("key", "")), from_base64(kv.value("value", "")), number(kv, "mod_revision")};
+  return {from_base64(kv.value("key", "")), from_base64(kv.value("value", "")), number(kv, "mod_revision"),
+          number(kv, "version") > 1};
 }
 
 EtcdClient::Listing listing_of(const Json& reply) {

@@ -39,7 +39,8 @@ class EtcdClient {
   using Json = nlohmann::json;
   struct Entry {
     std::string key, value;
-    std::int64_t revision;  // Of its last change.
+    std::int64_t revision;      // Of its last change.
+    bool is_rewritten = false;  // That was not its creation.
     bool operator==(const Entry&) const = default;
   };
   struct Listing {

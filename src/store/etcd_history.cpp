@@ -12,10 +12,20 @@ EtcdHistory::Tip EtcdHistory::tip() const {
   return batches_.empty() ? Tip{"", 0, revision_} : Tip{batches_.back().key, batches_.back().revision, revision_};
 }
 
+// No machine writes a batch twice, so a key that has been may once have held one.
+bool EtcdHistory::is_no_batch(const Entry& entry) const {
+  return entry.key == run_.head() || (!entry.is_rewritten && !seals_.is_genuine(entry.key, entry.value));
+}
+
 std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& entries, std::int64_t up_to) {
   std::vector<Entry> fresh;
-  for (const Entry& entry : entries)
-    if (entry.revision > revision_ && entry.key != run_.head()) fresh.push_back(entry);
+  for (const Entry& entry : entries) {
+    if (entry.revision <= revision_ || keys_.contains(entry.key) || is_no_batch(entry)) continue;
+    is_tampered_with_ = is_tampered_with_ || entry.is_rewritten || !seals_.take(entry.value);
+    if (!is_tampered_with_) fresh.push_back(entry);
+    keys_.insert(entry.key);
+  }
+  if (is_tampered_with_) return {};
   batches_.insert(batches_.end(), fresh.begin(), fresh.end());
   revision_ = std::max({revision_, up_to, entries.empty() ? 0 : entries.back().revision});
   return fresh;
@@ -24,7 +34,9 @@ std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& en
 EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   const auto list = [&](std::int64_t from) {
     news = etcd_.list(run_.log(), from);
-    return std::erase_if(news.entries, [&](const Entry& entry) { return entry.key == run_.head(); }) > 0;
+    const bool has_head = std::ranges::count(news.entries, run_.head(), &Entry::key) > 0;
+    std::erase_if(news.entries, [&](const Entry& entry) { return is_no_batch(entry); });
+    return has_head;
   };
   if (!batches_.empty() && list(batches_.back().revision) && !news.entries.empty() &&
       news.entries.front() == batches_.back()) {
@@ -38,7 +50,8 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   if (!batches_.empty())
     for (const auto& [key, value] : run_.notes) etcd_.create(key, value, run_.lease);
   if (ours != batches_.end()) return put_back(ours - batches_.begin()), Finding::put_back;
-  batches_.assign(news.entries.begin(), theirs);  // Whoever put them back has given them other revisions.
+  // Whoever put them back has given them other revisions.
+  for (std::size_t i = 0; i < batches_.size(); ++i) batches_[i].revision = news.entries[i].revision;
   revision_ = batches_.empty() ? 0 : batches_.back().revision;
   return Finding::intact;
 }

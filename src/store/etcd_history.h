@@ -5,7 +5,10 @@
 // put back what they have side by side, and the order comes out the same.
 #pragma once
 
+#include <set>
+
 #include "store/etcd_log.h"
+#include "store/etcd_seal.h"
 
 namespace ferry {
 
@@ -26,26 +29,34 @@ class EtcdHistory {
     bool may_lead_to(const Entry& head) const;
   };
 
-  EtcdHistory(EtcdClient& etcd, const EtcdRun& run) : etcd_(etcd), run_(run), revision_(run.revision) {}
+  EtcdHistory(EtcdClient& etcd, const EtcdRun& run)
+      : etcd_(etcd), run_(run), seals_(Secret(run.signing_key, run.prefix)), revision_(run.revision) {}
 
   // This has every batch up to that revision, and no other.
   std::int64_t revision() const { return revision_; }
   std::string last_key() const { return batches_.empty() ? run_.head() : batches_.back().key; }
   Tip tip() const;
+  std::string seal(const std::string& key, const std::string& events) const { return seals_.seal(key, events); }
+  bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more.
 
-  // Takes the entries, in the order of their revisions, and returns the batches among them that are new.
+  // Takes the entries, in the order of their revisions, and returns the batches among them that are new. What no
+  // machine of the job has written is passed over.
   std::vector<Entry> extend(const std::vector<Entry>& entries, std::int64_t up_to = 0);
   // Compares it with the store. If that is intact, `news` is for extend(). Throws EtcdError.
   Finding compare(EtcdClient::Listing& news);
 
  private:
+  bool is_no_batch(const Entry& entry) const;
   Finding without_head(std::int64_t store_revision);
   void put_back(std::size_t first);
 
   EtcdClient& etcd_;
   const EtcdRun& run_;
+  EtcdSeals seals_;
   std::vector<Entry> batches_;
+  std::set<std::string> keys_;  // Of those.
   std::int64_t revision_;
+  bool is_tampered_with_ = false;
 };
 
 }  // namespace ferry

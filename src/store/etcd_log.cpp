@@ -138,30 +138,33 @@ class EtcdLog final : public EventLog {
   void deliver(const std::vector<EtcdClient::Entry>& entries, std::int64_t up_to = 0) {
     std::vector<Event> events;
     for (const auto& entry : history_.extend(entries, up_to)) {
-      has_batch_landed_ |= entry.key == batch_key();
-      for (std::size_t at = 0; at + sizeof(Event) <= entry.value.size(); at += sizeof(Event))
-        events.push_back(load<Event>(&entry.value[at]));
+      has_batch_landed_ |= entry.key == batch_key_;
+      const std::string_view bytes = EtcdSeals::events_of(entry.value);
+      for (std::size_t at = 0; at + sizeof(Event) <= bytes.size(); at += sizeof(Event))
+        events.push_back(load<Event>(&bytes[at]));
     }
+    if (history_.is_tampered_with() && !std::exchange(removed_, true))
+      logger_->error("somebody has changed the job's log in etcd; ending the job");
     if (!events.empty()) listener_.on_events(events);
   }
-
-  std::string batch_key() const { return fmt::format("{}{}-{}", run_.log(), writer_, batches_sent_); }
 
   // A batch keeps its key and its contents until it has been read back, so it lands once and before the next.
   void send_batch() {
     if (std::exchange(has_batch_landed_, false)) {
       batch_.clear();
       is_batch_sent_ = false;
-      ++batches_sent_;
     }
     if (batch_.empty()) {
       const std::lock_guard lock(mutex_);
       for (std::size_t n = 0; n < kLargestBatch && !unsent_.empty(); ++n, unsent_.pop_front())
         batch_.append(reinterpret_cast<const char*>(&unsent_.front()), sizeof(Event));
+      if (batch_.empty()) return;
+      batch_key_ = run_.log() + random_name();  // Nobody can take it first.
+      batch_ = history_.seal(batch_key_, batch_);
     }
-    if (batch_.empty() || is_batch_sent_ || !may_act() || Clock::now() < next_send_) return;
+    if (is_batch_sent_ || !may_act() || Clock::now() < next_send_) return;
     try {
-      is_batch_sent_ = etcd_.create(batch_key(), batch_, run_.lease, history_.last_key(), run_.head());
+      is_batch_sent_ = etcd_.create(batch_key_, batch_, run_.lease, history_.last_key(), run_.head());
     } catch (const EtcdError& error) {
       // A full etcd refuses writes and answers reads. Without those, this machine would seem to have lost it alone.
       if (error.kind != EtcdError::Kind::no_lease) return note_refusal(error);
@@ -235,7 +238,6 @@ class EtcdLog final : public EventLog {
   const EtcdLogOptions options_;
   const EtcdRun& run_ = options_.run;
   const Listener listener_;
-  const std::string writer_ = random_name();
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
   EtcdClient etcd_;
 
@@ -244,9 +246,8 @@ class EtcdLog final : public EventLog {
   bool is_watch_trusted_ = false;
   bool is_in_doubt_ = true;  // The store must be compared with the history before anything else is done.
   bool is_ending_ = false, removed_ = false, warned_ = false;
-  std::string batch_;
+  std::string batch_key_, batch_;
   bool is_batch_sent_ = false, has_batch_landed_ = false;
-  std::uint64_t batches_sent_ = 0;
   std::deque<Reading> readings_;
   Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
   Instant next_send_, refused_since_ = kNever;

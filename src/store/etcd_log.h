@@ -17,6 +17,7 @@ struct EtcdRun {
   std::int64_t lease = 0;
   std::int64_t revision = 0;                 // No event is as old as this.
   std::map<std::string, std::string> notes;  // Keys beside the log, to be put back if etcd loses them.
+  std::string signing_key;                   // For its batches. It is never in etcd.
 
   static constexpr std::chrono::seconds kLeaseLife = std::chrono::years(10);
   std::string log() const { return prefix + "log/"; }
@@ -28,7 +29,8 @@ struct EtcdLogOptions {
   EtcdRun run;
   std::size_t preferred_member = 0;
   Duration confirm_spacing = 0s;  // Calls of confirm() that fall within this time share one read.
-  // The run's keys have been removed. All events came first, unless etcd had also compacted them away.
+  // The run's keys have been removed, or tampered with. After a removal all events came first, unless etcd had also
+  // compacted them away.
   std::function<void()> on_removed = [] {};
   bool may_go_back = true;  // False for an etcd whose members are never started again.
 };

@@ -10,6 +10,7 @@ namespace {
 using Call = MeetingPlace::Call;
 
 const std::string kRoot = "/ferry/";
+const std::string kStarted = "/started";  // After a job's name: the decided call of its last run that has started.
 constexpr Duration kRetryEvery = 100ms, kTidyLimit = 5s;
 
 Call decode(const EtcdClient::Entry& entry) try {
@@ -25,7 +26,7 @@ EtcdRun run_named(const std::string& job, const std::string& name, std::int64_t 
 class EtcdPlace final : public MeetingPlace {
  public:
   EtcdPlace(const EtcdAccess& access, const MeetingTerms& terms)
-      : access_(access), job_(terms.job), wait_(terms), etcd_(access, terms.machine) {}
+      : access_(access), job_(terms.job), signing_key_(terms.signing_key), wait_(terms), etcd_(access, terms.machine) {}
 
   std::string open_run() override {
     return fmt::format("{:016x}", insist([&] { return etcd_.grant_lease(EtcdRun::kLeaseLife); }));
@@ -33,7 +34,9 @@ class EtcdPlace final : public MeetingPlace {
 
   void write_call(const Call& call) override {
     const EtcdRun run = run_named(job_, call.run);
-    put(call.tickets.empty() ? kRoot + job_ + "/run" : run.prefix + "decision", nlohmann::json(call).dump(), run);
+    const std::string text = nlohmann::json(call).dump();
+    if (!call.decision.is_null()) put(kRoot + job_ + kStarted, text, run);
+    put(call.tickets.empty() ? kRoot + job_ + "/run" : run.prefix + "decision", text, run);
   }
 
   std::optional<Call> read_call() override {
@@ -41,6 +44,11 @@ class EtcdPlace final : public MeetingPlace {
     if (!opened && has_answered_) throw std::runtime_error("machine 0 has left before the job could start here");
     if (!opened) return {};
     return decode(get(run_named(job_, decode(*opened).run).prefix + "decision").value_or(*opened));
+  }
+
+  std::optional<Call> read_decided_call() override {
+    const auto started = get(kRoot + job_ + kStarted);
+    return started ? std::optional(decode(*started)) : std::nullopt;
   }
 
   void write_answer(const std::string& run, const std::string& ticket, const std::string& text) override {
@@ -74,7 +82,8 @@ class EtcdPlace final : public MeetingPlace {
   }
   EtcdRun describe(const std::string& name, std::int64_t revision) {
     EtcdRun run = run_named(job_, name, revision);
-    for (const std::string& key : {kRoot + job_ + "/run", run.prefix + "decision"})
+    run.signing_key = signing_key_;
+    for (const std::string& key : {kRoot + job_ + "/run", kRoot + job_ + kStarted, run.prefix + "decision"})
       if (const auto entry = get(key); entry && decode(*entry).run == name) run.notes[key] = entry->value;
     return run;
   }
@@ -104,7 +113,7 @@ class EtcdPlace final : public MeetingPlace {
   }
 
   const EtcdAccess access_;
-  const std::string job_;
+  const std::string job_, signing_key_;
   StartWait wait_;
   EtcdClient etcd_;
   bool has_answered_ = false;
@@ -140,9 +149,9 @@ std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAcc
   EtcdClient etcd(access, 0);
   for (std::size_t tries = 1;; ++tries) try {
       std::map<std::string, std::vector<std::string>> texts;
-      for (const auto& entry : (job.empty() ? etcd.list(kRoot) : etcd.get(kRoot + job + "/run")).entries) {
+      for (const auto& entry : (job.empty() ? etcd.list(kRoot) : etcd.get(kRoot + job + kStarted)).entries) {
         const std::string name = entry.key.substr(kRoot.size(), entry.key.find('/', kRoot.size()) - kRoot.size());
-        if (entry.key != kRoot + name + "/run") continue;
+        if (entry.key != kRoot + name + kStarted) continue;
         for (const auto& contact : etcd.list(run_named(name, decode(entry).run).prefix + "contacts/").entries)
           texts[name].push_back(contact.value);
       }

@@ -29,20 +29,29 @@ class FolderPlace final : public MeetingPlace {
   }
 
   std::string open_run() override {
-    for (const std::string& earlier : runs()) remove_run(earlier);
+    const std::optional<Call> decided = read_decided_call();
+    remove_runs_but(decided ? decided->run : "");
     const std::string run = random_name();
     or_throw(mkdir(folder_of(run).c_str(), S_IRWXU), "cannot make a folder in " + path_);
     return run;
   }
 
-  void write_call(const Call& call) override { write(call.run, ".call", nlohmann::json(call).dump()); }
+  // So there is at most one run with a decision, and one without, which is the later.
+  void write_call(const Call& call) override {
+    if (!call.decision.is_null()) remove_runs_but(call.run);
+    write(call.run, ".call", nlohmann::json(call).dump());
+  }
 
-  // One that cannot be understood is an earlier job's, from another version or cut short by a crash.
-  std::optional<Call> read_call() override try {
+  std::optional<Call> read_call() override {
+    std::optional<Call> latest;
     for (const std::string& run : runs())
-      if (const auto text = read(run, ".call")) return nlohmann::json::parse(*text).get<Call>();
-    return {};
-  } catch (const nlohmann::json::exception&) {
+      if (auto call = call_of(run); call && (!latest || call->decision.is_null())) latest = std::move(call);
+    return latest;
+  }
+
+  std::optional<Call> read_decided_call() override {
+    for (const std::string& run : runs())
+      if (auto call = call_of(run); call && !call->decision.is_null()) return call;
     return {};
   }
 
@@ -89,6 +98,19 @@ class FolderPlace final : public MeetingPlace {
       if (name.starts_with(prefix_) && name.size() == prefix_.size() + kRandomNameLength)
         runs.push_back(name.substr(prefix_.size()));
     return runs;
+  }
+
+  void remove_runs_but(const std::string& kept) {
+    for (const std::string& run : runs())
+      if (run != kept) remove_run(run);
+  }
+
+  // One that cannot be understood is an earlier job's, from another version or cut short by a crash.
+  std::optional<Call> call_of(const std::string& run) const try {
+    const auto text = read(run, ".call");
+    return text ? std::optional(nlohmann::json::parse(*text).get<Call>()) : std::nullopt;
+  } catch (const nlohmann::json::exception&) {
+    return {};
   }
 
   // A reader sees the old contents or the new, never a part.

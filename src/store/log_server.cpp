@@ -113,7 +113,7 @@ class LogServer::Loop {
         has_callers_ = false;
         return;
       }
-      const bool crowded = !fd || strangers_.size() >= most_strangers(8);
+      const bool crowded = !fd || strangers_.size() >= most_strangers(kSharesOfLogPort);
       if (crowded && !strangers_.empty()) drop(strangers_.begin()->first);
       if (!fd) return;
       const Key key = next_key_++;

@@ -45,6 +45,7 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide) try {
   } catch (const Refusal& refusal) {
     call.refusal = refusal.what();
   }
+  call.signature = signature_of(call);
   place_.write_call(call);
   if (call.refusal.empty()) return call.decision;
   leave();
@@ -88,42 +89,43 @@ Meeting::Json Meeting::attend(const Json& offer) {
     const std::optional<Call> call = place_.read_call();
     if (call && call->tickets.contains(ticket_)) {
       if (!call->refusal.empty()) throw std::runtime_error(call->refusal);
-      return call->decision;
+      return decision_in(*call);
     }
     const bool is_open = call && call->tickets.empty();
-    if (is_open && call->run != run_) answer(call->run, offer);
+    // An earlier launcher of this machine may have been killed. If it is alive it answers again, and there are two.
+    if (is_open && call->run != run_) remove_earlier_answers(call->run);
+    if (is_open && (call->run != run_ || !place_.read_answer(run_, ticket_))) answer(call->run, offer);
     const auto who = [&] {
       const std::string absent = is_open ? absentees() : "";
       return absent.empty() ? "machine 0" : absent;
     };
-    if (wait_.is_late())
-      throw std::runtime_error(never_came(who()) +
-                               (call && !is_open ? " If the job is running already, use --rejoin." : ""));
+    if (wait_.is_late()) throw std::runtime_error(never_came(who()));
     wait_.pause([&] { return who() + '.' + place_.advice(); });
   }
 }
 
 Meeting::Json Meeting::rejoin() {
-  const std::optional<Call> call = place_.read_call();
-  if (!call || call->decision.is_null())
+  const std::optional<Call> call = place_.read_decided_call();
+  if (!call)
     throw std::runtime_error(fmt::format("no job named {} is running, so there is nothing to rejoin", terms_.job));
   if (const std::string objection = objection_to(0, call->shape, call->proof); !objection.empty())
     throw std::runtime_error(objection);
-  for (const std::string& ticket : place_.tickets(call->run))
-    if (machine_of(ticket) == terms_.machine) place_.remove_answer(call->run, ticket);
+  const Json decision = decision_in(*call);
+  remove_earlier_answers(call->run);
   answer(call->run, nullptr);
-  return call->decision;
+  return decision;
 }
 
 void Meeting::revise(const Json& decision) const {
-  std::optional<Call> call = place_.read_call();
+  std::optional<Call> call = place_.read_decided_call();
   if (!call || call->run != run_) return;
   call->decision = decision;
+  call->signature = signature_of(*call);
   place_.write_call(*call);
 }
 
 Meeting::Json Meeting::decision() const try {
-  const std::optional<Call> call = place_.read_call();
+  const std::optional<Call> call = place_.read_decided_call();
   return call && call->run == run_ ? call->decision : Json();
 } catch (const std::runtime_error&) {
   return {};
@@ -133,6 +135,23 @@ void Meeting::answer(const std::string& run, const Json& offer) {
   leave();
   run_ = run;
   place_.write_answer(run_, ticket_, Json{{"shape", shape_}, {"proof", terms_.proof}, {"offer", offer}}.dump());
+}
+
+void Meeting::remove_earlier_answers(const std::string& run) {
+  for (const std::string& ticket : place_.tickets(run))
+    if (machine_of(ticket) == terms_.machine) place_.remove_answer(run, ticket);
+}
+
+// It covers the tickets, so the decision of an earlier run cannot be passed off as that of this one.
+std::string Meeting::signature_of(const Call& call) const {
+  if (terms_.signing_key.empty()) return "";
+  return Secret(terms_.signing_key, call.run).derive(Json::array({call.shape, call.tickets, call.decision}).dump());
+}
+
+Meeting::Json Meeting::decision_in(const Call& call) const {
+  if (call.signature != signature_of(call))
+    throw std::runtime_error("somebody without the job's secret has changed its meeting");
+  return call.decision;
 }
 
 void Meeting::leave() {
@@ -174,8 +193,9 @@ std::string Meeting::absentees() const {
 }
 
 std::string Meeting::never_came(const std::string& who) const {
-  return fmt::format("{} of job {} did not turn up within {:g} s (--start-timeout).{}", who, terms_.job,
-                     terms_.limit / 1.0s, place_.advice());
+  return fmt::format("{} of job {} did not turn up within {:g} s (--start-timeout).{}{}", who, terms_.job,
+                     terms_.limit / 1.0s, place_.advice(),
+                     place_.read_decided_call() ? " If the job is running already, use --rejoin." : "");
 }
 
 }  // namespace ferry

@@ -5,6 +5,9 @@
 // part that it has just made, and the others obey only a decision that shows their ticket. So nothing that an earlier
 // job of the same name left behind is ever believed.
 //
+// That job may still be running, and machine 0 may have been started without --rejoin by mistake. So the earlier
+// decision stays until every machine has come to the new meeting.
+//
 // Everything here throws std::runtime_error with a message for the user.
 #pragma once
 
@@ -24,6 +27,7 @@ struct MeetingTerms {
   std::string proof;  // Derived from the user's secret, if there is one.
   Duration limit;
   std::function<bool()> is_interrupted = [] { return false; };
+  std::string signing_key;  // From that secret too, but never written down.
 };
 
 // A machine's wait for the job to start.
@@ -47,13 +51,15 @@ class MeetingPlace {
     std::set<std::string> tickets;  // Empty until machine 0 has decided.
     std::string refusal;            // Why the job does not start.
     nlohmann::json decision;
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Call, run, shape, proof, tickets, refusal, decision)
+    std::string signature;  // Of a decision, where strangers may be able to write.
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Call, run, shape, proof, tickets, refusal, decision, signature)
   };
 
   virtual ~MeetingPlace() = default;
   virtual std::string open_run() = 0;  // Returns its name.
   virtual void write_call(const Call& call) = 0;
-  virtual std::optional<Call> read_call() = 0;  // The latest for a job of this name.
+  virtual std::optional<Call> read_call() = 0;          // The latest for a job of this name.
+  virtual std::optional<Call> read_decided_call() = 0;  // That of the latest such job that has started.
   virtual void write_answer(const std::string& run, const std::string& ticket, const std::string& text) = 0;
   virtual std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) = 0;
   virtual std::vector<std::string> tickets(const std::string& run) = 0;
@@ -95,6 +101,9 @@ class Meeting {
   Json attend(const Json& offer);
   std::vector<Json> gather(Call& call);
   void answer(const std::string& run, const Json& offer);
+  void remove_earlier_answers(const std::string& run);
+  std::string signature_of(const Call& call) const;
+  Json decision_in(const Call& call) const;
   std::string objection_to(std::uint32_t machine, const std::string& shape, const std::string& proof) const;
   std::string absentees() const;
   std::string never_came(const std::string& who) const;

@@ -1,6 +1,7 @@
-// Takes the place of etcd_client.cpp and certificate.cpp where libcurl or OpenSSL is missing. No client can be made.
+// Takes the place of the files that need libcurl or OpenSSL, where one is missing. No client can be made.
 #include "store/certificate.h"
 #include "store/etcd_client.h"
+#include "store/etcd_door.h"
 
 namespace ferry {
 namespace {
@@ -13,6 +14,10 @@ namespace {
 
 bool can_use_etcd() { return false; }
 Certificate make_certificate(const std::vector<std::string>&) { refuse(); }
+
+class EtcdDoor::Loop {};
+EtcdDoor::EtcdDoor(Endpoint, const std::string&, const EtcdAccess&) { refuse(); }
+EtcdDoor::~EtcdDoor() = default;
 
 struct EtcdClient::Transfer {};
 EtcdClient::EtcdClient(EtcdAccess, std::size_t) : multi_(nullptr, nullptr) { refuse(); }

@@ -158,9 +158,12 @@ TEST(Status, AsksEveryMachineThroughEtcd) {
   await_status("far " + etcd.options(), has("nodes", R"({"node": 2, "state": "unseen"})"));
   machines[1].signal(SIGCONT);
 
-  EXPECT_THAT(ferry_says("drain far 3 " + etcd.options()), HasSubstr("node 3 is drained"));
+  for (const std::string& option : {std::string(), "--secret-file " + scratch.write("guess", "open barley")})
+    EXPECT_NE(Child(fmt::format(FERRY_PROGRAM " drain far 2 --no-wait {} {}", etcd.options(), option)).wait(), 0);
+  const std::string as_owner = etcd.options() + " --secret-file " + secret;
+  EXPECT_THAT(ferry_says("drain far 3 " + as_owner), HasSubstr("node 3 is drained"));
   await_status(etcd.options(), has("nodes", R"({"node": 3, "vacating": ["drained"], "roles": 0})"));
-  ferry_says("drain far 3 --undo " + etcd.options());
+  ferry_says("drain far 3 --undo " + as_owner);
   await_status(etcd.options(), [](const json& now) { return !now["nodes"][3].contains("vacating"); });
 
   scene.finish();

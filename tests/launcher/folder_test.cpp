@@ -1,10 +1,12 @@
 // Jobs whose machines meet in a folder, and keep their own log.
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <deque>
 #include <thread>
 
 #include "launcher/rig.h"
+#include "net/socket.h"
 
 namespace ferry::test {
 namespace {
@@ -200,6 +202,37 @@ TEST_F(Folder, OfAnEarlierJobThatNeverStartedIsNotBelieved) {
   expect_success_on({2, 3, 4});
 }
 
+TEST_F(Folder, ALauncherThatIsKilledWhileItWaitsCanComeAgain) {
+  const auto answers = [&] { return shell(fmt::format("find {} -name '1-*'", shared.path())); };
+  start(0);
+  start(1);
+  await("its answer", [&] { return !answers().empty(); });
+  const std::string of_the_dead = answers();
+  machines[1].signal(SIGKILL);
+  machines[1].wait();
+  start(1);
+  await("a new answer", [&] { return !machines[0].is_running() || (!answers().empty() && answers() != of_the_dead); });
+  start(2, "--survive --start-timeout 30s");
+  expect_success_on({0, 2, 3});
+}
+
+TEST_F(Folder, OfTwoLaunchersForOneMachineTheOneWithoutAnAgentStandsBy) {
+  const std::string options = "--survive --restart-agents";
+  start_all(options, kQuick);
+  machines[2].signal(SIGSTOP);
+  machines[2].signal_node(0, SIGSTOP);
+  machines[1].await_output("node 2 has been expelled");
+  start(2, options + " --rejoin", kQuick).node(0);
+  machines[2].signal_node(0, SIGCONT);
+  machines[2].signal(SIGCONT);
+  const auto both = [&] { return machines[2].output() + machines[3].output(); };
+  await("one to stand by", [&] { return both().find("another launcher") != std::string::npos; });
+  const std::string said = both();
+  std::this_thread::sleep_for(2s);  // Twice the delay of a restart.
+  EXPECT_EQ(both(), said);
+  expect_success_on({0, 1, 2, 3});
+}
+
 TEST_F(Folder, MachinesThatDisagreeSaySo) {
   start(0);
   start(1, "--survive --ranks-per-node 2");
@@ -295,6 +328,48 @@ TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
   EXPECT_NE(id_of_member(0), first_id);
   EXPECT_NE(call_member(0, ""), 0);
   expect_success_on({1, 2, 3});
+}
+
+TEST_F(FolderWithEtcd, CallersWithoutTheKeyAreFewAndDoNotStay) {
+  start_all("--survive", "; export TEST_JOB; ulimit -n 256;");
+  std::vector<Fd> idle;
+  const nlohmann::json member = decision()["keepers"][1];
+  for (const char* port : {"port", "peer_port"})
+    for (int i = 0; i < 300; ++i) idle.push_back(dial_tcp({kLoopback, member[port]}));
+  EXPECT_EQ(call_member(1, with_key() + " --max-time 8"), 0);
+  await("every call to be closed", [&] {
+    return std::ranges::all_of(idle, [](const Fd& call) {
+      pollfd closed{call.get(), POLLRDHUP};
+      return poll(&closed, 1, 0) > 0;
+    });
+  });
+  expect_success_on({0, 1, 2});
+  EXPECT_THAT(machines[1].output(), Not(HasSubstr("etcd has ended")));
+}
+
+TEST_F(FolderWithEtcd, TheNextLauncherClearsUpAfterOneThatWasKilledWithItsJanitor) {
+  start_all();
+  const auto child = [&](int machine, const char* name) {
+    return std::stoi(shell(fmt::format("pgrep -x {} -P {}", name, machines[machine].pid())));
+  };
+  const auto data_of = [&](int machine) {
+    const std::string all = read_file(fmt::format("/proc/{}/environ", child(machine, "etcd"))), name = "ETCD_DATA_DIR=";
+    return fs::path(all.c_str() + all.find(name) + name.size());
+  };
+  const fs::path of_the_dead = data_of(1), of_the_living = data_of(2);
+  await("both members", [&] { return fs::exists(of_the_dead) && fs::exists(of_the_living); });
+  kill(child(1, "ferry-janitor"), SIGKILL);
+  machines[1].signal(SIGKILL);
+  await("its folder to go", [&] { return Launcher("", "true").wait(), !fs::exists(of_the_dead.parent_path()); });
+  EXPECT_TRUE(fs::exists(of_the_living));
+}
+
+TEST_F(FolderWithEtcd, MachineZeroCanRejoinAfterItWasFirstStartedWithoutThatOption) {
+  start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  machines[0].signal(SIGKILL);
+  start(0, "--survive --start-timeout 300ms").expect_end(1, "use --rejoin");
+  start(0, "--survive --rejoin").node(0);
+  expect_success_on({1, 2, 4});
 }
 
 TEST_F(FolderWithEtcd, FindsItOffThePath) {

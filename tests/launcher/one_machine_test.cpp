@@ -199,6 +199,13 @@ TEST(Run, RaisesTheSoftLimitAndExplainsTheHardOne) {
   EXPECT_THAT(job.output(), HasSubstr("file descriptors in one process, but the limit is 200"));
 }
 
+// Each agent needs about 1,000 descriptors, which would fit if callers that have proved nothing took none.
+TEST(Run, LeavesRoomForTheDescriptorsOfStrangers) {
+  Child job("ulimit -n 1200; FERRY_LANES=8 " FERRY_PROGRAM " run --nodes 60 -- true");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.output(), HasSubstr("file descriptors in one process, but the limit is 1200"));
+}
+
 TEST(Info, ShowsValuesAndDefaults) {
   const std::string text = shell("FERRY_LEASE=500ms " FERRY_PROGRAM " info");
   EXPECT_THAT(text, HasSubstr("FERRY_LEASE=500ms  (default: 1s)\n    How long a node may be silent"));

@@ -3,6 +3,8 @@
 #include <thread>
 
 #include "lifetimes/scripts.h"
+#include "net/local.h"
+#include "net/socket.h"
 
 namespace ferry::test {
 namespace {
@@ -58,6 +60,34 @@ class Unlaunched : public testing::Test {
  private:
   std::string mark(int rank) const { return fmt::format("TEST_RANK={}/{}", scratch.path(), rank); }
 };
+
+// The first agent waits until a stranger has read the name of its socket, and has guessed at that of the second.
+TEST_F(Unlaunched, OneSocketsNameDoesNotGiveAwayTheNext) {
+  const std::string slow_agent = scratch.write("slow-agent", fmt::format(R"(#!/bin/sh
+      awk -v inode=$(stat -Lc %i /proc/$$/fd/4) '$7 == inode {{ print $8 }}' /proc/net/unix >{0}/name
+      until test -e {0}/taken || ! test -d {0}; do sleep 0.02; done
+      exec {1})",
+                                                                         scratch.path(), AGENT_PROGRAM));
+  std::filesystem::permissions(slow_agent, std::filesystem::perms::owner_all);
+  start_rank(2, "FERRY_AGENT=" + slow_agent);
+  start_rank(2);
+  std::string name;
+  await("the name", [&] { return (name = read_file(scratch / "name")).ends_with("-0\n"); });
+  const Fd taken = listen_for_ranks(name.substr(1, name.size() - 3) + '1');
+  scratch.write("taken", "");
+  for (const Child& rank : ranks) rank.await_output("ready\n");
+  end_job();
+}
+
+// The agent of a job that has just been finalised keeps its port for a moment.
+TEST_F(Unlaunched, APortThatIsAboutToBeFreeIsWaitedFor) {
+  Fd earlier = listen_tcp({kLoopback, 0});
+  start_rank(1, fmt::format("FERRY_PORT={}", local_endpoint(earlier.get()).port));
+  std::this_thread::sleep_for(1s);  // Nothing shows that it has tried.
+  earlier = {};
+  ranks[0].await_output("ready\n");
+  end_job();
+}
 
 // mpirun kills the process groups of the ranks that have not crashed, and their agents with them.
 TEST_F(Unlaunched, TheFirstAgentDoesNotOutliveTheOthers) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <deque>
+
 #include "store/child.h"
 
 namespace ferry::test {
@@ -112,6 +114,31 @@ TEST(LaunchersOutlive, AFullLogFile) {
 
 TEST(AddressSpace, StatusNeedsLittle) {
   EXPECT_THAT(run("env STATUS='prlimit --as=200000000 " FERRY_PROGRAM " status'", "status"), HasSubstr("2 up"));
+}
+
+void expect_of_job_with_etcd(const std::string& limit, int status, const std::string& words) {
+  const Scratch shared;
+  std::deque<Child> machines;
+  for (int machine = 0; machine < 3; ++machine)
+    machines.emplace_back(fmt::format("exec prlimit {} " FERRY_PROGRAM " run --meet-in {} --interface lo --job job "
+                                      "--machines 3 --machine {} --survive --start-timeout 30s -- " CONFINED_PROGRAM
+                                      " fit",
+                                      limit, shared.path(), machine));
+  for (Child& machine : machines) {
+    EXPECT_EQ(machine.wait(), status);
+    EXPECT_THAT(machine.output(), HasSubstr(words));
+    EXPECT_THAT(machine.output(), Not(HasSubstr("etcd has ended")));
+  }
+}
+
+TEST(OwnEtcd, RunsUnderALimitOnAddresses) {
+  expect_of_job_with_etcd("--as=$((1536 << 20))", 0, "");
+  expect_of_job_with_etcd("--as=$((8 << 30))", 0, "");
+}
+
+TEST(OwnEtcd, IsNotStartedUnderALimitThatWouldEndIt) {
+  expect_of_job_with_etcd("--as=$((900 << 20))", 1, "ulimit -v");
+  expect_of_job_with_etcd("--fsize=$((60 << 20))", 1, "ulimit -f");
 }
 
 // FERRY_MEMORY keeps the machine safe, should the whole file ever be locked again. It would then take 4.5 GiB.

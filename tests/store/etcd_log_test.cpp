@@ -195,8 +195,14 @@ TEST_F(EtcdLog, EndsForAllIfEtcdHasGoneOnWithoutWhatItLost) {
       return std::string_view(error.what()).ends_with("already exists");
     }
   });
-  for (const std::string& key : {run.log() + "other-0", run.head()})
-    other.control(fmt::format("put --lease {:x} {} other-0", run.lease, key));
+  other.control(fmt::format("put --lease {:x} {} ''", run.lease, run.head()));
+  {
+    EtcdRun there = run;
+    there.revision = 0;
+    Recorder unaware([&](EventLog::Listener listener) { return make_etcd_log({other.access(), there}, listener); });
+    unaware->append(numbered(3, 0));
+    unaware.await_size(1);
+  }
   EtcdAccess access = etcd.access();
   access.urls.push_back(other.access().urls[0]);
   Recorder client(log_through(access, 0));
@@ -206,6 +212,42 @@ TEST_F(EtcdLog, EndsForAllIfEtcdHasGoneOnWithoutWhatItLost) {
   await("the end", [&] { return client->confirm(Clock::now()), removals == 1; });
   EXPECT_FALSE(client.has_confirmation_since(lost));
   EXPECT_TRUE(other.keys().empty());
+}
+
+TEST_F(EtcdLog, TakesNoEventFromAStranger) {
+  write_and_check(10);
+  EtcdClient stranger(etcd.access(), 0);
+  const EtcdClient::Entry genuine = stranger.list(run.log()).entries.front();
+  const Event forged = numbered(7, 0);
+  stranger.put(run.log() + "forged-0", std::string(reinterpret_cast<const char*>(&forged), sizeof forged), run.lease);
+  stranger.put(genuine.key + "0", genuine.value, run.lease);
+  for (Recorder& client : clients) EXPECT_EQ(client.confirm(), 30u);
+  write_and_check(10);
+  EXPECT_EQ(Recorder(log_on(0)).confirm(), 60u);
+}
+
+// Writing a key again moves it to the end of the log, as a later reader sees it.
+TEST_F(EtcdLog, IsNotReadInAnOrderThatAStrangerHasChosen) {
+  write_and_check(10);
+  EtcdClient stranger(etcd.access(), 0);
+  const EtcdClient::Entry first = stranger.list(run.log()).entries.front();
+  const std::vector<Event> all = clients[0].events();
+  stranger.put(first.key, first.value, run.lease);
+  Recorder late(log_on(0));
+  await("the end", [&] { return removals == 1 || late.size() > 0; });
+  EXPECT_EQ(late.size(), 0u);
+  for (Recorder& client : clients) EXPECT_EQ(client.events(), all);
+}
+
+TEST_F(EtcdLog, IsNotReadWithABatchLeftOut) {
+  write_and_check(10);
+  write_and_check(10);
+  clients.clear();
+  EtcdClient stranger(etcd.access(), 0);
+  stranger.erase(stranger.list(run.log()).entries.front().key);
+  Recorder late(log_on(0));
+  await("the end", [&] { return removals == 1 || late.size() > 0; });
+  EXPECT_EQ(late.size(), 0u);
 }
 
 TEST_F(EtcdLog, KeepsTheLastOfEventsThatRepeatInAnOutage) {

@@ -90,6 +90,27 @@ TEST_F(EtcdMeeting, ALauncherThatGaveUpCanComeAgain) {
   EXPECT_EQ(second.get().run.prefix, run.prefix);
 }
 
+TEST_F(EtcdMeeting, AMeetingThatFailsLeavesTheRunningJobToBeRejoined) {
+  auto second = arrive(machine(1));
+  const EtcdRun running = meet(machine(0)).run;
+  second.get();
+  MeetingTerms mistaken = machine(0);
+  mistaken.limit = 300ms;
+  EXPECT_THROW(meet(mistaken), std::runtime_error);
+  EXPECT_EQ(find_running_job(etcd.access(), machine(0)).run.prefix, running.prefix);
+}
+
+// The proof is in etcd for all to copy, so here it is right, and only the key is not.
+TEST_F(EtcdMeeting, ADecisionWithoutTheSecretIsNotObeyed) {
+  MeetingTerms stranger = machine(0), victim = machine(1);
+  stranger.signing_key = "a guess";
+  victim.signing_key = "the key";
+  auto first = arrive(stranger);
+  EXPECT_THAT([&] { meet(victim); }, ThrowsMessage<std::runtime_error>(HasSubstr("without the job's secret")));
+  first.get();
+  EXPECT_THROW(find_running_job(etcd.access(), victim), std::runtime_error);
+}
+
 TEST_F(EtcdMeeting, EverybodyHearsOfADisagreement) {
   MeetingTerms odd = machine(1);
   odd.shape = "--nodes 3";

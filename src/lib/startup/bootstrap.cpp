@@ -13,8 +13,10 @@
 #include <map>
 #include <sstream>
 #include <stdexcept>
+#include <thread>
 #include <vector>
 
+#include "base/time/clock.h"
 #include "lib/startup/spawn.h"
 #include "memory/node/welcome.h"
 #include "net/local.h"
@@ -24,6 +26,7 @@ namespace ferry {
 namespace {
 
 constexpr int kAgentStartMs = 60'000;
+constexpr Duration kLongestAgentExit = 10s;
 
 // All that ranks learn about each other.
 struct Whereabouts {
@@ -41,7 +44,8 @@ struct Charter {
 struct Placement {
   std::vector<std::uint32_t> node_of;  // Nodes are numbered in the order of their first ranks.
   std::uint32_t node = 0;
-  bool leads = false;             // This rank is the first of its node.
+  std::size_t leader = 0;         // The first rank of this node.
+  bool leads = false;             // That is this rank.
   bool one_network = true;        // All nodes can reach each other on loopback.
   std::uint32_t port_offset = 0;  // How many earlier nodes share this one's ports.
 };
@@ -128,9 +132,20 @@ Placement place(const std::vector<Whereabouts>& all, std::size_t me, std::uint32
     placement.one_network &= all[rank] == all[me];
   }
   placement.node = placement.node_of[me];
-  placement.leads = leaders[placement.node] == me;
+  placement.leader = leaders[placement.node];
+  placement.leads = placement.leader == me;
   for (std::uint32_t node = 0; node < placement.node; ++node) placement.port_offset += all[leaders[node]] == all[me];
   return placement;
+}
+
+// ferry_finalize returns before the agent has ended, so that of this program's last job may still have the port.
+void await_port(Endpoint at) {
+  for (const Instant until = Clock::now() + kLongestAgentExit;; std::this_thread::sleep_for(10ms)) try {
+      listen_tcp(at);
+      return;
+    } catch (const std::system_error& error) {
+      if (error.code().value() != EADDRINUSE || Clock::now() > until) throw;
+    }
 }
 
 Endpoint choose_endpoint(const Settings& settings, const Placement& placement) {
@@ -139,7 +154,7 @@ Endpoint choose_endpoint(const Settings& settings, const Placement& placement) {
   if (!placement.one_network && at.address == kLoopback)
     throw std::runtime_error("the job has several machines, but this one has only loopback; set FERRY_INTERFACE");
   if (at.port > 65535) throw std::runtime_error("FERRY_PORT leaves no room for this machine's agents");
-  listen_tcp(at);  // The agent would find out too, but could tell only its own ranks.
+  await_port(at);  // The agent would find out too, but could tell only its own ranks.
   return at;
 }
 
@@ -215,9 +230,15 @@ Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) 
   peers.broadcast(charter);
 
   const Placement placement = place(all, bootstrap.rank, charter.ranks_per_node);
-  const std::string socket_name = "ferry-" + std::string(charter.job) + '-' + std::to_string(placement.node);
   Endpoint listen, store;
-  peers.together(placement.leads, [&] { listen = choose_endpoint(settings, placement); });
+  std::uint64_t word = 0;
+  peers.together(placement.leads, [&] {
+    listen = choose_endpoint(settings, placement);
+    word = random_word();
+  });
+  // Every user of the machine can see a socket's name, and take one that is free. So no name tells another.
+  const std::string socket_name =
+      "ferry-" + std::to_string(peers.allgather(word)[placement.leader]) + '-' + std::to_string(placement.node);
 
   Fd lifeline;
   const auto start_agent = [&] {
