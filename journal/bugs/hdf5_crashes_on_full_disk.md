@@ -1,9 +1,13 @@
-# Open: hdf5 crashes on full disk
+# A full disk crashed the rank that wrote HDF5
 
-**How it showed.** A chunked to_hdf5 on a full disk raises, as it should, but the rank that wrote then dies of SIGSEGV.
+**How it showed.** A chunked `to_hdf5` on a full disk raised, as it should, but the rank then died of `SIGSEGV`.
 
-**Cause.** HDF5 cannot close a file whose cached chunks it cannot write, and later touches what it has half freed.
+**Cause.** HDF5 cannot close a file that it cannot write, and later touches what it has half freed.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** HDF5 writes through a file object that never fails (`unfailing_file.py`). From the first error on, that keeps the writes in memory.
+`to_hdf5` raises the error after the piece that met it, and after closing. To turn off the cache of chunks was not enough: the crash came
+back when the disk filled up under the index.
 
-**Test.** [`open.hdf5_crashes_on_full_disk`](../../tests/open/hdf5_crashes_on_full_disk.sh), which is expected to fail.
+**Test.** `test_hdf5_on_a_full_disk_raises_and_does_no_more`, in `Bindings.PythonSaves`.
+
+**Cost.** Each of HDF5's writes is a call into Python. After an error, one more piece is held in memory. Speed was not measured.

@@ -9,6 +9,7 @@ import mmap
 import os
 import pathlib
 import random
+import resource
 import signal
 import subprocess
 import sys
@@ -237,6 +238,19 @@ def write_hdf5_while_the_name_is_taken():
     assert_raises((FileExistsError, ferry.Error), ferry.to_hdf5, square, "taken.h5", "square")
 
 
+def write_hdf5_on_a_full_disk():
+    square = ferry.array(SQUARE[:64, :64])
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    for options in {}, {"chunks": (16, 16)}, {"chunks": (2, 2)}, {"chunks": (8, 8), "compression": "gzip"}:
+        ferry.to_hdf5(square, "whole.h5", "square", **options)
+        size, _ = os.path.getsize("whole.h5"), os.remove("whole.h5")
+        for room in 0, 2000, size // 2, size - 3000, size - 1:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (room, resource.RLIM_INFINITY))
+            assert_raises(OSError, ferry.to_hdf5, square, "full.h5", "square", **options)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+            assert not os.path.exists("full.h5")
+
+
 @contextlib.contextmanager
 def expect_synced(path):
     """Each file and folder of the export, and the folder that has its name, by one rank or another."""
@@ -388,6 +402,22 @@ class Saves(unittest.TestCase):
                 datasets._publish("draft", "free")
         self.assertEqual({file.name: file.read_text() for file in pathlib.Path().iterdir()},
                          {"taken": "the user's", "free": "ours"})
+
+    def test_an_export_without_links_goes_on_after_a_rank_that_had_claimed_the_name(self):
+        for symlink, name in (os.symlink, "linked"), (mock.Mock(side_effect=PermissionError), "empty"):
+            pathlib.Path("draft").write_text("ours")
+            with mock.patch.multiple(os, link=mock.Mock(side_effect=PermissionError), symlink=symlink), \
+                    mock.patch.object(datasets.files.libc, "renameat2", lambda *_: (ctypes.set_errno(errno.EINVAL), -1)[1]):
+                with mock.patch.object(os, "rename", side_effect=SystemExit):
+                    self.assertRaises(SystemExit, datasets._publish, "draft", name)
+                self.assertEqual(pathlib.Path("linked").read_text(), "ours")
+                datasets._publish("draft", name)
+        self.assertEqual({file.name: file.read_text() for file in pathlib.Path().iterdir() if not file.is_symlink()},
+                         {"linked": "ours", "empty": "ours"})
+
+    @unittest.skipUnless(importlib.util.find_spec("h5py"), "needs h5py")
+    def test_hdf5_on_a_full_disk_raises_and_does_no_more(self):
+        run(1, write_hdf5_on_a_full_disk)
 
     def test_an_export_replaces_no_file_that_comes_after_its_last_look(self):
         draft, taken = pathlib.Path("draft"), pathlib.Path("taken")

@@ -15,6 +15,7 @@ from .errors import DiskError
 from .global_array import GlobalArray, zeros
 from .late_warnings import after_the_work
 from .tiling import Tiling
+from .unfailing_file import UnfailingFile
 
 PIECE_BYTES = 32 << 20
 
@@ -97,10 +98,12 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
     def write(_: int) -> int:
         files.fill_closed_standard_streams()
         token = secrets.randbits(63)
-        with h5py.File(_draft(path, token), "x") as file:
+        with UnfailingFile(_draft(path, token)) as draft, h5py.File(draft, "w") as file:
             target = file.create_dataset(name, a.shape, a.dtype, **options)
             for piece in _pieces(tuple(slice(0, length) for length in a.shape), a.dtype.itemsize):
                 target[piece] = a.get(piece)
+                draft.check()
+        draft.check()
         files.sync(_draft(path, token))
         return token
 
@@ -125,6 +128,7 @@ def _sync_chunk(draft: str, position: list[str]) -> None:
 def _publish(draft: str, path: str) -> None:
     """A link, unlike a rename, replaces nothing. Another rank may have done any part of this and then failed, or may
     wake later and do it again: all have agreed on the draft."""
+    files.finish_rename(draft, path)
     try:
         try:
             os.link(draft, path)
