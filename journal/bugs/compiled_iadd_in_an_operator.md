@@ -1,11 +1,16 @@
-# Open: compiled iadd in an operator
+# `a[0] += 1` went ahead in a compiled operator or subscript
 
-**How it showed.** What stays of K21. Compiled `a[0] += 1` is not refused, and so may lose other ranks' updates, if the compiled code is
-itself an operator or a subscript that Python calls: `counter += 1`, `counter[key]` or `counter[key] = value` on an extension type.
+**How it showed.** The rest of K21. Compiled `a[0] += 1` was not refused if Python had called that code as `counter += 1`, `counter[key]` or
+`counter[key] = value`.
 
-**Cause.** statements.py takes the caller for Python's own subscript whenever the nearest frame runs BINARY_SUBSCR, BINARY_OP or
-STORE_SUBSCR. It cannot see on which object. map() makes the calls that Cython would, with no Python frame between them.
+**Cause.** The nearest frame then runs an instruction that was taken for Python's own `a[i]`.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** An operator is no longer taken for a subscript. And Python's own assignment neither reads nor adds, nor does its own read assign.
+So a sum that was made during an assignment is compiled code's, and so is an assignment during a read.
 
-**Test.** [`open.compiled_iadd_in_an_operator`](../../tests/open/compiled_iadd_in_an_operator.sh), which is expected to fail.
+Under `counter[key]` the element was handed out plain, and its sum cannot be seen. So there any NumPy scalar is refused for an element
+that the same instruction has read, among the thread's last 4,096 reads since its last assignment.
+
+**Test.** `test_compiled_code_cannot_do_so_as_an_operator_or_a_subscript`, in `Bindings.PythonValues`. It was not run with Cython itself.
+
+**Cost.** A compiled `__getitem__` that does `a[i] = 2 * a[i]` is refused too, and must read with `a.get(i)`. Speed was not measured.

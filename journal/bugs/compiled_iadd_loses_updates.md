@@ -20,5 +20,5 @@ plain Python a read and a later write through one thread pool, or one helper tha
 The reviewer wrote the present fix. It was run with `map()` and with a C extension, but not with Cython itself.
 
 A second reviewer compared the subclass with the plain scalar in sixteen operations, and found no difference. The replaced test did
-demand the refusal of a correct program. **Still open:** the sum goes ahead if the compiled code is itself an operator or a subscript,
-as in `counter += 1` on an extension type. The nearest frame then looks like Python's own subscript.
+demand the refusal of a correct program. The sum went ahead if the compiled code was
+[itself an operator or a subscript](compiled_iadd_in_an_operator.md), which is mended.

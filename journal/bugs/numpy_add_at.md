@@ -20,6 +20,7 @@ cost a pass over every copy. `np.asarray(a[index])`, a plain view of what is sai
 unrelated call. `scipy.linalg.solve(m, a, overwrite_b=True)` uses the copy for scratch, so a copy that SciPy asks for is no longer
 watched (`test_scipy_may_use_its_copy_for_scratch`). A copy could be made writeable with `setflags`, which is now refused on the spot
 (`test_a_watched_copy_cannot_be_made_writeable`). Compiled code that is called directly and ignores the flag still gets the late error.
-`np.add.at(np.asarray(a[...]), ...)` is still silent.
+`np.add.at(np.asarray(a[...]), ...)` was still silent. Now [all these are refused at once](numpy_add_at_on_a_read.md), and the checksum is
+left for a method that was taken before ferry was imported.
 
 A second reviewer read those two changes, compared watched copies with `get()` for each type, and found nothing more.

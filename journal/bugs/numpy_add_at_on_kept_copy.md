@@ -1,10 +1,11 @@
-# Open: numpy add at on kept copy
+# `np.add.at` on a kept `np.asarray(a)` was reported late
 
-**How it showed.** K24's rest. np.add.at on np.asarray of a global array changes only the fetched copy. While that copy is kept, reads give
-the old value and nothing is raised.
+**How it showed.** The rest of K24. While that copy was kept, reads gave the old value and nothing was raised.
 
-**Cause.** NumPy 1.24 ignores the read-only flag there, and lost_stores.py checks a copy only when its last view goes.
+**Cause.** NumPy 1.24 ignores the read-only flag there, and the copy's checksum was taken only when its last view went.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** [`np.ufunc.at` itself refuses it](numpy_add_at_on_a_read.md), before it stores.
 
-**Test.** [`open.numpy_add_at_on_kept_copy`](../../tests/open/numpy_add_at_on_kept_copy.sh), which is expected to fail.
+**Test.** `test_a_ufunc_cannot_store_into_a_plain_view_of_what_was_read`, in `Bindings.PythonValues`.
+
+**Cost.** None beyond that page's.

@@ -1,6 +1,10 @@
 """Whatever Python or NumPy does with a remote view gives the true answer, or raises. Runs on two nodes of two ranks."""
+import collections
 import contextlib
 import copy
+import functools
+import inspect
+import itertools
 import operator
 import pickle
 import unittest
@@ -199,6 +203,30 @@ class Values(unittest.TestCase):
                 once = operation(a.dtype.type(0), operand)
                 assert_array_equal(a[ferry.rank()], [operation(once, operand), once])
 
+    def test_compiled_code_cannot_do_so_as_an_operator_or_a_subscript(self):
+        def counter():
+            """Each of its methods does a[me] += 1, whatever its arguments, and has no Python frame."""
+            update = map(operator.setitem, [a], [me], map(operator.iadd, map(operator.getitem, [a], [me]), [True]))
+            method = staticmethod(functools.partial(collections.deque, update))
+            assign = staticmethod(functools.partial(itertools.product, update))
+            return type("Counter", (), {"__iadd__": method, "__getitem__": method, "__setitem__": assign})()
+
+        me = ferry.rank()
+        for dtype in "f8", "?":
+            with ferry.zeros(4, dtype) as a:
+                with self.assertRaisesRegex(TypeError, "accumulate"):
+                    left = counter()
+                    left += 1
+                with self.assertRaisesRegex(TypeError, "accumulate"):
+                    counter()[1]
+                with self.assertRaisesRegex(TypeError, "accumulate"):
+                    counter()[()] = ()
+                value = a[me]
+                self.assertIs(type(value), a.dtype.type)
+                value += True
+                a[me] = value
+                self.assertEqual(a[me], 1)
+
     def test_an_element_that_was_read_can_be_assigned(self):
         def call(function, *arguments):
             return function(*arguments)
@@ -226,9 +254,21 @@ class Values(unittest.TestCase):
         with ferry.array(self.model) as a:
             for target in a, self.remote:
                 with self.assertRaises(ValueError):
-                    np.add.at(np.asarray(target), (0, 0), 1)
+                    inspect.unwrap(np.ufunc.at)(np.add, np.asarray(target), (0, 0), 1)  # As if taken before the import.
                     target.get()
                 assert_array_equal(target, self.model)
+
+    def test_a_ufunc_cannot_store_into_a_plain_view_of_what_was_read(self):
+        with ferry.array(self.model) as a:
+            with self.remote.access(write=True) as ended:
+                pass
+            for read in a, a[...], a[...].T[1:], self.remote, ended:
+                kept = np.asarray(read)
+                self.assertRaises(ValueError, np.add.at, kept, (0, 0), 1)
+                self.assertRaises(ValueError, np.negative.at, kept[1:], 0)
+            own = a.get()
+            np.add.at(own, (0, 0), 1)
+            self.assertEqual(own[0, 0], 1)
 
     def test_scipy_may_use_its_copy_for_scratch(self):
         with ferry.array([2.0, 4.0]) as a:

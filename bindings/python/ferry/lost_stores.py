@@ -1,10 +1,10 @@
 """Notices a store into what np.asarray() gave, which would never reach the remote memory.
 
-That is a plain ndarray, and some versions of NumPy let np.add.at() and its like ignore that it is read-only. Nothing
-shows the store as it happens. So the copy's checksum is taken again when its last view goes, or when the job ends.
+That is a plain ndarray, and some versions of NumPy let np.add.at() and its like ignore that it is read-only. ufunc_at.py
+refuses those, unless the program took the method before it imported ferry. Nothing shows such a store as it happens. So
+the copy's checksum is taken again when its last view goes, or when the job ends.
 """
 
-import contextlib
 import sys
 import weakref
 import zlib
@@ -12,20 +12,10 @@ import zlib
 import numpy as np
 
 from .read_only import read_only
+from .ufunc_at import FLAG_IS_IGNORED
 
 _checks: dict = {}  # By the id of a copy that is still referred to.
 _found: list = []
-
-
-def _flag_is_ignored():
-    probe = np.zeros(1)
-    probe.flags.writeable = False
-    with contextlib.suppress(ValueError):
-        np.add.at(probe, 0, 1)
-    return bool(probe[0])
-
-
-FLAG_IS_IGNORED = _flag_is_ignored()
 
 
 class _Shown:

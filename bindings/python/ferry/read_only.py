@@ -4,13 +4,15 @@ import operator
 
 import numpy as np
 
+from .ufunc_at import ADVICE, guard
+
 
 class ReadOnlyArray(np.ndarray):
     """In all else an ndarray. Its views are of this type too, but what is computed from it is a plain one."""
 
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
         if method == "at" and isinstance(inputs[0], ReadOnlyArray) and not inputs[0].flags.writeable:
-            raise ValueError("this array is read-only: add to remote memory with accumulate()")
+            raise ValueError(ADVICE)
         out = options.get("out", ())
         options = {name: tuple(map(_plain, out)) if name == "out" else _plain(value) for name, value in options.items()}
         result = getattr(ufunc, method)(*map(_plain, inputs), **options)
@@ -25,6 +27,7 @@ class ReadOnlyArray(np.ndarray):
 
 def read_only(values):
     values.flags.writeable = False
+    guard(values)
     return values.view(ReadOnlyArray)
 
 

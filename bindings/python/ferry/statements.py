@@ -4,10 +4,12 @@ Python runs that statement as a read, a sum and an assignment, and shows none of
 Only the caller's bytecode does: no other statement copies both `a` and `i` on the stack just before a subscript.
 
 Compiled code has no bytecode. So it is given elements that notice a sum in place, and may not assign that sum to the
-element that it came from.
+element that it came from. It may itself be a subscript, as counter[key] is, and then runs under the same instructions
+as Python's own a[i]. But Python's own assignment neither reads nor adds, and its own read never assigns.
 """
 
 import bisect
+import collections
 import dis
 import functools
 import operator
@@ -17,12 +19,14 @@ import threading
 import numpy as np
 
 ADVICE = "arithmetic in place would lose other ranks' updates: use a.accumulate(index, values)"
+READ, ASSIGN = "BINARY_SUBSCR", "STORE_SUBSCR"
 
 
 class _SinceTheLastAssignment(threading.local):
     def __init__(self):
-        self.update = None  # The element that was last the left side of a sum in place, and that sum.
-        self.unwatched = set()  # Elements of the types of which NumPy makes no subclass: truth values and times.
+        self.update = None  # The element that was last the left side of a sum in place, that sum, and its instruction.
+        self.unwatched = {}  # The instruction that read each truth value or time. NumPy makes no subclass of those.
+        self.plain = collections.deque(maxlen=4096)  # The latest elements that seemed to be read by Python's own a[i].
 
 
 _seen = _SinceTheLastAssignment()
@@ -36,10 +40,12 @@ def refuse_update_in_place():
 
 def watched(value, element):
     """What __getitem__ gives for a scalar. `element` is anything hashable that names it."""
-    if _instruction(sys._getframe(1).f_back)[0] in ("BINARY_SUBSCR", "BINARY_OP"):
+    frame = sys._getframe(1).f_back
+    if (instruction := _instruction(frame)[0]) == READ:
+        _seen.plain.append((element, frame.f_code, frame.f_lasti))
         return value
     if isinstance(value, (np.bool_, np.datetime64, np.timedelta64)):
-        _seen.unwatched.add(hash(element))
+        _seen.unwatched[hash(element)] = instruction
         return value
     value = _watching(type(value))(value)
     value._element = element
@@ -48,11 +54,19 @@ def watched(value, element):
 
 def refuse_writing_back(values, element):
     """For __setitem__, before it writes."""
-    update, unwatched = _seen.update, _seen.unwatched
+    update, unwatched, plain = _seen.update, _seen.unwatched, _seen.plain
     _seen.__init__()
-    is_update = update is not None and update[0] == element and update[1] is values
-    may_be_update = isinstance(values, np.generic) and hash(element) in unwatched
-    if (is_update or may_be_update) and _instruction(sys._getframe(1).f_back)[0] != "STORE_SUBSCR":
+    frame = sys._getframe(1).f_back
+    instruction = _instruction(frame)[0]
+    if update is not None and update[0] == element and update[1] is values:
+        is_refused = instruction != ASSIGN or update[2] == ASSIGN
+    elif not isinstance(values, np.generic):
+        is_refused = False
+    elif hash(element) in unwatched:
+        is_refused = instruction != ASSIGN or unwatched[hash(element)] == ASSIGN
+    else:
+        is_refused = instruction == READ and (element, frame.f_code, frame.f_lasti) in plain
+    if is_refused:
         raise TypeError(f"{ADVICE}; or, if no other rank writes this element, read it with a.get(index)")
 
 
@@ -62,7 +76,7 @@ def _watching(kind):
     def noting(operation):
         def in_place(self, other):
             result = operation(self, other)
-            _seen.update = self._element, result
+            _seen.update = self._element, result, _instruction(sys._getframe().f_back)[0]
             return result
         return in_place
 
@@ -85,7 +99,8 @@ def _read(code):
     offsets, instructions, copied = [], [], 0
     for instruction in dis.get_instructions(code):
         offsets.append(instruction.offset)
-        instructions.append((instruction.opname, copied >= 2))
+        is_read = (instruction.opname, instruction.argrepr) == ("BINARY_OP", "[]")  # From Python 3.14.
+        instructions.append((READ if is_read else instruction.opname, copied >= 2))
         if instruction.opname == "DUP_TOP_TWO":  # Until Python 3.10.
             copied = 2
         else:

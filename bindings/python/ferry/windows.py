@@ -13,6 +13,7 @@ import numpy as np
 
 from ._c import Handle, lib
 from .errors import NoMemory, with_message
+from .read_only import read_only
 
 MAP_NORESERVE, MREMAP_MAYMOVE, MREMAP_FIXED = 0x4000, 1, 2
 _mremap = ctypes.CDLL(None, use_errno=True).mremap
@@ -74,7 +75,7 @@ def _keeping_arrays(call):
                     del _windows[key]
                     window.show(copy.start)
                     for array in list(window.arrays.values()):
-                        array.flags.writeable = False
+                        read_only(array)
     return freeing
 
 
