@@ -7,14 +7,11 @@ integrals and an energy to compare with; `psi4 --psiapi-path` shows how to let P
 """
 import itertools
 import math
-import os
 import sys
 
 import ferry
 import numpy as np
 import psi4
-
-os.environ.setdefault("FERRY_TIMEOUT", "5min")  # Wait for a silent node until it is back or dropped.
 
 WATER = "O\nH 1 0.96\nH 1 0.96 2 104.5\nsymmetry c1"
 QUANTUM = 2.0**-44  # Sums are exact at this resolution, so their bits do not depend on who adds what, or when.

@@ -1,12 +1,13 @@
-# Open: local tiles gives up
+# A short pause ended a job in `local_tiles()`
 
-**How it showed.** A node that is out of touch for longer than FERRY_TIMEOUT, but far less than FERRY_EXPEL, ends a Python job that is in
-`local_tiles()`, even under --survive. Its rank gets Timeout at the block's end (or Unreachable at its start) and dies, and all others get
-RanksFailed. The call cannot be repeated, since it is a collective half done. fill_tiles() waits out the same silence.
+**How it showed.** A node was silent for longer than `FERRY_TIMEOUT`, but far less than `FERRY_EXPEL`. Its rank got `Timeout` at the block's
+end, or `Unreachable` at its start, and died. `fill_tiles()` waited out the same silence.
 
-**Cause.** GlobalArray.local_tiles uses RemoteArray.access (bindings/python/ferry/remote.py), which raises FERRY_ERR_UNREACHABLE of
-ferry_access_begin, and FERRY_ERR_TIMEOUT of ferry_access_end, though that put is accepted and the barrier would finish it.
+**Cause.** The block was a segment's `access()`, which raises both.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** It begins again after `Unreachable`, [for up to `FERRY_GIVE_UP`](python_never_times_out.md). A put that timed out at the end is
+accepted, and the barrier that follows confirms it.
 
-**Test.** [`open.local_tiles_gives_up`](../../tests/open/local_tiles_gives_up.sh), which is expected to fail.
+**Test.** `test_a_block_of_tiles_waits`, in `Bindings.PythonSilence`.
+
+**Cost.** None.

@@ -1,12 +1,20 @@
-# Open: python block misses a store
+# A Python block missed another rank's write, and then its own store
 
-**How it showed.** New since fb4f3ef, which was right while its accesses were in place. Under local_tiles(write=True), rank 1 assigns 5 to
-an element of rank 0's tile. After a barrier rank 0 stores 0 there. After the block the element is 5: the later store is lost. With the
-argument `sum`, rank 0 does `tile[0] += 1` instead, and the result is 1, not 6: rank 1's fenced write is lost.
+**How it showed.** Under `local_tiles(write=True)`, rank 1 assigned 5 to an element of rank 0's tile. After a barrier rank 0 stored 0
+there, and the element stayed 5. With `tile[0] += 1` it became 1, and not 6. At fb4f3ef, whose blocks were in place, both were right.
 
-**Cause.** a Python block is a copy from its beginning, and stores are found by comparing. Storing the value that it has leaves no trace.
-Putting back the whole copy is worse (python_block_overwrites_others). It needs two ranks to write ONE element during one block.
+**Cause.** A block is a copy from its beginning, and its stores are found by comparing. To store the value that it had left no trace.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Each open block catches up after every collective, and on taking a mutex (`ferry_access_refresh`, `blocks.py`). Every element
+that the rank has not changed gets its latest value. That holds for remote parts too, and whatever fails.
 
-**Test.** [`open.python_block_misses_a_store`](../../tests/open/python_block_misses_a_store.sh), which is expected to fail.
+Blocks in place were the other option, and lost. They cannot tell the rank's stores from other ranks' writes, so their end puts all of
+the range. We paused a node in such a block, let another rank add twice to an element that the block never touched, with fences, and
+woke the node. One sum was undone, both with fb4f3ef's `local_tiles` and with today's `ferry_access_begin`. A copy keeps both.
+
+**Still open:** two ranks that write one element, and [order that in some other way](python_block_misses_write_behind_flag.md).
+
+**Test.** `test_a_block_sees_what_was_written_before_a_collective` and `..._before_a_lock`, in `Bindings.Python`.
+
+**Cost.** A collective or a lock inside a block gets all of the block again, and passes over it. One more function in `ferry.h`. Speed was
+not measured.

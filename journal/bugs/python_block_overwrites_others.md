@@ -21,5 +21,4 @@ random series of nested blocks, stores, puts, sums, gets and atomics with a mode
 agreed. No node failed in those runs. What broke needs two ranks to write the same element during one block:
 
 - A store [undid the other rank's atomics](python_store_undoes_atomics.md), which is mended.
-- **Still open.** The block does not see the other rank's fenced write. A later store of the value that the copy began with is lost, and
-  `tile[0] += 1` loses the other's write. Both were right while blocks were in place. Comparing copies cannot find such a store.
+- The block [did not see the other rank's fenced write](python_block_misses_a_store.md), which is mended.

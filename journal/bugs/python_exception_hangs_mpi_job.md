@@ -1,12 +1,16 @@
-# Open: python exception hangs mpi job
+# An exception in one rank hung the job
 
-**How it showed.** An uncaught exception on one rank inside `with ferry.session(MPI.COMM_WORLD):` hangs the whole job for ever. The rank
-never leaves ferry: it counts as failed only when its process has gone, and mpi4py's MPI_Finalize at exit waits for the others, who wait for
-it in ferry. The same holds under `ferry run` whenever the process outlives the exception, as with a thread that is no daemon (the second
-case).
+**How it showed.** One rank raised inside `with ferry.session(MPI.COMM_WORLD):`. Its `MPI_Finalize` waited for the others, who waited for it
+in ferry. So it was under `ferry run` too, if a thread kept the process alive.
 
-**Cause.** session() does nothing on an exception, and ferry.h has no call by which a live process can fail.
+**Cause.** A rank counted as failed only when its process had gone.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The new `ferry_fail` makes a rank's calls return, in all its threads, and `ferry_finalize` then leaves at once. `session()` makes
+the first call when an exception passes. The second follows once no thread is in a call: after a second, or at the next `init()`, or at the
+exit of a process that had a communicator (`failing.py`). That second lets the rank print its error and exit first, so that the job's
+status is its own.
 
-**Test.** [`open.python_exception_hangs_mpi_job`](../../tests/open/python_exception_hangs_mpi_job.sh), which is expected to fail.
+**Test.** `Bindings.PythonFailing`; `test_a_job_can_follow_one_that_ended_in_an_exception`, in `Bindings.PythonCommunicator`.
+
+**Cost.** A program that catches the exception outside `session()` can no longer go on in that job. Each call tests one more flag, and
+`ferry.h` has one more function. Speed was not measured.

@@ -1,9 +1,17 @@
-# Open: python never times out
+# Python's global arrays and pools never timed out (K34)
 
-**How it showed.** K34. A read of a global array whose tile is on a paused node neither raises nor says anything, however short the timeout.
+**How it showed.** A read of a tile on a paused node neither raised nor said anything, however short the timeout.
 
-**Cause.** survival.started, survival.finished and errors.persist repeat every call that timed out, without limit.
+**Cause.** Every call that timed out was repeated, without limit.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Each such loop says whom it waits for at every timeout, and raises `GaveUp` after `FERRY_GIVE_UP` (`patience.py`). Unless set, that
+is 5 minutes, or four times `FERRY_EXPEL` if that is more, so no pause that the job would survive ends it. `GaveUp` is no `Timeout`, since a
+write to several tiles may be done only in part.
 
-**Test.** [`open.python_never_times_out`](../../tests/open/python_never_times_out.sh), which is expected to fail.
+While a pool is open, a segment's transfers, waits, flushes and fences wait in the same way. An exception there would only hand the task
+to ranks that meet the same silence. `locked()` still waits for as long as it takes: an attempt that it left might take the mutex yet.
+
+**Test.** `test_a_read_says_that_it_waits_and_gives_up_in_the_end` and `test_a_task_waits`, in `Bindings.PythonSilence`.
+
+**Cost.** A rank that is stopped in a write for more than `FERRY_GIVE_UP` now ends those that wait for it. Each transfer reads the clock.
+Speed was not measured.

@@ -1,12 +1,14 @@
-# Open: a Python block's store is sent though the rank's put has replaced it
+# A Python block's store was sent though the rank's put had replaced it
 
-**How it showed.** In an attack on [python_store_undoes_atomics](python_store_undoes_atomics.md), without any fault. Under `access(write=True)`
-a rank stored 99 into a counter, and then assigned 100 to it through the segment. It took turns with another rank at `fetch_add`. Both drew 100,
-and one addition was lost.
+**How it showed.** Under `access(write=True)` a rank stored 99 into a counter, and then assigned 100 to it through the segment. It took turns
+with another rank at `fetch_add`. Both drew 100, and one addition was lost.
 
-**Cause.** The element still counts as stored after the put. So the copy's value is sent ahead of the rank's next atomic, and undoes the other
-rank's. It needs two ranks to write one element during one block.
+**Cause.** The element still counted as stored after the put. So the copy's value was sent ahead of the rank's next atomic, and undid the
+other rank's.
 
-**Fix.** None yet. An element should stop counting as stored once a put of the rank has covered it whole.
+**Fix.** An element stops counting as stored once any accepted put of the rank has covered it whole. That is a put, a fill, the end of an
+inner block, or the put ahead of an atomic, even one that timed out. The special case for atomics is gone.
 
-**Test.** [`open.python_store_outlives_own_put`](../../tests/open/python_store_outlives_own_put.sh), which is expected to fail.
+**Test.** `test_a_store_that_the_rank_has_replaced_is_not_sent`, in `Bindings.Python`.
+
+**Cost.** The end of an inner block needs room for one more copy of its range. Speed was not measured.

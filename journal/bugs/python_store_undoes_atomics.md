@@ -14,5 +14,5 @@ the same size as the block's elements.
 **Cost.** None.
 
 **Attack.** A reviewer who did not write it let two ranks draw tickets under nested blocks, and after sums and compare-swaps, with both sizes of
-integer, mirrored and not. Those were right. **Still open:** [a store that the rank has replaced by a put](python_store_outlives_own_put.md) is sent
-all the same. By reading only, so is one whose first sending timed out.
+integer, mirrored and not. Those were right. But [a store that the rank had replaced by a put](python_store_outlives_own_put.md) was
+sent all the same, and so was one whose first sending timed out. Both are mended.

@@ -22,5 +22,5 @@ very same buffer. The same goes for two equal accumulates in a row, where the fi
 
 **Test.** `TaskInAPause.*`. The check's rule `task-deadline` fails every job again.
 
-**Cost.** A careless task is begun again, once for each timeout that it passes over. A program that stops at any error, as Python does, needs a
+**Cost.** A careless task is begun again, once for each timeout that it passes over. A program that stops at any error needs a
 long `FERRY_TIMEOUT` to sit out a pause, in a task as elsewhere. Each transfer tests a flag; speed was not measured.

@@ -30,10 +30,12 @@ add_test(NAME Bindings.PythonLoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferr
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Loss)
 add_test(NAME Bindings.PythonLossBeforeAPool COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py LossBeforeAPool)
-foreach(case LossWhileAPoolBegins LossBeforeAFill)
+foreach(case LossWhileAPoolBegins LossBeforeAFill Failing)
   add_test(NAME Bindings.Python${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
     -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py ${case})
 endforeach()
+add_test(NAME Bindings.PythonSilence COMMAND env FERRY_TIMEOUT=300ms FERRY_EXPEL=5min
+  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Silence)
 add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
 add_test(NAME Bindings.PythonArrays COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LikeNumPy)
 add_test(NAME Bindings.PythonPools COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/pool_test.py)
@@ -50,7 +52,8 @@ add_test(NAME Bindings.PythonCrashAnywhere COMMAND ${PYTHON} -B ${CMAKE_CURRENT_
 set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
   Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool
-  Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill PROPERTIES
+  Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill Bindings.PythonFailing Bindings.PythonSilence
+  PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktemp -d) && "$@" && rm -r "$SCRATCH"]] sh

@@ -1,14 +1,19 @@
 """Every rank runs the same tests in the same order. Name one class on the command line."""
+import contextlib
+import inspect
+import logging
 import os
 import pathlib
 import signal
 import sys
 import threading
+import time
 import unittest
 from unittest import mock
 
 import ferry
 import numpy as np
+from ferry import survival
 from numpy.testing import assert_array_equal
 
 
@@ -143,6 +148,48 @@ class Interface(unittest.TestCase):
             self.assertEqual(tickets, [100, 101, 102, 103])
             assert_array_equal(segment[self.me], [104])
 
+    def test_a_block_sees_what_was_written_before_a_collective(self):
+        for owner, writer in (self.me, self.next), (self.next, (self.me + 2) % 4):
+            with ferry.alloc(600_000, np.int64) as segment:
+                with segment[owner].access(write=True) as array, segment[owner][-2:].access() as read:
+                    array[2] = 7
+                    ferry.barrier()
+                    segment[writer].put_at([0, 1, 2, 3, 599_999], 5)
+                    ferry.barrier()
+                    assert_array_equal(read, [0, 5])
+                    array[0] = 0
+                    array[1] += 1
+                    array[-1] = 0
+                assert_array_equal(segment[owner].get_at([0, 1, 2, 3, 4, 599_999]), [0, 6, 7, 5, 0, 0])
+
+    def test_a_block_sees_what_was_written_before_a_lock(self):
+        with ferry.alloc(2, np.int64) as segment:
+            mutex, count = segment[0][0], segment[0][1:]
+            with contextlib.ExitStack() as stack:
+                array = stack.enter_context(count.access(write=True))
+                ferry.barrier()
+                with mutex.locked():
+                    array += 1
+                    stack.close()
+            ferry.barrier()
+            assert_array_equal(count, [4])
+
+    def test_a_store_that_the_rank_has_replaced_is_not_sent(self):
+        def by_an_inner_block(remote, value):
+            with remote.access(write=True) as inner:
+                inner[0] = value
+
+        for replace in ferry.RemoteArray.put, ferry.RemoteArray.fill, by_an_inner_block:
+            with ferry.alloc(1, np.int64) as segment:
+                with segment[self.me].access(write=True) as array:
+                    array[0] = 99
+                    replace(segment[self.me], 100)
+                    ferry.barrier()
+                    segment[self.next][0].fetch_add(1)
+                    ferry.barrier()
+                    self.assertEqual(segment[self.me][0].fetch_add(1), 101)
+                assert_array_equal(segment[self.me], [102])
+
     def test_an_array_in_place_keeps_its_values_after_its_segment(self):
         with ferry.alloc(100_000, mirrored=False) as segment:
             array = segment[self.me].in_place()
@@ -230,15 +277,104 @@ class Survival(unittest.TestCase):
             assert_array_equal(segment[1], [2, 2, 2])
 
 
+class Failing(unittest.TestCase):
+    def test_an_exception_holds_nobody_up_though_its_process_lives(self):
+        def wait_for_the_mutex():
+            with contextlib.suppress(ferry.Error), mutex.locked():
+                pass
+
+        released = []
+        signal.signal(signal.SIGUSR1, lambda *_: released.append(True))
+        try:
+            with ferry.session():
+                mutex = ferry.alloc(1, np.int64)[0]
+                if ferry.rank() == 0:
+                    mutex.lock()
+                failing = ferry.allreduce(os.getpid() * ferry.rank())
+                if ferry.rank() == 1:
+                    threading.Thread(target=wait_for_the_mutex, daemon=True).start()
+                    raise KeyError
+                self.assertRaises(ferry.RanksFailed, ferry.barrier)
+                os.kill(failing, signal.SIGUSR1)  # It raises if the process has gone.
+        except KeyError:
+            deadline = time.monotonic() + 60
+            while not released and time.monotonic() < deadline:
+                time.sleep(0.01)
+
+
+class Silence(unittest.TestCase):
+    """On two nodes, with a short FERRY_TIMEOUT and a long FERRY_EXPEL. Unmirrored memory is silent while its node is."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.enterClassContext(ferry.session())
+        cls.agent = survival.collective(ferry.allreduce, os.getpgrp() * ferry.rank())
+
+    def silence(self):
+        """Stops node 1 until rank 0 has said twice that it waits."""
+        def count(record):
+            said.append(record.getMessage())
+            if len(said) == 2:
+                os.killpg(self.agent, signal.SIGCONT)
+
+        said = []
+        logging.getLogger("ferry").filters = [count]
+        stop_node(self.agent)
+        self.addCleanup(os.killpg, self.agent, signal.SIGCONT)
+        return said
+
+    def test_a_read_says_that_it_waits_and_gives_up_in_the_end(self):
+        a = ferry.array([1, 2], mirrored=False)
+        if ferry.rank() == 0:
+            said = self.silence()
+            self.assertEqual(a[1], 2)
+            self.assertIn("node 1", said[0])
+            stop_node(self.agent)
+            with mock.patch.dict(os.environ, FERRY_GIVE_UP="500ms"):
+                self.assertRaises(ferry.GaveUp, a.get, 1)
+            os.killpg(self.agent, signal.SIGCONT)
+            self.assertEqual(a[1], 2)
+        ferry.agree(True)
+
+    def test_a_block_of_tiles_waits(self):
+        def end_in_silence(pointer, end=ferry._c.lib.ferry_access_end):
+            stop_node(self.agent)
+            statuses.append(end(pointer))
+            os.killpg(self.agent, signal.SIGCONT)
+            return statuses[-1]
+
+        a, statuses = ferry.zeros(2 << 21, tile=(1 << 21,)), []  # On two nodes, a long write waits for its mirror.
+        if ferry.rank() == 0:
+            self.enterContext(mock.patch.object(ferry._c.lib, "ferry_access_end", end_in_silence))
+        with a.local_tiles(write=True) as [(_, tile)]:
+            tile[...] = 1
+        self.assertEqual(statuses[-1:], [ferry.errors.TIMEOUT] * (ferry.rank() == 0))
+        self.assertEqual(a.sum(), a.size)
+
+    def test_a_task_waits(self):
+        total, counter = ferry.zeros(1), survival.collective(ferry.alloc, 1, np.int64, mirrored=False)
+        pool = ferry.tasks(1, outputs=[total])
+        if ferry.rank() == 0:
+            for _ in pool:
+                self.silence()
+                total.accumulate(0, counter[1][0].fetch_add(1) + counter[1][0].get() + 1)
+        pool.close()
+        self.assertEqual(total[0], 2)
+
+
+def stop_node(agent):
+    os.killpg(agent, signal.SIGSTOP)
+    for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
+        while (thread / "stat").read_text().split()[2] != "T":
+            pass
+
+
 def stop_node_of_rank_1():
     """Gives the id of its agent, which leads the node's process group."""
     agent = ferry.allreduce(os.getpgrp() * (ferry.rank() == 1))
     while ferry.rank() == 1:  # Were it to stop its node itself, rank 0 might still be waiting for it in that collective.
         signal.pause()
-    os.killpg(agent, signal.SIGSTOP)
-    for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
-        while (thread / "stat").read_text().split()[2] != "T":
-            pass
+    stop_node(agent)
     return agent
 
 
@@ -334,7 +470,17 @@ class Communicator(unittest.TestCase):
     def test_a_store_into_a_kept_copy_is_reported_at_the_end(self):
         with self.assertRaises(ValueError), ferry.session(self):
             kept = np.asarray(ferry.zeros(3))
-            np.add.at(kept, 0, 1)
+            inspect.unwrap(np.ufunc.at)(np.add, kept, 0, 1)  # As if taken before the import.
+
+    def test_a_job_can_follow_one_that_ended_in_an_exception(self):
+        with self.assertRaises(KeyError), ferry.session(self):
+            kept = ferry.buffer(512)
+            kept[:] = 1
+            ferry.tasks(3)
+            raise KeyError
+        self.assertRaises(ferry.Error, ferry.fence)
+        with ferry.session(self):
+            assert_array_equal(ferry.allreduce(kept), 1)
 
 
 if __name__ == "__main__":

@@ -6,19 +6,26 @@ Python runs a signal's handler as soon as a call into C returns. If that raises,
 import itertools
 
 from .errors import OK, RANKS_FAILED, UNPROTECTED
+from .patience import Patience
 
 
 class Attempts:
-    """One call, which may have to be made several times."""
+    """One call, which may have to be made several times. With `may_give_up`, patience.py says for how long."""
 
-    def __init__(self, call, *arguments):
+    def __init__(self, call, *arguments, may_give_up=False):
         self._call, self._arguments, self._statuses = call, arguments, [None]
+        self._may_give_up = may_give_up
+        self._patience = None
 
     status = property(lambda self: self._statuses[-1])  # None before the first.
     is_done = property(lambda self: self.status == OK or self.status in range(UNPROTECTED, RANKS_FAILED + 1))
 
     def repeat_while(self, *statuses):
         while self.status in statuses:
+            if self.status is None:
+                self._patience = Patience()
+            elif self._may_give_up:
+                self._patience.bear()
             self._statuses.extend(itertools.starmap(self._call, [self._arguments]))  # No bytecode runs in between.
         return self.status
 

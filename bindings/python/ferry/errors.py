@@ -71,6 +71,11 @@ class NotSaved(Error):
     """Refused: ranks have failed, so the earlier save stays. Finish their work, and save again."""
 
 
+class GaveUp(Error):
+    """A call that waits out silent nodes has waited for FERRY_GIVE_UP. Any part of it may have been done, or may be done
+    yet. A read can be made again. After anything else the rank should exit."""
+
+
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
               RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved]
 OK, UNREACHABLE, TIMEOUT, UNPROTECTED, RANKS_FAILED = map(
@@ -120,10 +125,3 @@ def status_of(error):
 
 def class_of(status):
     return _BY_STATUS[status] or Error
-
-
-def persist(call, *arguments):
-    """For calls that may be repeated whichever way they timed out. A silent node is expelled in the end."""
-    while _BY_STATUS[(status := call(*arguments))] in (Unreachable, Timeout):
-        pass
-    return status

@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, job, lost_stores, segment, statements, survival, unused
+from . import _c, blocks, job, lost_stores, segment, statements, survival, unused
 from .arithmetic import Arithmetic
 from .errors import Inexact, Lost, RanksFailed
 from .late_warnings import after_the_work, hold, postpone
@@ -30,9 +30,10 @@ class GlobalArray(Arithmetic):
 
     `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's basic indices. The copy is read-only,
     since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
-    Other ranks see a write after the writer's next fence or collective. No call gives up on a silent node, and none
-    minds that ranks have failed: their tiles are still there. In a `with` block the array is freed at the end. Otherwise
-    it is freed once no rank refers to it, when the next array is made. arithmetic.py has what it can compute.
+    Other ranks see a write after the writer's next fence or collective. Every call waits out a silent node, for up to
+    FERRY_GIVE_UP, and none minds that ranks have failed: their tiles are still there. In a `with` block the array is
+    freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made. arithmetic.py has
+    what it can compute.
     """
 
     _advice = "read it first, with a[...] or np.asarray(a)"
@@ -119,8 +120,9 @@ class GlobalArray(Arithmetic):
         """Yields this rank's tiles as pairs: an index into the whole array, and an array of those elements.
 
         Every tile is local to one survivor, since they share out those of the ranks that have failed. Stores count as
-        writes made at the end of the block, and after it the arrays are read-only copies. A block cannot be run again,
-        so if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles() finishes the work instead.
+        writes made at the end of the block, and after it the arrays are read-only copies. Other ranks' writes show after
+        a collective or a lock. A block cannot be run again, so if a rank fails inside it, all the others get RanksFailed
+        at its end. fill_tiles() finishes the work instead.
         """
         loss = None
         try:
@@ -133,7 +135,8 @@ class GlobalArray(Arithmetic):
         with contextlib.ExitStack() as accesses:
             tiles = []
             for holder in (holder for holder, worker in enumerate(workers) if worker == job.rank()):
-                stored = accesses.enter_context(self._part(holder).access(write))
+                part = self._part(holder)
+                stored = accesses.enter_context(blocks.block(part._address, part.shape, self.dtype, write, patient=True))
                 for position, region in enumerate(self._regions(holder)):
                     tile = stored[(position, *(slice(side.stop - side.start) for side in region), ...)]
                     accesses.callback(tile.setflags, write=False)

@@ -10,9 +10,10 @@ from typing import Any, Iterator
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c, lost_stores
+from . import _c, failing, lost_stores
 from ._c import lib
-from .errors import RanksFailed, check, persist
+from .errors import RanksFailed, check
+from .patience import persist, persist_in_a_pool
 from .values import unmasked
 
 jobs_joined = 0
@@ -21,6 +22,7 @@ jobs_joined = 0
 def init(comm: Any = None) -> None:
     """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
     global jobs_joined
+    failing.leave()
     check(lib.ferry_init() if comm is None else _init_with(comm))
     jobs_joined += 1
 
@@ -49,17 +51,26 @@ def _init_with(comm):
 
 def finalize() -> None:
     """Collective. Frees every segment. A rank that exits without it has failed."""
+    if failing.leave():
+        return
     check(lib.ferry_finalize())
     lost_stores.raise_any(check_all=True)
 
 
 @contextlib.contextmanager
 def session(comm: Any = None) -> Iterator[None]:
-    """init() and finalize(). After an exception the rank does not finalize: it fails, and holds nobody up."""
+    """init() and finalize(). After an exception the rank does not finalize: it fails, and holds nobody up, even if
+    its process lives on."""
     init(comm)
-    yield
-    with contextlib.suppress(RanksFailed):
-        check(persist(lib.ferry_finalize))
+    try:
+        yield
+        with contextlib.suppress(RanksFailed):
+            check(persist(lib.ferry_finalize))
+    except GeneratorExit:  # The program has dropped the context manager, and goes on in the job.
+        raise
+    except BaseException:
+        failing.fail(by_exit=comm is not None)
+        raise
     lost_stores.raise_any(check_all=True)
 
 
@@ -85,12 +96,12 @@ def failed_ranks() -> list[int]:
 
 def flush(rank: int) -> None:
     """Returns when this rank's writes to `rank` are visible to everyone, and mirrored."""
-    check(lib.ferry_flush(_c.integer(rank)))
+    check(persist_in_a_pool(lib.ferry_flush, _c.integer(rank)))
 
 
 def fence() -> None:
     """Flushes every target."""
-    check(lib.ferry_fence())
+    check(persist_in_a_pool(lib.ferry_fence))
 
 
 def barrier() -> None:

@@ -9,9 +9,10 @@ from typing import Callable, Iterator, Sequence
 
 from . import _c, job, survival
 from ._c import lib
-from .errors import OK, Inexact, RanksFailed, StateError, TaskError, check, class_of, persist
+from .errors import OK, Inexact, RanksFailed, StateError, TaskError, check, class_of
 from .global_array import GlobalArray
 from .late_warnings import postpone, with_postponed
+from .patience import persist
 from .segment import Segment
 
 

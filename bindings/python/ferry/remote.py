@@ -5,20 +5,17 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import math
-from typing import Any, Iterator
+from typing import Any, ContextManager, Iterator
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c, windows
+from . import _c, blocks, windows
 from ._c import lib
 from .attempts import Attempts
-from .errors import RANKS_FAILED, TIMEOUT, UNREACHABLE, check
-from .read_only import read_only
+from .errors import RANKS_FAILED, TIMEOUT, UNREACHABLE, check, with_message
 from .request import run
 from .values import RemoteValues, converted, unmasked
-
-_accessed: dict = {}  # By id: the arrays of open accesses, which the library may still write to.
 
 
 class RemoteArray(RemoteValues):
@@ -144,7 +141,9 @@ class RemoteArray(RemoteValues):
         locked() waits through both."""
         locking = Attempts(lib.ferry_lock, self._word(8))
         try:
-            status = locking.repeat_while(None)
+            status = with_message(locking.repeat_while(None))
+            if locking.is_done:
+                blocks.catch_up()
         except BaseException:
             self._give_back(locking)
             raise
@@ -162,6 +161,7 @@ class RemoteArray(RemoteValues):
             taken_over = locking.repeat_while(None, UNREACHABLE, TIMEOUT) == RANKS_FAILED
             if not taken_over:
                 check(locking.status)
+            blocks.catch_up()
             yield taken_over
         finally:
             self._give_back(locking)
@@ -175,27 +175,13 @@ class RemoteArray(RemoteValues):
 
     # ---- Direct access ----
 
-    @contextlib.contextmanager
-    def access(self, write: bool = False) -> Iterator[np.ndarray]:
-        """Yields this contiguous view as an array. The elements that were changed are put at the end of the block.
-        After that the array is a read-only copy, with the values that it had then."""
+    def access(self, write: bool = False) -> ContextManager[np.ndarray]:
+        """Yields this contiguous view as an array. Stores count as writes made at the end of the block. Other ranks'
+        writes show after a collective or a lock, so order them with one if this rank stores to the same elements.
+        After the block the array is a read-only copy, with the values that it had then."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
-        array = np.empty(self.shape, self.dtype)  # A view of it may outlast the block, so NumPy must own the memory.
-        beginning = Attempts(lib.ferry_access_begin_copy, self._address, array.nbytes, array.itemsize or 1, bool(write),
-                             array.ctypes.data)
-        ending = Attempts(lib.ferry_access_end, array.ctypes.data)
-        try:
-            _accessed[id(array)] = array
-            check(beginning.repeat_while(None))
-            yield array if write else read_only(array)
-        finally:
-            if beginning.is_done:
-                ending.insist_while(None, UNREACHABLE)
-            array.flags.writeable = False
-            _accessed.pop(id(array), None)
-            if beginning.is_done:
-                check(ending.status)
+        return blocks.block(self._address, self.shape, self.dtype, write, patient=bool(_c.open_pools))
 
     def in_place(self) -> np.ndarray:
         """An array over an unmirrored segment on this node. Once the segment is freed it is a read-only copy, with the

@@ -7,7 +7,8 @@ from typing import Any
 
 from . import _c, lost_stores
 from ._c import lib
-from .errors import Error, StateError, Timeout, check
+from .errors import TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, check
+from .patience import Patience, persist_in_a_pool
 from .values import NoValue
 
 
@@ -48,9 +49,11 @@ class Request(NoValue):
             raise self._failure
         try:
             if self._handle.id:
-                check(call(self._handle, *arguments))
+                check(persist_in_a_pool(call, self._handle, *arguments))
         except Timeout as timeout:
             timeout.request = self
+            raise
+        except GaveUp:
             raise
         except Error as error:
             self._failure = error
@@ -65,10 +68,11 @@ def run(call, arguments, local, *, returns, wait):
     """Issues an operation on the array `local`, and returns its result, or its Request if `wait` is false."""
     lost_stores.raise_any()
     request = Request(local, returns)
-    if wait and not returns:  # A write that has timed out has been copied, and leaves nothing to wait for.
-        return check(call(*arguments, None))
-    try:
-        check(call(*arguments, request._handle))
-    except Timeout:
-        pass  # It was accepted, which is all that a request promises.
+    handle = None if wait and not returns else request._handle  # A write has been copied once it is accepted.
+    patience = Patience() if _c.open_pools else None  # As in persist_in_a_pool.
+    while (status := call(*arguments, handle)) == UNREACHABLE and patience:
+        patience.bear()
+    # Being accepted is all that a request promises. A task's writes are confirmed before it counts.
+    if status != TIMEOUT or (handle is None and not patience):
+        check(status)
     return request.wait() if wait else request

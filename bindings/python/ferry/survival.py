@@ -1,7 +1,8 @@
 """Calls that carry on through failures, for the parts of the package that promise to need no recovery code.
 
 Mirrored memory outlives its rank, and a silent node either returns or is expelled. So a wait that timed out is worth
-repeating, and the news that ranks have failed matters only to work that was shared out among them.
+repeating, as far as patience.py allows. The news that ranks have failed matters only to work that was shared out among
+them.
 """
 
 import zlib
@@ -10,8 +11,9 @@ import numpy as np
 
 from . import job
 from ._c import lib
-from .errors import Error, Inexact, Lost, RanksFailed, Timeout, Unreachable, check, class_of, persist, status_of
+from .errors import Error, Inexact, Lost, RanksFailed, Timeout, Unreachable, check, class_of, status_of
 from .late_warnings import after_the_work, hold
+from .patience import Patience, persist
 
 
 def survivors():
@@ -23,11 +25,12 @@ def survivors():
 @after_the_work
 def collective(call, *arguments, **options):
     """The result of a collective among the survivors. One that timed out has not been entered."""
+    patience = Patience()
     while True:
         try:
             return call(*arguments, **options)
-        except Timeout:
-            continue
+        except Timeout as timeout:
+            patience.bear(timeout)
         except (Inexact, Lost) as warning:
             if (handle := getattr(warning.result, "_handle", None)) and not handle.id:
                 raise  # It was the new segment itself that was lost.
@@ -47,19 +50,21 @@ def pass_over():
 
 def started(operation, *arguments):
     """The Request of an operation, once the library has accepted it."""
+    patience = Patience()
     while True:
         try:
             return operation(*arguments, wait=False)
-        except Unreachable:
-            continue
+        except Unreachable as timeout:
+            patience.bear(timeout)
 
 
 def finished(request):
+    patience = Patience()
     while True:
         try:
             return request.wait()
-        except Timeout:
-            continue
+        except Timeout as timeout:
+            patience.bear(timeout)
 
 
 def workers_of(owners):

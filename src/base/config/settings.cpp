@@ -65,7 +65,7 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
      "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
-     "For libarmci, which cannot return errors: how long it waits for a node before it ends the job."},
+     "How long libarmci waits for a node before it ends the job, and Python's arrays and tasks before they raise."},
     {"FERRY_LOG", &Settings::log, "warn", "debug|info|warn|error|off", "What agents and the launcher report."},
     {"FERRY_AGENT", &Settings::agent, "", "", "The path of ferry-agent, if it is not installed beside libferry."},
     {"FERRY_CONNECT", &Settings::connect, "", "", "Set by the launcher: a rank's number and its agent's socket."},

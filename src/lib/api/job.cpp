@@ -102,6 +102,10 @@ ferry_status ferry_finalize() {
   return status;
 }
 
+void ferry_fail() {
+  if (the_client) the_client->attachment.fail();
+}
+
 int ferry_rank() { return the_client ? int(the_client->attachment.rank()) : -1; }
 
 int ferry_size() { return the_client ? the_client->attachment.ranks() : 0; }

@@ -49,6 +49,10 @@ ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t elem
   });
 }
 
+ferry_status ferry_access_refresh(void* copy) {
+  return in_job(__func__, [&](Client& client) { return client.accesses.refresh(copy); });
+}
+
 ferry_status ferry_access_end(void* pointer) {
   return in_job(__func__, [&](Client& client) { return client.accesses.end(pointer); });
 }

@@ -56,6 +56,10 @@ std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
   return request;
 }
 
+Attachment::~Attachment() {
+  if (gave_up_) shutdown(ticket_->socket.get(), SHUT_RDWR);  // A child of the rank may keep the socket open.
+}
+
 bool Attachment::has_lost_agent() const {
   pollfd agent{ticket_->socket.get(), POLLRDHUP};
   if (poll(&agent, 1, 0) > 0) memory_->header().expelled = true;

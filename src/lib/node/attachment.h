@@ -19,6 +19,7 @@ class Attachment {
  public:
   // Returns once every agent of the job has started. Throws std::runtime_error.
   Attachment(std::shared_ptr<Ticket> ticket, const Settings& settings);
+  ~Attachment();
 
   const Settings& settings() const { return settings_; }
   const NodeMemory& memory() const { return *memory_; }
@@ -35,7 +36,11 @@ class Attachment {
   bool ask_to_dial(DialRequest request) const;
   std::optional<DialRequest> take_dialled(Fd& connection) const;
 
-  bool is_expelled() const { return memory_->header().expelled.load(std::memory_order_relaxed); }
+  // From now on this rank alone counts as expelled. The agent hears of it when the attachment ends.
+  void fail() { gave_up_ = true; }
+  bool is_expelled() const {
+    return memory_->header().expelled.load(std::memory_order_relaxed) || gave_up_.load(std::memory_order_relaxed);
+  }
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
   bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_unmirrored(shard)]; }
@@ -58,6 +63,7 @@ class Attachment {
   Settings settings_;
   Rank rank_;
   std::uint32_t local_rank_ = 0;
+  std::atomic<bool> gave_up_ = false;
   std::shared_ptr<Ticket> ticket_;
   std::optional<Window> window_;
   std::optional<NodeMemory> memory_;

@@ -41,6 +41,22 @@ PartRange PartRange::of(const Target& target, const Patch& patch) {
   return range;
 }
 
+// Other threads may be storing meanwhile, so only an element that somebody else has changed is written.
+void Access::catch_up(const PartRange& some, const std::byte* latest) {
+  if (std::memcmp(settled_at(some.begin), latest, some.size()) == 0) return;
+  for (std::uint64_t offset = some.begin; offset < some.end; offset += element, latest += element) {
+    if (std::memcmp(settled_at(offset), latest, element) == 0) continue;
+    std::memcpy(at(offset), latest, element);
+    if (writes()) std::memcpy(agreed_at(offset), latest, element);
+  }
+}
+
+void Access::forget_stores(std::uint64_t from, std::uint64_t to) {
+  if (changed.empty()) return;
+  for (std::size_t i = (from - range.begin + element - 1) / element; i < (to - range.begin) / element; ++i)
+    changed[i] = false;
+}
+
 void Access::begin_sharing() {
   if (agreed.empty()) agreed.assign(start, start + range.size());
 }

@@ -41,7 +41,8 @@ struct Access {
   // Only for a write access that has overlapped another, or has an `element`. What differs from these bytes is a store
   // that share_stores has not found yet.
   std::vector<std::byte> agreed{};
-  // Only for a write access in the caller's memory, which stands for no more than the elements that it has changed.
+  // Only for an access in the caller's memory. If it writes, it stands for no more than the elements that it has
+  // changed since the rank last put them. Were one of those sent again, it would undo other ranks' later writes.
   std::size_t element = 0;
   std::vector<bool> changed{};
 
@@ -69,6 +70,10 @@ struct Access {
       if (i > first) visit(common.within(range.begin + first * element, range.begin + i * element));
     }
   }
+
+  // These two are for an access with an `element`.
+  void catch_up(const PartRange& some, const std::byte* latest);  // After share_stores. `some` is whole elements.
+  void forget_stores(std::uint64_t from, std::uint64_t to);       // Of the elements that lie wholly in there.
 
   void begin_sharing();  // Throws std::bad_alloc, and has then changed nothing.
 };

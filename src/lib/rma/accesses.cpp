@@ -44,7 +44,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (std::ranges::count(open_, room, &Access::start) > 0)
       return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
     access.copy = {room, [](void*) {}};
-    access.element = access.writes() ? element : 0;
+    access.element = element;
     if (access.writes()) access.changed.resize(bytes / element);
   }
   if (access.copy || bytes == 0 || !open_in_place(access)) {
@@ -54,7 +54,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
   const std::lock_guard lock(mutex_);
   if (access.copy) {
     share_stores(open_, access.range);
-    bool shares = access.element > 0;
+    bool shares = access.writes() && access.element > 0;
     for (Access& other : open_) {
       if (!access.writes() || !other.writes() || !other.range.overlaps(access.range)) continue;
       other.begin_sharing();
@@ -110,24 +110,58 @@ bool Accesses::open_in_place(Access& access) {
   return false;
 }
 
-// ---- Ending ----
-
-// A refusal must leave the access open, or its stores would be lost, or be on one copy only.
-Status Accesses::end(void* pointer) {
+Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, std::list<Access>::iterator& access) {
   const auto find = [&] {
     const std::lock_guard lock(mutex_);
     const auto found = std::ranges::find(open_, pointer, &Access::start);
     return found == open_.end() ? std::nullopt : std::optional(std::pair(found, found->range));
   };
   auto found = find();
-  std::optional<Turn> turn;
   if (found) {
     if (const Status status = turn.emplace(*this, found->second).await()) return status;
     found = find();  // Another thread may have ended a read of the same range.
   }
   if (!found) return explain(FERRY_ERR_ARGUMENT, "that is not the pointer of an open access");
+  access = found->first;
+  return FERRY_OK;
+}
 
-  Access& access = *found->first;
+// ---- Catching up ----
+
+Status Accesses::refresh(void* room) {
+  constexpr std::size_t kStepBytes = 4 << 20;
+  std::optional<Turn> turn;
+  std::list<Access>::iterator access;
+  if (const Status status = find_in_turn(room, turn, access)) return status;
+  if (access->element == 0) return explain(FERRY_ERR_ARGUMENT, "that access is no copy in the caller's memory");
+  const PartRange& range = access->range;
+  const Segment* segment = rma_.segments.find(range.segment);
+  if (segment == nullptr || segment->accumulating) return FERRY_OK;
+  if (segment->lost.meet(owner_of(range.shard), range.begin, range.size()))
+    return explain(FERRY_ERR_LOST, "partial sums for those bytes");
+
+  std::vector<std::byte> latest(std::min(range.size(), (kStepBytes / access->element + 1) * access->element));
+  for (std::uint64_t next = range.begin; next < range.end; next += latest.size()) {
+    const PartRange some = range.within(next, next + latest.size());
+    const Patch patch(latest.data(), some.begin, some.size());
+    if (const Status status = rma_.reader.get(access->target, patch, nullptr)) return status;
+    const std::lock_guard lock(mutex_);
+    share_stores(open_, some);
+    show_stores(some, patch);
+    access->catch_up(some, latest.data());
+  }
+  return FERRY_OK;
+}
+
+// ---- Ending ----
+
+// A refusal must leave the access open, or its stores would be lost, or be on one copy only.
+Status Accesses::end(void* pointer) {
+  std::optional<Turn> turn;
+  std::list<Access>::iterator found;
+  if (const Status status = find_in_turn(pointer, turn, found)) return status;
+
+  Access& access = *found;
   if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
   const Status status = access.writes() ? put_back(access) : FERRY_OK;
   if (status == FERRY_ERR_UNREACHABLE) {
@@ -139,7 +173,7 @@ Status Accesses::end(void* pointer) {
   else if (access.hold)
     *access.hold = 0;
   const std::lock_guard lock(mutex_);
-  open_.erase(found->first);
+  open_.erase(found);
   --count_;
   return status;
 }

@@ -24,6 +24,7 @@ class Accesses {
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
                void* room = nullptr, std::size_t element = 0);
   Status end(void* pointer);
+  Status refresh(void* room);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
   // Calls write(const Patch&) with a source that the write itself cannot change.
@@ -69,6 +70,9 @@ class Accesses {
     const PartRange range_;
     Turn* earlier_;
   };
+
+  // The open access with that pointer, once it is the turn of its range.
+  Status find_in_turn(void* pointer, std::optional<Turn>& turn, std::list<Access>::iterator& access);
 
   // These need a turn.
   bool open_in_place(Access& access);

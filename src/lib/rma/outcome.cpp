@@ -3,12 +3,13 @@
 namespace ferry {
 
 Effect Effect::of_put() {
-  return {1,
-          [](std::byte* to, const std::byte* from, std::uint64_t, std::size_t size) { std::memcpy(to, from, size); }};
+  return {1, [](std::byte* to, const std::byte* from, std::uint64_t, std::size_t size) { std::memcpy(to, from, size); },
+          true};
 }
 
 bool Outcome::work_out(const Patch& patch, const Effect& effect) {
   bool whole = true;
+  replaces = effect.replaces;
   bytes.resize(span.size());
   const auto at = [&](const PartRange& row) { return &bytes[row.begin - span.begin]; };
   for_each_row_in(*access, patch, [&](const std::byte*, const PartRange& row, std::size_t skipped) {
@@ -35,6 +36,9 @@ void Outcome::store() {
 
 // An access in place whose copy has been deposed is a private copy from then on.
 void Outcome::show() {
+  if (replaces)
+    for (const ferry_piece& row : rows) access->forget_stores(row.offset, row.offset + row.bytes);
+  if (is_shown && access->copy) return;
   if (!access->is_served()) store();
   if (access->agreed.empty()) return;
   for (const ferry_piece& row : rows) std::memcpy(access->agreed_at(row.offset), row.local, row.bytes);

@@ -10,6 +10,7 @@ namespace ferry {
 struct Effect {
   std::size_t element;
   std::function<void(std::byte* to, const std::byte* from, std::uint64_t offset, std::size_t bytes)> apply;
+  bool replaces = false;  // Nothing is left of what the bytes held.
 
   static Effect of_put();
 };
@@ -18,6 +19,7 @@ struct Outcome {
   Access* access;
   PartRange span;
   bool is_shown;                    // The access has these bytes already.
+  bool replaces = false;            // As the Effect does.
   std::vector<std::byte> bytes{};   // Of all of the span.
   std::vector<ferry_piece> rows{};  // They point into `bytes`.
 
@@ -25,7 +27,7 @@ struct Outcome {
   bool work_out(const Patch& patch, const Effect& effect);
   bool is_for_rank_to_store() const { return access->writes_in_place(); }
   void store();
-  void show();  // Stores if nobody else has, and keeps Access::agreed true.
+  void show();  // Stores if nobody else has, and keeps Access::agreed and Access::changed true.
 };
 using Outcomes = std::vector<Outcome>;
 

@@ -68,7 +68,7 @@ Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effec
   for (Access& access : open_) {
     if (!access.range.overlaps(range)) continue;
     Outcome outcome{&access, access.range.within(range.begin, range.end), is_stored && access.writes()};
-    if (outcome.is_shown && (access.copy || &access == ending)) continue;
+    if (&access == ending || (outcome.is_shown && access.copy && access.element == 0)) continue;
     if (!outcome.work_out(patch, effect))
       return explain(FERRY_ERR_STATE, "an open access of this rank begins or ends inside one of the elements");
     if (!outcome.rows.empty()) outcomes.push_back(std::move(outcome));
@@ -142,14 +142,7 @@ Status Accesses::publish(const Target& target, const PartRange& range) {
   }
   if (!is_stored) return FERRY_OK;
   lock.unlock();
-  if (const Status status = put_stores(target, range, element, nullptr)) return status;
-  lock.lock();
-  for (Access& access : open_) {  // Were the store sent again, it would undo other ranks' atomics.
-    if (access.element != range.size() || !access.range.overlaps(range)) continue;
-    const std::uint64_t offset = range.begin - access.range.begin;
-    if (offset % access.element == 0) access.changed[offset / access.element] = false;
-  }
-  return FERRY_OK;
+  return put_stores(target, range, element, nullptr);
 }
 
 }  // namespace ferry

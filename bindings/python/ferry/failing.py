@@ -1,0 +1,56 @@
+"""How a rank fails while its process lives on, as after an exception in session().
+
+Its calls are refused at once. The other ranks hear of it a moment later, since their exit may end the whole job, and
+this process should have told its own error by then. Most processes are gone before that.
+"""
+
+import atexit
+import os
+import sys
+import threading
+import time
+
+from . import _c
+from ._c import lib
+
+GRACE_SECONDS = 1
+
+_lock = threading.Lock()
+_failed_in = None  # The id of this process, from fail() until it has left the job. A child is in no job.
+
+
+def fail(*, by_exit):
+    """`by_exit` is for a process whose exit waits for the others, as MPI_Finalize does."""
+    global _failed_in
+    if lib.ferry_rank() < 0:
+        return
+    lib.ferry_fail()
+    _failed_in = os.getpid()
+    timer = threading.Timer(GRACE_SECONDS, leave)
+    timer.daemon = True
+    timer.start()
+    atexit.register(timer.join)
+    atexit.register(timer.cancel)
+    if by_exit:
+        atexit.register(leave)
+
+
+def leave():
+    """Whether the rank had failed, and has now left."""
+    global _failed_in
+    if _failed_in != os.getpid():
+        return False
+    with _lock:
+        if _failed_in is not None:
+            while _is_in_a_call(threading.get_ident()):
+                time.sleep(0.01)
+            _c.open_pools.clear()
+            lib.ferry_finalize()
+            _failed_in = None
+    return True
+
+
+def _is_in_a_call(me):
+    """Whether any other thread may be. Only this package calls the library."""
+    modules = (frame.f_globals.get("__name__", "") for thread, frame in sys._current_frames().items() if thread != me)
+    return any(name.startswith("ferry.") and name != __name__ for name in modules)
