@@ -1,10 +1,14 @@
-# Open: lock taken after timeout
+# A lock that timed out took the mutex later
 
-**How it showed.** K29. Rank 0's ferry_lock gives FERRY_ERR_TIMEOUT during a pause, and the rank gives up. The attempt takes the mutex
-later, and no flush or barrier tells. Every other rank's lock then fails for as long as rank 0 lives, though nobody holds it.
+**How it showed.** K29. Rank 0's `ferry_lock` gave `FERRY_ERR_TIMEOUT` during a pause, and the rank gave up. The attempt took the mutex
+later, and every other rank's lock then failed for as long as rank 0 lived.
 
-**Cause.** Mutexes::lock returns with its compare-and-swap under way, and only another call by the same thread finds out.
+**Cause.** `Mutexes::lock` returned with its compare-and-swap under way, and only another call by the same thread found out.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** At the timeout a second swap follows the first down the same stream, and puts back what was there. Both apply exactly once and in
+order, through any failover, and need nothing more from the rank. The call gives `FERRY_ERR_UNREACHABLE`. Each thread has a word of its
+own, so the undoing cannot free a mutex that another thread holds. It needs no heap, and may exceed its target's share of the ops.
 
-**Test.** [`open.lock_taken_after_timeout`](../../tests/open/lock_taken_after_timeout.sh), which is expected to fail.
+**Test.** `faults.Mutexes.ALockThatTimesOut*`.
+
+**Cost.** The word has a new format, and at most 4,096 threads of a rank can use one mutex at once. Speed was not measured.

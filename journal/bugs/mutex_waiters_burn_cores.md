@@ -1,13 +1,12 @@
-# Open: mutex waiters burn cores
+# Ranks that waited for a mutex kept the agents busy
 
-**How it showed.** With no fault, one rank holds a mutex for 5 s, asleep, and seven ranks on two nodes wait in ferry_lock. Nothing happens
-in the job, yet each node's agent uses a whole core throughout. Three waiters are enough. The same wait in a barrier costs the agents under
-1% of a core.
+**How it showed.** One rank held a mutex for 5 s, asleep, while seven waited in `ferry_lock`. Each node's agent used a whole core.
 
-**Cause.** Mutexes::lock (src/lib/rma/mutexes.cpp) never naps for more than 2 ms, however long the same rank has held the mutex. So each
-waiter sends about 1,000 failing swaps a second, each of them mirrored, and at that rate the lanes of its node, the primary and the mirror
-never leave Spinner::wait's polling.
+**Cause.** A waiter never napped for more than 2 ms. So each sent about 1,000 failing swaps a second, and the lanes never stopped polling.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The longest nap grows to a quarter of the longest hold that the call has seen, up to 250 ms or a sixteenth of `FERRY_TIMEOUT`.
+It does not grow with the wait as such, which would favour newcomers.
 
-**Test.** [`open.mutex_waiters_burn_cores`](../../tests/open/mutex_waiters_burn_cores.sh), which is expected to fail.
+**Test.** `faults.Mutexes.AWaiterAsksRarelyForOneThatIsKept`.
+
+**Cost.** A mutex that was held for more than 8 ms may stay free for up to a quarter of that time. Speed was not measured.

@@ -1,11 +1,12 @@
-# Open: new thread told it holds mutex
+# A new thread was told that it held a mutex
 
-**How it showed.** No fault. A thread locks a mutex and exits, leaving the unlock to another thread of its rank. A new thread then calls
-ferry_lock. It should wait like any other, but at once gets FERRY_ERR_STATE, "this thread holds the mutex already", which is false.
+**How it showed.** A thread locked a mutex and exited, leaving the unlock to another. A new thread's `ferry_lock` then gave
+`FERRY_ERR_STATE`, "this thread holds the mutex already".
 
-**Cause.** Mutexes::Key (src/lib/rma/mutexes.h) names a thread by std::thread::id, and glibc gives a new thread the id of one that has
-ended.
+**Cause.** Threads were named by `std::thread::id`, and glibc gives a new thread the id of one that has ended.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** They are named by a number that is never used again.
 
-**Test.** [`open.new_thread_told_it_holds_mutex`](../../tests/open/new_thread_told_it_holds_mutex.sh), which is expected to fail.
+**Test.** `faults.Mutexes.ANewThreadWaitsForTheMutexOfOneThatHasEnded`.
+
+**Cost.** None.

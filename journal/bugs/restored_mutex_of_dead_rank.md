@@ -1,11 +1,15 @@
-# Open: restored mutex of dead rank
+# A mutex that was locked in a save could never be locked again
 
-**How it showed.** A rank dies while it holds a mutex. The survivors are told, and save the segment. In every job that restores this save,
-nobody can ever lock that mutex, not even the rank that seems to hold it: ferry_lock gives FERRY_ERR_UNREACHABLE ("call again") for ever, so
-a loop hangs, as does Fortran's lock without stat. In the job that saved, the same call would have taken the mutex over.
+**How it showed.** A rank died while it held a mutex, and the survivors saved the segment. In every job that restored it, `ferry_lock`
+gave `FERRY_ERR_UNREACHABLE` for ever.
 
-**Cause.** the word is only the holder's rank plus one (lib/rma/mutexes.h), and Mutexes::lock asks this job whether that rank has failed.
+**Cause.** The word was only the holder's rank plus one, and the new job had a live rank of that number.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The word has a tag of its segment's id, and one with another tag is taken over with `FERRY_ERR_RANKS_FAILED`. That also serves a
+restore in the same job, and bytes that `ferry_saved_read` brings to a job of another size. Ids now count from a number that is drawn for
+each run. They used to depend on the job's name and secret alone, which a restarted job with `--etcd` keeps.
 
-**Test.** [`open.restored_mutex_of_dead_rank`](../../tests/open/restored_mutex_of_dead_rank.sh), which is expected to fail.
+**Test.** `faults.Mutexes.OneThatWasLockedInAnotherJobIsTakenOver`.
+
+**Cost.** The word has a new format; the old one is still taken over. The tag has 24 bits, so one restore in 16 million behaves as before.
+A rank that held the mutex at the save does not hold it in the restored segment.

@@ -5,7 +5,7 @@ with `FERRY_OK`. The same held for a `ferry_segment` and a `ferry_tasks` in C an
 
 **Cause.** An id was made of a round's number and a slot, and every job counted both from 0.
 
-**Fix.** Each job counts from a start of its own: 46 bits of its fingerprint, which comes from its secret. A process's later jobs
+**Fix.** Each job counts from a start of its own: 46 bits of a number that is drawn for each run. A process's later jobs
 always have a new random secret. Ids of groups mix in the same number, and a pool has the id of its hidden segment.
 
 **Test.** `Lifetime.AHandleOfAnEarlierJobNamesNothing`.

@@ -27,6 +27,8 @@ inline void post_view(const NodeMemory& memory, const View& view) {
     if (info.vacancies != 0) memory.entry(NodeId{node}).roles = view.roles_of(NodeId{node});
     memory.entry(NodeId{node}).vacancies = info.vacancies;  // After the roles, which observers read only if it is set.
   }
+  const NodeInfo& first = view.node(NodeId{0});
+  memory.header().agent.run = raw(first.original ? first.incarnation : first.first_incarnation);
   for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)
     memory.entry(Rank{rank})
         .state.store(raw(view.placement(shard_of(Rank{rank}, false)).state), std::memory_order_relaxed);

@@ -137,8 +137,7 @@ class RemoteArray(RemoteValues):
 
     def lock(self) -> None:
         """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank, and Unreachable, with
-        nothing taken, if one holder keeps it for FERRY_TIMEOUT. After Timeout, call it again.
-        locked() waits through both."""
+        nothing taken, if one holder keeps it or its node is silent for FERRY_TIMEOUT. locked() waits through that."""
         locking = Attempts(lib.ferry_lock, self._word(8))
         try:
             status = with_message(locking.repeat_while(None))
@@ -158,7 +157,7 @@ class RemoteArray(RemoteValues):
         """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank."""
         locking = Attempts(lib.ferry_lock, self._word(8))
         try:
-            taken_over = locking.repeat_while(None, UNREACHABLE, TIMEOUT) == RANKS_FAILED
+            taken_over = locking.repeat_while(None, UNREACHABLE) == RANKS_FAILED
             if not taken_over:
                 check(locking.status)
             blocks.catch_up()
@@ -167,11 +166,8 @@ class RemoteArray(RemoteValues):
             self._give_back(locking)
 
     def _give_back(self, locking):
-        try:
-            locking.insist_while(TIMEOUT)  # That attempt may take the mutex yet.
-        finally:
-            if locking.is_done:
-                check(Attempts(lib.ferry_unlock, self._address).insist_while(None, UNREACHABLE, TIMEOUT))
+        if locking.is_done:
+            check(Attempts(lib.ferry_unlock, self._address).insist_while(None, UNREACHABLE, TIMEOUT))
 
     # ---- Direct access ----
 

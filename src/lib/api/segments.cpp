@@ -30,7 +30,7 @@ Status read_options(const ferry_alloc_options* given, ferry_alloc_options& optio
 
 // A handle may outlast its job, so every job counts from a start of its own. All its ranks find the same.
 std::uint64_t first_serial(const Client& client) {
-  return client.attachment.memory().header().agent.fingerprint % (kSerials / 2) + 1;
+  return client.attachment.memory().header().agent.run % (kSerials / 2) + 1;
 }
 
 // A slot that no member uses, and an id that has never been used. `id` stays empty if there is no such slot.

@@ -13,7 +13,7 @@ std::uint64_t page_bits(const OpSlot& slot) { return ~std::uint64_t{0} >> (64 - 
 
 template <class Id>
 std::uint64_t account_of(Id id, OpUse use) {
-  return std::uint64_t{raw(id)} << 1 | raw(use);
+  return std::uint64_t{raw(id)} << 1 | (use == OpUse::sealed_get);
 }
 
 }  // namespace
@@ -60,7 +60,8 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) 
   const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
   const std::size_t need = weight(slot), held = by_node_.of(node_account) + by_shard_.of(shard_account);
   const std::size_t kept = use == OpUse::sealed_get ? 0 : kept_for_sealed_gets_;
-  if (held + need + kept > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+  const std::size_t slack = use == OpUse::undo ? 0 : held + kept;
+  if (need + slack > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
   by_node_.add(node_account, need);
   by_shard_.add(shard_account, need);
   slot.index = free_ops_.back();

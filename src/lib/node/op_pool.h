@@ -2,7 +2,8 @@
 //
 // A target may take only a share of what is left, and so may a node. However many of them stall, the others find room.
 // Sealed gets go on while a holder is silent and all else for it is stuck. So their shares are counted apart, and the
-// last sixteenth of the pool is theirs alone.
+// last sixteenth of the pool is theirs alone. An op that undoes a stuck one cannot wait for that, so it may exceed the
+// share. It counts towards the share, which therefore bounds such ops too.
 //
 // The first buffers lie in a LendablePage. The others alone are enough for the whole pool, so nothing waits for it.
 #pragma once
@@ -15,7 +16,7 @@
 
 namespace ferry {
 
-enum class OpUse : std::uint8_t { ordinary, sealed_get };
+enum class OpUse : std::uint8_t { ordinary, sealed_get, undo };
 
 struct OpSlot {
   std::uint32_t index;  // Of its op.

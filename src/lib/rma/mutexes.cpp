@@ -1,42 +1,104 @@
 #include "lib/rma/mutexes.h"
 
+#include <thread>
+
 #include "lib/node/meters.h"
 
 namespace ferry {
+namespace {
+
+// Unlike a std::thread::id, this is not given to a new thread once its own has ended.
+std::uint64_t this_thread() {
+  static std::atomic<std::uint64_t> threads = 0;
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local std::uint64_t number = 0;
+  return number != 0 ? number : number = ++threads;
+}
+
+Action swap_at(const Target& target, std::size_t offset) {
+  return {.segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
+}
+
+// Every attempt keeps three agents awake for a while. So attempts grow rare where the mutex is kept for long, at the
+// cost of a small part of that time. A timeout still has many of them.
+Duration longest_nap(Duration longest_hold, Duration timeout) {
+  return std::max<Duration>(2ms, std::min<Duration>({longest_hold / 4, timeout / 16, 250ms}));
+}
+
+}  // namespace
+
+// ---- Locking ----
 
 Status Mutexes::lock(const Target& target, std::size_t offset) {
-  const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
-  Locker& mine = locker(key);
-  if (mine.held) return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
-  std::int64_t expected = 0, holder = 0;
+  std::unique_lock lock(mutex_);
+  if (find_seat(target, offset, Seat::held, true) != seats_.end())
+    return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
+  // Its next unlock must not be taken for the rest of one that timed out.
+  if (const auto earlier = find_seat(target, offset, Seat::unlocking, true); earlier != seats_.end()) leave(earlier);
+  const auto seat = take_seat(target, offset, Seat::locking);
+  lock.unlock();
+  const Status status = acquire(target, offset, word_of(seat->first));
+  lock.lock();
+  if (is_done(status))
+    seat->second.state = Seat::held;
+  else
+    leave(seat);
+  return status;
+}
+
+Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine) try {
+  const SegmentId segment = target.segment->id;
+  const Duration timeout = attachment_.settings().timeout;
+  std::int64_t expected = 0, old;
+  std::optional<Rank> holder;
   Instant held_since{};
-  for (Duration nap = 5us;;) {
+  for (Duration nap = 5us, longest_hold{};;) {
     const Instant asked = Clock::now();
-    const Status status = swap(target, offset, mine, {me(), expected});
+    const Status status = attempt(target, offset, {mine.value(), expected}, old);
     if (!is_done(status)) return status;
-    if (mine.swap.value == me() && mine.old == mine.swap.expected) {
-      mine.held = true;
-      if (mine.old == 0) return status;
+    const MutexWord found = MutexWord::read(old, attachment_.ranks());
+    const bool is_copy = !found.was_locked_in(segment);
+    if (old == expected && old == 0) return status;
+    if (old == expected)
       return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
-        return "rank " + std::to_string(mine.old - 1) + " failed while it held the mutex";
+        return "rank " + std::to_string(raw(found.rank())) +
+               (is_copy ? " held the mutex when it was saved or copied" : " failed while it held the mutex");
       });
-    }
-    if (mine.old < 0 || mine.old > attachment_.ranks()) return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
-    const bool orphaned = mine.old > 0 && attachment_.memory().entry(Rank(mine.old - 1)).failed_at != 0;
-    expected = orphaned ? mine.old : 0;
-    if (orphaned) {
-      if (const Status unheard = await_cut_off(Rank(mine.old - 1))) return unheard;
+    expected = old;
+    if (old == 0) continue;
+    if (!found.is_locked() || (!is_copy && raw(found.rank()) >= attachment_.ranks()))
+      return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
+    if (is_copy) continue;
+    if (attachment_.memory().entry(found.rank()).failed_at != 0) {
+      if (const Status unheard = await_cut_off(found.rank())) return unheard;
       continue;
     }
+
+    expected = 0;
     if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
-    if (std::exchange(holder, mine.old) != mine.old) held_since = Clock::now();
-    if (holder != 0 && asked - held_since >= attachment_.settings().timeout)
-      return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(holder - 1) + " still holds the mutex");
-    Meters::sleeping_on_mutex(target.shard, Rank(mine.old - 1));
+    if (std::exchange(holder, found.rank()) != found.rank()) held_since = Clock::now();
+    if (asked - held_since >= timeout)
+      return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(*holder)) + " still holds the mutex");
+    Meters::sleeping_on_mutex(target.shard, *holder);
     // At random, so that waiters do not keep arriving in the same order.
     std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));
-    nap = std::min<Duration>(2 * nap, 2ms);
+    longest_hold = std::max(longest_hold, asked - held_since);
+    nap = std::min(2 * nap, longest_nap(longest_hold, timeout));
   }
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_NO_MEMORY;
+}
+
+// Undoing puts back what was there, so that whoever comes next is still told of a holder that failed.
+Status Mutexes::attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old) {
+  const Action action = swap_at(target, offset);
+  Resumable swap;
+  const Status status = rma_.atomic(target, action, operands, swap, Timeout::usual(attachment_));
+  old = swap.old;
+  if (swap.request == RequestId::none) return status;
+  rma_.requests.abandon(swap.request);
+  if (const Status expelled = rma_.pieces.undo(target.shard, action, {operands.expected, operands.value}))
+    return expelled;
+  return refuse_if_timed_out(status, attachment_, target.shard);
 }
 
 // A rank that fails alone is reported only once its agent has delivered its writes. But those of a node that has failed
@@ -70,53 +132,70 @@ Status Mutexes::ask(ShardId shard) {
   return status;
 }
 
+// ---- Unlocking ----
+
+// Any thread of the holder may unlock. If none is known to hold the mutex, its word has the last say.
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
-  const Key key{target.segment->id, target.shard, offset, std::this_thread::get_id()};
-  Locker& mine = locker(key);  // Nothing may throw after the fence, or its warning would be lost.
-  const Status fenced = rma_.flusher.flush_and_check_mirrors(std::nullopt);
-  const bool under_way = mine.request != RequestId::none && mine.swap.value == 0;
-  if (fenced == FERRY_ERR_TIMEOUT && !under_way)
-    return explain(FERRY_ERR_UNREACHABLE, "the fence that unlocking begins with timed out");
-  if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
-  let_go(key);  // Before the swap, after which another thread may hold it.
-  Status status = swap(target, offset, mine, {0, me()});
-  // That may only have finished the swap of a lock that had timed out. The unlocking swap is then still to be made.
-  if (is_done(status) && mine.swap.value != 0) status = swap(target, offset, mine, {0, me()});
-  if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) {
-    const bool was_mine = mine.old == me();
-    forget(key);
-    if (is_done(status) && was_mine) return std::max(status, fenced);
-    if (is_done(status)) status = explain(FERRY_ERR_STATE, "this rank does not hold the mutex");
-  }
-  rma_.flusher.report_later(target.shard, fenced);
+  std::unique_lock lock(mutex_);
+  auto at = find_seat(target, offset, Seat::unlocking, true);
+  if (at == seats_.end()) at = find_seat(target, offset, Seat::held, false);
+  if (at == seats_.end()) at = take_seat(target, offset, Seat::unlocking);
+  Seat& seat = at->second;
+  const bool was_held = std::exchange(seat.state, Seat::unlocking) == Seat::held;
+  const std::uint64_t locker = std::exchange(seat.thread, this_thread());
+  lock.unlock();
+  const Status status = release(target, offset, word_of(at->first), seat.swap);
+  lock.lock();
+  if (seat.swap.request != RequestId::none) return status;
+  if (was_held && (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY))
+    seat = {Seat::held, locker};
+  else
+    leave(at);
   return status;
 }
 
-Status Mutexes::swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands) try {
-  if (locker.request == RequestId::none) locker.swap = operands;
-  const Action action{
-      .segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
-  return rma_.atomic(target, action, operands, locker, Timeout::usual(attachment_));
-} catch (const std::bad_alloc&) {
-  return FERRY_ERR_NO_MEMORY;
+// A warning of the fence that this cannot give is kept for the next.
+Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap) {
+  Status fenced = FERRY_OK, status;
+  try {
+    fenced = rma_.flusher.flush_and_check_mirrors(std::nullopt);
+    if (fenced == FERRY_ERR_TIMEOUT && swap.request == RequestId::none)
+      return explain_if_possible(FERRY_ERR_UNREACHABLE,
+                                 [] { return "the fence that unlocking begins with timed out"; });
+    if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
+    status = rma_.atomic(target, swap_at(target, offset), {0, mine.value()}, swap, Timeout::usual(attachment_));
+  } catch (const std::bad_alloc&) {
+    status = FERRY_ERR_NO_MEMORY;
+  }
+  if (is_done(status) && swap.old == mine.value()) return std::max(status, fenced);
+  rma_.flusher.report_later(target.shard, fenced);
+  if (!is_done(status)) return status;
+  return explain_if_possible(FERRY_ERR_STATE, [] { return "this rank does not hold the mutex"; });
 }
 
-Mutexes::Locker& Mutexes::locker(const Key& key) {
-  const std::lock_guard lock(mutex_);
-  return lockers_[key];
+// ---- Seats ----
+
+Mutexes::Seats::iterator Mutexes::find_seat(const Target& target, std::size_t offset, Seat::State state,
+                                            bool of_this_thread) {
+  const SegmentId segment = target.segment->id;
+  const auto end = seats_.lower_bound({segment, target.shard, offset + 1, 0});
+  for (auto at = seats_.lower_bound({segment, target.shard, offset, 0}); at != end; ++at)
+    if (at->second.state == state && (!of_this_thread || at->second.thread == this_thread())) return at;
+  return seats_.end();
 }
 
-void Mutexes::forget(const Key& key) {
-  const std::lock_guard lock(mutex_);
-  lockers_.erase(key);
+Mutexes::Seats::iterator Mutexes::take_seat(const Target& target, std::size_t offset, Seat::State state) {
+  for (std::uint32_t number = 0; number < MutexWord::kSeats; ++number) {
+    const auto [at, is_new] =
+        seats_.try_emplace({target.segment->id, target.shard, offset, number}, Seat{state, this_thread()});
+    if (is_new) return at;
+  }
+  throw std::bad_alloc();
 }
 
-// Any thread of the owner may unlock.
-void Mutexes::let_go(const Key& key) {
-  const std::lock_guard lock(mutex_);
-  const auto& [segment, shard, offset, thread] = key;
-  const auto end = lockers_.lower_bound({segment, shard, offset + 1, {}});
-  for (auto at = lockers_.lower_bound({segment, shard, offset, {}}); at != end; ++at) at->second.held = false;
+void Mutexes::leave(Seats::iterator seat) {
+  if (const RequestId request = seat->second.swap.request; request != RequestId::none) rma_.requests.abandon(request);
+  seats_.erase(seat);
 }
 
 }  // namespace ferry

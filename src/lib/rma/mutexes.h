@@ -1,9 +1,11 @@
-// A mutex is a word that holds its owner's rank plus one, changed only by compare-and-swap. Thread-safe.
+// A mutex is a word that names its holder (mutex_word.h), changed only by compare-and-swap. Thread-safe.
+//
+// A lock that fails leaves nothing held: a swap that is not answered in time is followed by one that undoes it.
 #pragma once
 
 #include <map>
-#include <thread>
 
+#include "lib/rma/mutex_word.h"
 #include "lib/rma/rma.h"
 
 namespace ferry {
@@ -16,26 +18,33 @@ class Mutexes {
   Status unlock(const Target& target, std::size_t offset);
 
  private:
-  // One thread's dealings with one mutex.
-  struct Locker : Resumable {
-    AtomicOperands swap{};
-    std::atomic<bool> held = false;
+  // One use of a mutex, from the lock to the end of the unlock. Each has a word of its own, so that undoing a swap
+  // cannot free the mutex under another thread. A later use of that word is safe, since its swaps follow in order.
+  struct Seat {
+    enum State { locking, held, unlocking } state;
+    std::uint64_t thread;  // Whose call it is. While the mutex is held, the one that locked it.
+    Resumable swap;        // Under way between calls only after an unlock has timed out.
   };
-  using Key = std::tuple<SegmentId, ShardId, std::size_t, std::thread::id>;
+  using Key = std::tuple<SegmentId, ShardId, std::size_t, std::uint32_t>;  // The last is the seat's number.
+  using Seats = std::map<Key, Seat>;
 
+  // These three need `mutex_`.
+  Seats::iterator find_seat(const Target& target, std::size_t offset, Seat::State state, bool of_this_thread);
+  Seats::iterator take_seat(const Target& target, std::size_t offset, Seat::State state);
+  void leave(Seats::iterator seat);
+
+  Status acquire(const Target& target, std::size_t offset, MutexWord mine);
+  Status attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old);
+  Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);
   Status await_cut_off(Rank failed);
   Status ask(ShardId shard);
-  Locker& locker(const Key& key);
-  void let_go(const Key& key);
-  void forget(const Key& key);
-  Status swap(const Target& target, std::size_t offset, Locker& locker, AtomicOperands operands);
-  std::int64_t me() const { return raw(attachment_.rank()) + 1; }
+  MutexWord word_of(const Key& key) const { return {std::get<0>(key), std::get<3>(key), attachment_.rank()}; }
 
   const Attachment& attachment_;
   Rma& rma_;
   std::atomic<std::uint32_t> cut_off_ = 0;  // Every shard knows of this many failures.
   std::mutex mutex_;
-  std::map<Key, Locker> lockers_;
+  Seats seats_;
 };
 
 }  // namespace ferry

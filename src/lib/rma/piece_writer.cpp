@@ -88,6 +88,17 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
   return FERRY_OK;
 }
 
+Status PieceWriter::undo(ShardId shard, const Action& action, AtomicOperands operands) {
+  Lock lock = in_flight_.lock();
+  PendingOp* pending;
+  if (const Status status = in_flight_.reserve(lock, shard, sizeof operands, Timeout::never(), pending, OpUse::undo))
+    return status;
+  pending->op->action = action;
+  std::memcpy(pending->buffer, &operands, sizeof operands);
+  send(*pending, RequestId::none);
+  return FERRY_OK;
+}
+
 // Packing takes the place of the copy into the bounce buffer where it can, and otherwise follows it.
 Action PieceWriter::stage(const Write& write, const Piece& piece, Action action, std::byte* payload) {
   const bool packs = can_pack(action) && should_pack(packing_facts(write.shard, action));

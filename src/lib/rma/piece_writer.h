@@ -29,6 +29,9 @@ class PieceWriter {
   Status write(const Write& write, const Piece& piece);
   // Sets `request` if the old value is still to come.
   Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request);
+  // Sends an atomic behind one that is in flight, whose old value nobody wants. It needs no heap, and waits only if the
+  // rank has no op left at all. Gives FERRY_OK or FERRY_ERR_EXPELLED.
+  Status undo(ShardId shard, const Action& action, AtomicOperands operands);
 
   // Counts the write accesses in place through which the program may still store. One that is being ended is not.
   void count_write_access(int change) { write_accesses_ += change; }

@@ -36,13 +36,15 @@ enum class Ailment : std::uint32_t { none, stuck_lane, no_descriptors, moves_no_
 struct AgentInfo {
   std::atomic<std::uint64_t> layout;  // NodeMemory::kLayout, once the rest is valid.
   Label<128> job;
-  std::uint64_t fingerprint;  // Tells apart jobs, and the ids of their segments. It gives away nothing of the secret.
+  std::uint64_t fingerprint;  // Tells apart jobs that run at once. It gives away nothing of the secret.
   Instant started;
   Duration lease;
   alignas(64) std::atomic<Instant> heartbeat;  // Many times in each lease.
   Counter view_version;
   std::atomic<Ailment> ailment;
   std::atomic<std::uint32_t> stuck_lane;
+  // Set before any rank is welcomed. It is the same on all nodes, and new even for a job of an earlier name and secret.
+  std::atomic<std::uint64_t> run;
 };
 
 enum class CallKind : std::uint8_t { get, put, accumulate, atomic, wait, flush };

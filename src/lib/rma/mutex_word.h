@@ -1,0 +1,38 @@
+// What a mutex holds while it is locked. A free one is 0.
+//
+// From the highest bit down: a mark, which tells it from ordinary data; a tag of the segment, which tells it from a
+// word that was saved or copied while it was locked; the seat, which tells a rank's threads apart; and the rank.
+#pragma once
+
+#include "lib/node/attachment.h"
+
+namespace ferry {
+
+class MutexWord {
+ public:
+  static constexpr std::uint32_t kSeats = 1 << 12;
+
+  explicit MutexWord(std::int64_t value) : bits_(value) {}
+  // Segments' ids are never reused, and every job counts them from a start of its own.
+  MutexWord(SegmentId segment, std::uint32_t seat, Rank rank)
+      : bits_(kMark << kMarkAt | tag_of(segment) << kTagAt | std::uint64_t{seat} << kSeatAt | raw(rank)) {}
+
+  std::int64_t value() const { return std::int64_t(bits_); }
+  bool is_locked() const { return bits_ >> kMarkAt == kMark; }
+  // Saves of earlier versions have only the holder's rank plus one.
+  static MutexWord read(std::int64_t value, std::uint32_t ranks) {
+    return value > 0 && value <= ranks ? MutexWord(SegmentId{}, 0, Rank(value - 1)) : MutexWord(value);
+  }
+  bool was_locked_in(SegmentId segment) const { return bits_ >> kTagAt == MutexWord(segment, 0, {}).bits_ >> kTagAt; }
+  Rank rank() const { return Rank(bits_ % (1 << kSeatAt)); }
+
+ private:
+  static constexpr int kSeatAt = 21, kTagAt = 33, kMarkAt = 57;
+  static constexpr std::uint64_t kMark = 0b1000110;  // As a double, the word is then far too small to be a result.
+
+  static std::uint64_t tag_of(SegmentId segment) { return scramble(raw(segment)) % (1 << (kMarkAt - kTagAt)); }
+
+  std::uint64_t bits_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,156 @@
+// A mutex is held only by a call that said so.
+#include <bit>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Node n is mirrored on node n + 1, and no lease runs out.
+Shape without_failover(int nodes) {
+  return {nodes,
+          1,
+          {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_STAGING=1MiB"}};
+}
+
+ferry_status lock_patiently(ferry_address mutex) {
+  return patiently([&] { return ferry_lock(mutex); });
+}
+
+void unlock(ferry_address mutex) {
+  EXPECT_TRUE(is_done(patiently([&] { return ferry_unlock(mutex); }))) << ferry_last_error();
+}
+
+void give_up_on(ferry_address mutex) {
+  expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_lock(mutex); });
+}
+
+ferry_status lock_in_new_thread(ferry_address mutex) {
+  ferry_status status;
+  std::thread([&] { status = ferry_lock(mutex); }).join();
+  return status;
+}
+
+// Node 1 is the primary of the first two, and the mirror of the third, which rank 0 changes in shared memory.
+TEST(Mutexes, ALockThatTimesOutTakesNothing) {
+  Job job(without_failover(3));
+  const ferry_segment mirrored = job.allocate(8), unmirrored = job.allocate(8, {.unmirrored = true});
+  for (const ferry_address mutex : {ferry_address{mirrored, 1, 0}, {unmirrored, 1, 0}, {mirrored, 0, 0}}) {
+    job.pause_agent(1);
+    job.on(0, [=] { give_up_on(mutex); });
+    job.resume(1);
+    job.on(0, [=] { flush(mutex.rank); });
+    ASSERT_EQ(job.on(2, [=] { return get(mutex); }), 0);
+  }
+}
+
+// The attempt takes the last op that its target may have.
+TEST(Mutexes, ALockThatTimesOutTakesNothingThoughNoOpIsLeft) {
+  Job job(without_failover(2));
+  const ferry_address mutex = {job.allocate(16), 1, 0}, word = {mutex.segment, 1, 8};
+  const auto put_at_most = [=](int64_t most) {
+    int64_t puts = 0;
+    while (puts < most && ferry_put(word, &puts, 8, nullptr) == FERRY_OK) ++puts;
+    return puts;
+  };
+  job.pause_agent(1);
+  const int64_t share = job.on(0, [=] { return put_at_most(INT64_MAX); });
+  job.resume(1);
+  job.on(0, [] { flush(1); });
+  job.pause_agent(1);
+  job.on(0, [=] {
+    EXPECT_EQ(put_at_most(share - 1), share - 1);
+    give_up_on(mutex);
+  });
+  job.resume(1);
+  job.on(0, [=] {
+    flush(1);
+    EXPECT_EQ(get(mutex), 0u);
+  });
+}
+
+TEST(Mutexes, ALockThatTimesOutLeavesTheMutexToTheThreadThatHoldsIt) {
+  Job job(without_failover(2));
+  const ferry_address mutex = {job.allocate(8), 1, 0};
+  const uint64_t held = job.on(0, [=] {
+    EXPECT_OK(lock_patiently(mutex));
+    return get(mutex);
+  });
+  job.pause_agent(1);
+  job.on(0, [=] { EXPECT_EQ(lock_in_new_thread(mutex), FERRY_ERR_UNREACHABLE); });
+  job.resume(1);
+  job.on(0, [=] {
+    flush(1);
+    EXPECT_EQ(get(mutex), held);
+    unlock(mutex);
+  });
+}
+
+TEST(Mutexes, ALockAfterAnUnlockThatTimedOutCanBeUnlocked) {
+  Job job(without_failover(2));
+  const ferry_address mutex = {job.allocate(8), 1, 0};
+  job.on(0, [=] { EXPECT_OK(lock_patiently(mutex)); });
+  job.pause_agent(1);
+  job.on(0, [=] { expect_timeout(FERRY_ERR_TIMEOUT, [&] { return ferry_unlock(mutex); }); });
+  job.resume(1);
+  job.on(0, [=] {
+    EXPECT_OK(lock_patiently(mutex));
+    unlock(mutex);
+    EXPECT_EQ(get(mutex), 0u);
+  });
+}
+
+TEST(Mutexes, ANewThreadWaitsForTheMutexOfOneThatHasEnded) {
+  Job job(without_failover(1));
+  const ferry_address mutex = {job.allocate(8), 0, 0};
+  job.on(0, [=] {
+    EXPECT_EQ(lock_in_new_thread(mutex), FERRY_OK);
+    EXPECT_EQ(lock_in_new_thread(mutex), FERRY_ERR_UNREACHABLE);
+    EXPECT_OK(ferry_unlock(mutex));
+    EXPECT_OK(ferry_lock(mutex));
+    EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_STATE);
+  });
+}
+
+// The bytes travel as they would in a save, to a job that has a live rank of that number and to one that has none.
+TEST(Mutexes, OneThatWasLockedInAnotherJobIsTakenOver) {
+  uint64_t saved;
+  {
+    Job job(without_failover(2));
+    const ferry_address mutex = {job.allocate(8), 0, 0};
+    saved = job.on(1, [=] {
+      EXPECT_OK(lock_patiently(mutex));
+      return get(mutex);
+    });
+  }
+  for (const int nodes : {2, 1}) {
+    Job job(without_failover(nodes));
+    const ferry_address mutex = {job.allocate(8), 0, 0};
+    job.on(0, [=] {
+      put(mutex, saved);
+      EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_RANKS_FAILED);
+      unlock(mutex);
+      EXPECT_EQ(get(mutex), 0u);
+      for (const uint64_t data : {uint64_t{1000}, ~uint64_t{0}, std::bit_cast<uint64_t>(-1.5)}) {
+        put(mutex, data);
+        EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_ARGUMENT);
+      }
+    });
+  }
+}
+
+TEST(Mutexes, AWaiterAsksRarelyForOneThatIsKept) {
+  Job job({.nodes = 2, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=2s"}});
+  const ferry_address mutex = {job.allocate(8), 0, 0};
+  job.on(0, [=] { EXPECT_OK(lock_patiently(mutex)); });
+  const uint64_t before = job.counter(0, &ferry_counters::requests_served);
+  job.on(1, [=] { give_up_on(mutex); });
+  EXPECT_LT(job.counter(0, &ferry_counters::requests_served) - before, 200u);
+}
+
+}  // namespace
+}  // namespace ferry::test
