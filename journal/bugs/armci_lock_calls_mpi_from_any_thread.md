@@ -1,10 +1,12 @@
-# Open: armci lock calls mpi from any thread
+# ARMCI_Lock called MPI from any thread
 
-**How it showed.** A program has asked MPI for MPI_THREAD_FUNNELED. A second thread waits in ARMCI_Lock, which calls MPI from that thread.
-MPI leaves the result undefined.
+**How it showed.** A program had asked for `MPI_THREAD_FUNNELED`. A second thread waited in `ARMCI_Lock`, which called MPI from there.
 
-**Cause.** ARMCIX_Lock_hdl (armci/atomics.cpp) calls let_mpi_progress whatever the thread.
+**Cause.** `ARMCIX_Lock_hdl` let MPI make progress whatever the thread.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Only the main thread does so, unless MPI has `MPI_THREAD_MULTIPLE`. The same loop also [kept agents busy](mutex_waiters_burn_cores.md).
+Its attempts are now a sixty-fourth of the wait apart, up to 50 ms, and MPI is served in between as often as before.
 
-**Test.** [`open.armci_lock_calls_mpi_from_any_thread`](../../tests/open/armci_lock_calls_mpi_from_any_thread.sh), which is expected to fail.
+**Test.** `Armci.AnotherThreadWaitsForAMutexWithoutMpiAndAsksRarely`, in `mpich.armci.nodes_of_2` and its like.
+
+**Cost.** After a wait of more than 64 ms, a free mutex is noticed later. Speed was not measured.

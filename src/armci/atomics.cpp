@@ -1,6 +1,7 @@
 // Read-modify-write, and mutexes.
 #include <armcix.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "armci/completion.h"
@@ -28,6 +29,14 @@ std::int64_t update(Atomic atomic, ferry_address at, ferry_type type, std::int64
 }
 
 armcix_mutex_hdl_t default_mutexes;
+
+// At any lower level, the main thread may be in MPI meanwhile. Every thread may ask these two.
+bool may_call_mpi() {
+  int level, is_main;
+  MPI_Query_thread(&level);
+  MPI_Is_thread_main(&is_main);
+  return is_main || level == MPI_THREAD_MULTIPLE;
+}
 
 std::int64_t swap_mutex(armcix_mutex_hdl_t set, int mutex, int rank, std::int64_t value) {
   if (!set) fail("no mutexes have been created");
@@ -77,8 +86,17 @@ int ARMCIX_Destroy_mutexes_hdl(armcix_mutex_hdl_t set) {
 
 int ARMCIX_Trylock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) { return swap_mutex(set, mutex, rank, 1); }
 
+// Every attempt keeps agents awake for a while, so attempts grow rare in a long wait. MPI is served in between.
 void ARMCIX_Lock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) {
-  for (Backoff backoff; swap_mutex(set, mutex, rank, 1); backoff.pause()) let_mpi_progress();
+  using namespace ferry;
+  const Instant began = Clock::now();
+  for (armci::Backoff backoff; swap_mutex(set, mutex, rank, 1);) {
+    const Instant now = Clock::now(), next_attempt = now + std::min<Duration>((now - began) / 64, 50ms);
+    do {
+      if (may_call_mpi()) let_mpi_progress();
+      backoff.pause();
+    } while (Clock::now() < next_attempt);
+  }
 }
 
 void ARMCIX_Unlock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) {

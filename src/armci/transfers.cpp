@@ -71,9 +71,9 @@ void row_by_row(const Operation& operation, char* local, const char* remote, con
     contiguous(operation, local, remote, shape.count[0], rank, kNow);
     return;
   }
-  for (std::size_t i = 0; i < shape.count[dimension]; ++i)
-    row_by_row(operation, local + i * shape.local_stride[dimension], remote + i * shape.remote_stride[dimension], shape,
-               dimension - 1, rank);
+  const std::ptrdiff_t local_stride = shape.local_stride[dimension], remote_stride = shape.remote_stride[dimension];
+  for (std::ptrdiff_t i = 0; i < std::ptrdiff_t(shape.count[dimension]); ++i)
+    row_by_row(operation, local + i * local_stride, remote + i * remote_stride, shape, dimension - 1, rank);
 }
 
 int with_levels(const Operation& operation, void* local, const int* local_stride, const void* remote,
@@ -84,9 +84,12 @@ int with_levels(const Operation& operation, void* local, const int* local_stride
   shape.count[0] = count[0];
   std::size_t strides = 0;  // Or-ed together.
   std::size_t span = count[0];
+  bool runs_backwards = false;  // ferry has no negative strides.
   for (int level = 0; level < levels; ++level) {
     if (count[level + 1] == 0) return 0;
     if (count[level + 1] == 1) continue;
+    if (count[level + 1] < 0) fail("a patch with a negative count");
+    runs_backwards |= local_stride[level] < 0 || remote_stride[level] < 0;
     shape.count[shape.dimensions] = count[level + 1];
     shape.local_stride[shape.dimensions] = local_stride[level];
     shape.remote_stride[shape.dimensions++] = remote_stride[level];
@@ -94,8 +97,8 @@ int with_levels(const Operation& operation, void* local, const int* local_stride
     span += std::size_t(count[level + 1] - 1) * remote_stride[level];
   }
   if (shape.dimensions == 1 || count[0] == 0) return contiguous(operation, local, remote, count[0], rank, when);
-  const ferry_address at = locate(remote, span, rank);
-  if (operation.is_misaligned_at(at.offset | strides)) {
+  const ferry_address at = locate(remote, runs_backwards ? count[0] : span, rank);
+  if (runs_backwards || operation.is_misaligned_at(at.offset | strides)) {
     row_by_row(operation, static_cast<char*>(local), static_cast<const char*>(remote), shape, shape.dimensions - 1,
                rank);
     return 0;

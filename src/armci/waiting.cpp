@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "base/sys/futex.h"
 
@@ -16,10 +17,12 @@ void Patience::endure(ferry_status status) {
   if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) fail(what);
   what = what.substr(0, what.find(": ", what.find("node")));  // The rest is advice, and that is for us to follow.
   const Instant now = Clock::now();
-  since_ = std::min(since_, now - job.settings.timeout);
+  // A far longer gap than a timeout means that this rank was stopped, as when its job is suspended.
+  const Duration timeout = job.settings.timeout, gap = now - std::exchange(last_timeout_, now);
+  waited_ += waited_ == Duration{} ? timeout : std::min(gap, 2 * timeout);
   char waited[32];
-  std::snprintf(waited, sizeof waited, "%.1f s", std::chrono::duration<double>(now - since_).count());
-  if (now - since_ >= job.settings.give_up) fail("gave up after " + std::string(waited) + " (FERRY_GIVE_UP): " + what);
+  std::snprintf(waited, sizeof waited, "%.1f s", std::chrono::duration<double>(waited_).count());
+  if (waited_ >= job.settings.give_up) fail("gave up after " + std::string(waited) + " (FERRY_GIVE_UP): " + what);
   std::fprintf(stderr, "ferry: rank %d is still waiting after %s: %s\n", job.world.rank, waited, what.c_str());
 }
 

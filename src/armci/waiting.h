@@ -15,7 +15,8 @@ class Patience {
   [[gnu::cold]] void endure(ferry_status status);
 
  private:
-  Instant since_ = kNever;
+  Duration waited_{};
+  Instant last_timeout_{};
 };
 
 // For calls that may be made again after any timeout: gets, waits, flushes and collectives.

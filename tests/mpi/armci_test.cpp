@@ -11,6 +11,16 @@
 #include <vector>
 
 #include "agents.h"
+#include "ferry.h"
+
+namespace {
+thread_local int probes = 0;
+}
+
+extern "C" int MPI_Iprobe(int source, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
+  ++probes;
+  return PMPI_Iprobe(source, tag, comm, found, status);
+}
 
 namespace {
 
@@ -106,6 +116,19 @@ TEST(Armci, StridedCallsScaleAndIgnoreTheStrideOfASingleRow) {
   armci_write_strided(matrix[me], 2, spread, count, reinterpret_cast<char*>(values));
   EXPECT_THAT(values, expected);
   EXPECT_EQ(matrix[me][2], 0.0);
+}
+
+TEST(Armci, StridesMayBeNegative) {
+  const Shared<long> memory(4);
+  long values[] = {1, 2, 3, 4}, back[4], scale = 10;
+  int count[] = {8, 2, 2}, forwards[] = {8, 16}, backwards[] = {-8, -16}, mixed[] = {-8, 16};
+  ARMCI_PutS(values, forwards, memory[next] + 3, backwards, count, 2, next);
+  ARMCI_AccS(ARMCI_ACC_LNG, &scale, values + 1, mixed, memory[next], forwards, count, 2, next);
+  armci_hdl_t handle;
+  ARMCI_INIT_HANDLE(&handle);
+  ARMCI_NbGetS(memory[next] + 3, backwards, back, forwards, count, 2, next, &handle);
+  ARMCI_Wait(&handle);
+  EXPECT_THAT(back, ElementsAre(31, 42, 13, 24));
 }
 
 TEST(Armci, AVectorMaySpanAllocations) {
@@ -261,6 +284,28 @@ TEST(Armci, MpiMakesProgressWhileAMutexIsAwaited) {
   ARMCI_Destroy_mutexes();
 }
 
+// MPI has been started for one thread.
+TEST(Armci, AnotherThreadWaitsForAMutexWithoutMpiAndAsksRarely) {
+  ARMCI_Create_mutexes(1);
+  if (me == 0) ARMCI_Lock(0, 0);
+  ARMCI_Barrier();
+  int probes_of_thread = 0;
+  std::thread waiter([&] {
+    if (me == 3) ARMCI_Lock(0, 0), ARMCI_Unlock(0, 0);
+    probes_of_thread = probes;
+  });
+  if (me == 0) {
+    ferry_counters before{sizeof before}, after{sizeof after};
+    sleep(1), ferry_node_counters(&before);
+    sleep(1), ferry_node_counters(&after);
+    EXPECT_LT(after.requests_served - before.requests_served, 400u);
+    ARMCI_Unlock(0, 0);
+  }
+  waiter.join();
+  EXPECT_EQ(probes_of_thread, 0);
+  ARMCI_Destroy_mutexes();
+}
+
 // Each round adds to a place of its own, so a lost accumulate and a doubled one cannot cancel.
 void accumulate_and_count(int rounds, const std::function<void(int round)>& before) {
   constexpr int kBlock = 1024;
@@ -302,6 +347,28 @@ TEST(Fault, Pause) {
       kill(agent, SIGCONT);
     });
   });
+}
+
+// For longer than FERRY_GIVE_UP, while the ranks that watch node 1 are waiting for it.
+TEST(Fault, Suspension) {
+  const pid_t agent = own_agent();
+  ARMCI_Barrier();
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (me == 2) {
+    ASSERT_NE(agent, 0);
+    kill(agent, SIGSTOP);
+  }
+  sleep(1);
+  sigevent wake{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
+  timer_t timer;
+  const itimerspec later{.it_interval = {1}, .it_value = {8}};
+  ASSERT_EQ(timer_create(CLOCK_MONOTONIC, &wake, &timer), 0);
+  timer_settime(timer, 0, &later, nullptr);
+  raise(SIGSTOP);
+  timer_delete(timer);
+  sleep(1);
+  if (me == 2) kill(agent, SIGCONT);
+  ARMCI_Barrier();
 }
 
 TEST(Fault, ASelectionWaitsForEverybodysWrites) {
