@@ -1,9 +1,13 @@
-# Open: init without heap leaves alone
+# A rank without heap left ferry_init_mpi alone
 
-**How it showed.** One allocation fails on one rank in ferry_init_mpi. That rank returns alone, and the other waits in MPI for ever.
+**How it showed.** One allocation failed on one rank in `ferry_init_mpi`. That rank returned, and the others waited in MPI for ever.
 
-**Cause.** start_agents and Peers::allgather (lib/startup/bootstrap.cpp) allocate outside Peers::together.
+**Cause.** `start_agents` allocated between its exchanges, and so did the exchange that agrees on failures.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** That exchange uses static memory, and every allocation is in a step that it covers. All ranks get `FERRY_ERR_NO_MEMORY`, and may
+call again. Two streams could have swallowed the failure, and a `directory_iterator` aborted the rank; those are mended too. Once all
+agents run nobody waits in MPI, and as before a rank without heap then fails alone, and may call again alone.
 
-**Test.** [`open.init_without_heap_leaves_alone`](../../tests/open/init_without_heap_leaves_alone.sh), which is expected to fail.
+**Test.** `Bootstrap.LackOfMemoryOnOneRankLeavesNoneWaiting`, in `mpich.bootstrap` and `openmpi.bootstrap`.
+
+**Cost.** One more exchange at the start, and 1 MiB of address space.

@@ -9,6 +9,17 @@
 #include "ferry_mpi.h"
 
 namespace {
+thread_local long allocations_left = -1;  // The one that finds 0 fails.
+}
+
+void* operator new(std::size_t bytes) {
+  if (allocations_left >= 0 && allocations_left-- == 0) throw std::bad_alloc();
+  return std::malloc(bytes + 1);
+}
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, std::size_t) noexcept { std::free(memory); }
+
+namespace {
 
 using testing::HasSubstr;
 
@@ -52,6 +63,28 @@ TEST(Bootstrap, AMistypedSettingOnOneRankReachesEveryRank) {
   EXPECT_EQ(ferry_init_mpi(MPI_COMM_WORLD), FERRY_ERR_ARGUMENT);
   EXPECT_THAT(ferry_last_error(), HasSubstr("rank 3: FERRY_TIMEOUT=soon"));
   unsetenv("FERRY_TIMEOUT");
+}
+
+// Rank 2 starts an agent. Once all agents run, the others go ahead, and a rank without memory calls again alone.
+TEST(Bootstrap, LackOfMemoryOnOneRankLeavesNoneWaiting) {
+  for (long nth = 0;; ++nth) {
+    if (mpi_rank() == 2) allocations_left = nth;
+    const ferry_status status = ferry_init_mpi(MPI_COMM_WORLD);
+    allocations_left = -1;
+    int of_rank_0 = status;
+    MPI_Bcast(&of_rank_0, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    if (of_rank_0 != FERRY_OK) {
+      ASSERT_EQ(status, FERRY_ERR_NO_MEMORY) << ferry_last_error();
+      continue;
+    }
+    if (status != FERRY_OK) {
+      ASSERT_EQ(ferry_init_mpi(MPI_COMM_WORLD), FERRY_OK) << ferry_last_error();
+    }
+    EXPECT_GT(nth, 5);
+    EXPECT_EQ(ferry_node_of(2), ferry_node_of(3));
+    EXPECT_EQ(ferry_finalize(), FERRY_OK);
+    return wait_for_agent_to_go();
+  }
 }
 
 TEST(Bootstrap, StartsOneAgentOnEachNodeThatInheritsNothingAndEndsWithTheJob) {

@@ -54,9 +54,10 @@ Status join(const ferry_bootstrap* bootstrap) {
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
   std::shared_ptr<Ticket> ticket = std::move(left);
   try {
+    if (!ticket && !launched) ticket = start_agents(bootstrap ? *bootstrap : kAlone, settings);
     if (!ticket) {
       auto room = std::make_shared<Ticket>();
-      *room = launched ? parse_ticket(settings.connect) : start_agents(bootstrap ? *bootstrap : kAlone, settings);
+      *room = parse_ticket(settings.connect);
       ticket = std::move(room);
     }
     the_client = new Client(ticket, settings);
@@ -84,7 +85,8 @@ ferry_status ferry_init() {
 ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
   return guarded(__func__, [&] {
     const bool whole = bootstrap && bootstrap->size >= sizeof *bootstrap && bootstrap->allgather &&
-                       bootstrap->broadcast && bootstrap->rank >= 0 && bootstrap->rank < bootstrap->ranks;
+                       bootstrap->broadcast && bootstrap->rank >= 0 && bootstrap->rank < bootstrap->ranks &&
+                       bootstrap->ranks <= int(kMaxRanks);
     return whole ? join(bootstrap) : explain(FERRY_ERR_ARGUMENT, "the bootstrap is incomplete");
   });
 }

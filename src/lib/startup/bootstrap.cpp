@@ -9,8 +9,8 @@
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
-#include <functional>
 #include <map>
+#include <span>
 #include <sstream>
 #include <stdexcept>
 #include <thread>
@@ -50,16 +50,15 @@ struct Placement {
   std::uint32_t port_offset = 0;  // How many earlier nodes share this one's ports.
 };
 
-// The other launcher's callbacks.
+// The other launcher's callbacks. No rank may leave alone, so whatever can throw, or needs the heap, is done
+// `together`.
 class Peers {
  public:
   explicit Peers(const ferry_bootstrap& bootstrap) : bootstrap_(bootstrap) {}
 
   template <class Value>
-  std::vector<Value> allgather(const Value& mine) const {
-    std::vector<Value> all(bootstrap_.ranks);
-    require(bootstrap_.allgather(bootstrap_.context, &mine, all.data(), sizeof mine));
-    return all;
+  void allgather(const Value& mine, Value* all) const {
+    require(bootstrap_.allgather(bootstrap_.context, &mine, all, sizeof mine));
   }
 
   template <class Value>
@@ -67,27 +66,36 @@ class Peers {
     require(bootstrap_.broadcast(bootstrap_.context, &value, sizeof value, root));
   }
 
-  // Runs `step` here if `mine`. If it throws on any rank, every rank throws the first such message.
+  // Runs `step` here if `mine`. If it throws on any rank, every rank throws the first such message, or std::bad_alloc.
   template <class Error = std::runtime_error>
-  void together(bool mine, const std::function<void()>& step) const {
+  void together(bool mine, const auto& step) const {
     char message[512] = "";
+    Outcome outcome = Outcome::done;
     try {
       if (mine) step();
+    } catch (const std::bad_alloc&) {
+      outcome = Outcome::no_memory;
     } catch (const std::exception& error) {
+      outcome = Outcome::failed;
       std::snprintf(message, sizeof message, "rank %d: %s", bootstrap_.rank, error.what());
     }
-    const std::vector<char> failed = allgather<char>(message[0] != 0);
-    const auto first = std::ranges::find(failed, 1);
-    if (first == failed.end()) return;
-    broadcast(message, first - failed.begin());
+    allgather(outcome, outcomes_);
+    const std::span all(outcomes_, bootstrap_.ranks);
+    const auto first = std::ranges::find_if(all, [](Outcome one) { return one != Outcome::done; });
+    if (first == all.end()) return;
+    if (*first == Outcome::no_memory) throw std::bad_alloc();
+    broadcast(message, first - all.begin());
     throw Error(message);
   }
 
  private:
+  enum class Outcome : char { done, failed, no_memory };
+
   static void require(int result) {
     if (result != 0) throw std::runtime_error("a callback of the ferry_bootstrap failed");
   }
   const ferry_bootstrap& bootstrap_;
+  static inline Outcome outcomes_[kMaxRanks];  // Only the pages that are used take memory.
 };
 
 std::uint64_t random_word() {
@@ -106,6 +114,7 @@ void fill_with_random_hex(char (&text)[kSize]) {
 
 Whereabouts where_am_i() {
   std::string boot;
+  boot.reserve(64);  // A stream would swallow the lack of memory.
   std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
   char host[256] = "";
   gethostname(host, sizeof host - 1);
@@ -166,6 +175,7 @@ std::string json(Endpoint endpoint) {
 std::string json(const Charter& charter, const Placement& placement, std::uint64_t machine, Endpoint listen,
                  Endpoint store) {
   std::ostringstream out;
+  out.exceptions(std::ios::badbit);
   out.imbue(std::locale::classic());
   out << R"({"job":")" << charter.job << R"(","secret":")" << charter.secret << R"(","node":)" << placement.node
       << R"(,"incarnation":)" << (random_word() | 1) << R"(,"machine":)" << machine << R"(,"listen":)" << json(listen)
@@ -219,31 +229,40 @@ Settings read_settings_together(const ferry_bootstrap& bootstrap) {
   return settings;
 }
 
-Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) {
+std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) {
   const Peers peers(bootstrap);
-  const std::vector<Whereabouts> all = peers.allgather(where_am_i());
+  Whereabouts here;
+  std::vector<Whereabouts> all;
   Charter charter{.ranks_per_node = settings.ranks_per_node};
-  peers.together(bootstrap.rank == 0, [&] {
+  peers.together(true, [&] {
+    here = where_am_i();
+    all.resize(bootstrap.ranks);
     fill_with_random_hex(charter.job);
     fill_with_random_hex(charter.secret);
   });
+  peers.allgather(here, all.data());
   peers.broadcast(charter);
 
-  const Placement placement = place(all, bootstrap.rank, charter.ranks_per_node);
+  Placement placement;
   Endpoint listen, store;
   std::uint64_t word = 0;
-  peers.together(placement.leads, [&] {
-    listen = choose_endpoint(settings, placement);
+  std::vector<std::uint64_t> words;
+  peers.together(true, [&] {
+    placement = place(all, bootstrap.rank, charter.ranks_per_node);
+    if (placement.leads) listen = choose_endpoint(settings, placement);
     word = random_word();
+    words.resize(bootstrap.ranks);
   });
+  peers.allgather(word, words.data());
   // Every user of the machine can see a socket's name, and take one that is free. So no name tells another.
-  const std::string socket_name =
-      "ferry-" + std::to_string(peers.allgather(word)[placement.leader]) + '-' + std::to_string(placement.node);
+  const auto socket_name = [&] {
+    return "ferry-" + std::to_string(words[placement.leader]) + '-' + std::to_string(placement.node);
+  };
 
   Fd lifeline;
   const auto start_agent = [&] {
-    lifeline = spawn_agent(settings, socket_name, bootstrap.ranks > 1);
-    if (!send_line(lifeline, json(charter, placement, all[bootstrap.rank].machine, listen, store)))
+    lifeline = spawn_agent(settings, socket_name(), bootstrap.ranks > 1);
+    if (!send_line(lifeline, json(charter, placement, here.machine, listen, store)))
       throw std::runtime_error("ferry-agent did not start");
     store = receive_store(lifeline);
   };
@@ -251,8 +270,8 @@ Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings) 
   peers.broadcast(store);
   peers.together(placement.leads && bootstrap.rank != 0, start_agent);
   // The lifeline closes only after this, or on a failure. Either way the agent then knows that no more ranks will come.
-  Ticket ticket;
-  peers.together(true, [&] { ticket = greet_agent(static_cast<Rank>(bootstrap.rank), socket_name); });
+  std::shared_ptr<Ticket> ticket;
+  peers.together(true, [&] { ticket = std::make_shared<Ticket>(greet_agent(Rank(bootstrap.rank), socket_name())); });
   return ticket;
 }
 

@@ -1,6 +1,7 @@
 // Starting a job's agents from inside the job, when another launcher (or none) started its ranks.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,7 +29,7 @@ Ticket greet_agent(Rank rank, const std::string& socket_name);
 Settings read_settings_together(const ferry_bootstrap& bootstrap);
 
 // Collective. Finds the nodes, and has the first rank of each start an agent. On return, all agents have joined.
-// If any rank fails, every rank throws std::runtime_error with that rank's message.
-Ticket start_agents(const ferry_bootstrap& bootstrap, const Settings& settings);
+// If any rank fails, every rank throws std::runtime_error with that rank's message, or std::bad_alloc.
+std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Settings& settings);
 
 }  // namespace ferry

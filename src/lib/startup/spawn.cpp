@@ -1,5 +1,6 @@
 #include "lib/startup/spawn.h"
 
+#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sched.h>
@@ -73,10 +74,12 @@ void start_detached(const std::string& program, const Fd& lifeline, const Fd& li
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   // One by one, because glibc has had a call that closes them all only since 2.34. One that has gone is no error.
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd", ignored))
-    if (const int fd = std::atoi(entry.path().filename().c_str()); fd >= kFirstFree)
-      posix_spawn_file_actions_addclose(&files, fd);
+  // fs::directory_iterator would end the process if an allocation failed.
+  if (DIR* folder = opendir("/proc/self/fd")) {
+    while (const dirent* entry = readdir(folder))
+      if (const int fd = std::atoi(entry->d_name); fd >= kFirstFree) posix_spawn_file_actions_addclose(&files, fd);
+    closedir(folder);
+  }
 
   sigset_t none, all;
   sigemptyset(&none);
