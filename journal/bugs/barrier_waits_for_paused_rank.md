@@ -1,10 +1,23 @@
 # Open: barrier waits for paused rank
 
-**How it showed.** A barrier waits for a stopped rank for as long as it is stopped, with no error and no message. So do the other
-collectives, saves, and ferry_tasks_next.
+**How it showed.** N19. A barrier waited for a stopped rank for as long as it was stopped, with no error and no message. So did the other
+collectives, saves, and `ferry_tasks_next`.
 
-**Cause.** a collective cannot be left once it is entered, and a stopped rank looks like one that is still computing.
+**Cause.** A collective cannot be left once it is entered, and nobody looked at the ranks that had not come.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** In part. An agent now names a rank of its own that has been stopped for `FERRY_TIMEOUT`, and a neighbour that has been silent for
+as long (`agent/absences.h`). A rank that only computes, or whose control group is frozen, is not named; `ferry status` shows who awaits it.
 
-**Test.** [`open.barrier_waits_for_paused_rank`](../../tests/open/barrier_waits_for_paused_rank.sh), which is expected to fail.
+There is still no error, and each way to give one does more harm than the wait:
+
+- A rank that withdraws must know that the round has not finished without it. The root may be the node that is paused, so that takes as
+  long as the wait itself.
+- A rank that returns "still in it, call again" needs no answer. But the call is then half made: a segment is neither free nor usable, and a
+  save may yet replace the last one. Any other call before the repeat would have to be refused. And a program that does not repeat its
+  barriers would go past one, and read what is not yet written. The pause would then cost a right answer.
+- Taking the rank for failed loses its work because of a pause.
+
+**Test.** `faults.StoppedRank.IsNamed` and `faults.StoppedNode.IsNamed`. For what is left,
+[`open.barrier_waits_for_paused_rank`](../../tests/open/barrier_waits_for_paused_rank.sh), which is expected to fail.
+
+**Cost.** An agent reads each rank's state from `/proc` four times in every timeout. Speed was not measured.

@@ -95,12 +95,13 @@ int Agent::run() {
     acceptor_.tidy(now);
     dialler_.tidy(now);
     rank_listener_.tidy(now);
+    absences_.poll(now);
     if (const auto status = exit_status(now)) {
       end_lanes(*status);
       return *status;
     }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : orphan_detector_.next_poll();
-    const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), look_at});
+    const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), absences_.next_poll(), look_at});
     sleep_until(due, [this] { return conductor_.is_in_job() && inbox_.ops.has_ops(); });
   }
 }

@@ -1,6 +1,7 @@
 // The agent's main thread: the shell around the Conductor. It also owns the port, the ranks' socket and the lanes.
 #pragma once
 
+#include "agent/absences.h"
 #include "agent/config.h"
 #include "agent/exit_watch.h"
 #include "agent/lane_thread.h"
@@ -57,6 +58,7 @@ class Agent final : public Worker {
   Conductor conductor_;
   Datagrams datagrams_;
   RankListener rank_listener_;
+  Absences absences_{conductor_, rank_listener_, settings_.timeout};
   Tethers tethers_{name_.node, conductor_.view(), dialler_};
   ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;

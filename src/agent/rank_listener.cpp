@@ -117,6 +117,14 @@ void RankListener::answer(Rank rank, DialRequest request, const Fd& connection) 
       send_with_descriptors(client.socket.get(), bytes_of(request), {&descriptor, connection ? 1u : 0u});
 }
 
+std::vector<std::pair<Rank, pid_t>> RankListener::processes() const {
+  std::vector<std::pair<Rank, pid_t>> all;
+  for (const RankProcess& client : clients_)
+    if (client.socket && client.local_rank >= 0)
+      all.emplace_back(layout_.ranks_on(memory_.shape().node)[client.local_rank], client.pid);
+  return all;
+}
+
 void RankListener::see_off(RankProcess& client) {
   if (!client.socket) return;
   poller_.close(client.socket);

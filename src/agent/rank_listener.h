@@ -24,6 +24,7 @@ class RankListener {
   void expect_no_more() { closing_ = true; }
   void tidy(Instant now);  // Not from a handler, and again by next_poll.
   Instant next_poll() const { return std::min(resume_at_, look_at_); }
+  std::vector<std::pair<Rank, pid_t>> processes() const;  // Of the ranks that are in.
 
  private:
   struct RankProcess {

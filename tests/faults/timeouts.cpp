@@ -28,6 +28,20 @@ TEST(StoppedRank, ItsMemoryIsStillServed) {
   job.resume(0);
 }
 
+TEST(StoppedRank, IsNamed) {
+  Job job(without_failover(2, 2));
+  job.pause_rank(1);
+  await("the rank to be named", [&] { return job.output().find("node 0: rank 1 (pid ") != std::string::npos; });
+  job.resume(0);
+}
+
+TEST(StoppedNode, IsNamed) {
+  Job job({.nodes = 2, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=1s", "FERRY_EXPEL=1h"}});
+  job.pause_node(1);
+  await("the node to be named", [&] { return job.output().find("node 1 does not answer") != std::string::npos; });
+  job.resume(1);
+}
+
 TEST(StoppedRank, ACollectiveWaitsForItAndALockSaysToCallAgain) {
   Job job(without_failover(2, 2));
   const ferry_address mutex = {job.allocate(8), 2, 0};

@@ -1,9 +1,9 @@
 #!/bin/bash
-# A barrier waits for a stopped rank for as long as it is stopped, with no error and no message. So do the other
+# A barrier waits for a stopped rank for as long as it is stopped, with a message but no error. So do the other
 # collectives, saves, and ferry_tasks_next. Breaks, to the letter, "Operations to an unreachable or paused target fail
 # with an error within a set timeout".
-# Cause: a collective cannot be left once it is entered, and a stopped rank looks like one that is still computing.
-# Fix: a status that says "still waiting: call again". With the argument `control`, no rank is stopped.
+# Cause: a collective cannot be left once it is entered.
+# Fix: none that does less harm; its page in the journal has the argument. With the argument `control`, no rank is stopped.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>
