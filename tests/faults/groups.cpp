@@ -1,5 +1,6 @@
 // What groups leave behind: members that wait for one who has gone on, and state in the agents.
 #include <fstream>
+#include <thread>
 
 #include "faults/job.h"
 #include "faults/steps.h"
@@ -27,6 +28,69 @@ TEST_P(AMalformedGroup, FailsForTheOthersOnceItsMemberGoesOn) {
       EXPECT_OK(ferry_alloc_group(group, 5, 8, nullptr, &segment));
     }
   });
+}
+
+ferry_status allocate_among(std::vector<int> group, ferry_segment* segment = nullptr) {
+  ferry_segment unused;
+  return ferry_alloc_group(group.data(), group.size(), 8, nullptr, segment ? segment : &unused);
+}
+
+// The culprit makes no further call until the others have returned. Node 9 is a leaf below node 1, and rank 10 is no
+// member.
+TEST(AGroup, DoesNotWaitForAMemberWhoseCallWasRefused) {
+  Job job({.nodes = 11, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=1s"}});
+  for (const int culprit : {0, 1, 9}) {
+    job.on_all([=] {
+      std::vector<int> group{0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+      EXPECT_OK(patiently(ferry_barrier));
+      if (ferry_rank() == 10) return;
+      if (ferry_rank() == culprit) group[0] = -1;
+      EXPECT_STATUS(allocate_among(group), FERRY_ERR_ARGUMENT);
+    });
+  }
+}
+
+// Rank 1 is on the waiter's node, and rank 2 is not.
+TEST(AGroup, DoesNotWaitForAMemberWithAStaleHandle) {
+  Job job({.nodes = 2, .ranks_per_node = 2, .settings = {"FERRY_TIMEOUT=1s"}});
+  for (const int culprit : {1, 2}) {
+    static ferry_segment freed, current;
+    const auto together = [&](auto step) { job.start(0, step), job.on(culprit, step), job.finish(0); };
+    together([=] {
+      EXPECT_OK(allocate_among({0, culprit}, &freed));
+      EXPECT_OK(ferry_free(freed));
+      EXPECT_OK(allocate_among({0, culprit}, &current));
+    });
+    together([] { EXPECT_STATUS(ferry_seal(ferry_rank() == 0 ? current : freed), FERRY_ERR_ARGUMENT); });
+    together([] { EXPECT_OK(ferry_seal(current)); });
+  }
+}
+
+// Rank 2 is late, so rank 1's second call comes while its first still counts for the round.
+TEST(AGroup, StaysInStepWithAMemberThatTriesAgain) {
+  Job job({.nodes = 4, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=200ms"}});
+  const auto until_done = [] {
+    int calls = 1;
+    while (allocate_among({0, 1, 2}) != FERRY_OK) ++calls;
+    return calls;
+  };
+  job.on(1, [] { EXPECT_STATUS(allocate_among({1, 1}), FERRY_ERR_ARGUMENT); });
+  job.start(0, until_done);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  for (const int rank : {1, 2}) job.start(rank, until_done);
+  EXPECT_EQ(job.finish(1), 1);
+  EXPECT_EQ(job.finish(0), job.finish(2));
+}
+
+TEST(AGroup, WaitsForASlowMemberThatHasMadeTheSameMistake) {
+  Job job({.nodes = 3, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=200ms"}});
+  for (const int rank : {0, 1}) job.on(rank, [] { EXPECT_STATUS(allocate_among({0, 1, 1}), FERRY_ERR_ARGUMENT); });
+  const auto allocate = [] { EXPECT_OK(allocate_among({0, 1})); };
+  job.start(0, allocate);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  ASSERT_FALSE(job.has_finished(0));
+  job.on(1, allocate);
+  job.finish(0);
 }
 
 // Each of the first ranks names itself and the next, in a ring. The last rank waits for the ring from outside it.

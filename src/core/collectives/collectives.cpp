@@ -29,8 +29,14 @@ void Collectives::enter(Op& op) {
   Team& team = teams_[id];
   if (id.era == 0) whole_job_ = &team;
   if (team.members.empty()) team.members = std::move(members);
-  Entry& entry = team.entered[memory_.local_rank_of(op)];
-  entry = {&op, call, payload.first(sizeof call), payload.subspan(values_at)};
+  const std::uint32_t local_rank = memory_.local_rank_of(op);
+  if (const auto strayed = team.strayed.find(local_rank); strayed != team.strayed.end()) {
+    strayed->second = &op;
+    return;
+  }
+  const std::uint32_t strays = memory_.local_rank(local_rank).stray_calls.exchange(0);
+  Entry& entry = team.entered[local_rank];
+  entry = {&op, call, payload.first(sizeof call), payload.subspan(values_at), outbox_.now(), strays};
   open_.insert(id);
   if (call.tally.combine == Combine::sizes && !set_rooms_aside())
     entry.call.tally.refusal = std::max<std::uint32_t>(call.tally.refusal, FERRY_ERR_NO_MEMORY);
@@ -92,27 +98,30 @@ void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload)
   open_for_query(id, *team, round.failures, payload);
 }
 
-// A count of waiters, the waiters, and the members.
+// A header, the waiters, and the members.
 std::vector<std::byte> Collectives::query_of(const Team& team) {
-  const std::uint64_t count = team.waiters.size();
+  const QueryHeader header{std::uint32_t(team.waiters.size()), team.fewest_strays};
   std::vector<std::byte> payload;
   const auto append = [&](Bytes bytes) { std::ranges::copy(bytes, std::back_inserter(payload)); };
-  append(bytes_of(count));
+  append(bytes_of(header));
   for (const Round& waiter : team.waiters) append(bytes_of(waiter));
   append(std::as_bytes(std::span(team.members)));
   return payload;
 }
 
-// Somebody has waited long for a group. If its members here are in other rounds, none of them will open this one.
+// Somebody has waited long for a group. If its members here are in other rounds or have strayed, none of them will open
+// this one.
 void Collectives::open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload) {
-  if (id.era != era_ || payload.size() < sizeof(std::uint64_t) || open_.empty()) return;
-  const auto count = load<std::uint64_t>(payload.data());
-  payload = payload.subspan(sizeof count);
+  if (id.era != era_ || payload.size() < sizeof(QueryHeader)) return;
+  const auto [count, fewest_strays] = load<QueryHeader>(payload.data());
+  if (open_.empty() && fewest_strays == kNobody) return;
+  payload = payload.subspan(sizeof(QueryHeader));
   if (count > payload.size() / sizeof(Round)) return;
   if (team.members.empty()) team.members = load_all<RankRun>(payload.subspan(count * sizeof(Round)));
   if (team.members.empty()) return;
   open_.insert(id);
   if (failures != view_.failures() || team.tree.failures != failures) return;
+  if (!team.withheld) team.fewest_strays = std::min(team.fewest_strays, fewest_strays);
   for (std::uint64_t i = 0; i < count; ++i) team.waiters.insert(load<Round>(&payload[i * sizeof(Round)]));
 }
 
@@ -126,6 +135,19 @@ void Collectives::follow_waits(Series id, Team& team) {
       other.waiters.insert(team.waiters.begin(), team.waiters.end());
       other.waiters.insert({id.team, team.finished + 1});
     }
+  }
+}
+
+void Collectives::count_strays(Team& team, Instant now) const {
+  for (std::uint32_t local_rank : team.tree.local_ranks)
+    if (const auto at = team.entered.find(local_rank); at != team.entered.end())
+      if (const Entry& entry = at->second; now - entry.since >= entry.call.timeout)
+        team.fewest_strays = std::min(team.fewest_strays, entry.strays);
+  for (std::uint32_t local_rank : team.tree.local_ranks) {
+    std::atomic<std::uint32_t>& strays = memory_.local_rank(local_rank).stray_calls;
+    if (strays > team.fewest_strays && !team.entered.contains(local_rank) &&
+        team.strayed.try_emplace(local_rank).second)
+      --strays;
   }
 }
 
@@ -163,6 +185,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
     team.arrived = false;
     team.waiters.clear();
     team.deadlocked.clear();
+    team.fewest_strays = kNobody;
     if (team.ask_at != kNever) team.ask_at = now;
   }
   const Tree& tree = team.tree;
@@ -181,7 +204,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
       for (NodeId child : tree.children) send<wire::Query>(child, id, team.finished);
     return;
   }
-  if (overdue && id.era != 0) follow_waits(id, team);
+  if (overdue && id.era != 0) follow_waits(id, team), count_strays(team, now);
   auto sum = settled && (overdue || !team.arrived) ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
     if (sum->tally.survivors < survivors_before(id, team))
@@ -222,7 +245,7 @@ void Collectives::plant_tree(Team& team) const {
 std::optional<Contribution> Collectives::collect(Series id, const Team& team) const {
   const auto has_entered = [&](std::uint32_t local_rank) {
     return team.entered.contains(local_rank) || team.deadlocked.contains(local_rank) ||
-           (id.era != 0 && is_ending_era(local_rank));
+           team.strayed.contains(local_rank) || (id.era != 0 && is_ending_era(local_rank));
   };
   const auto has_arrived = [&](NodeId child) {
     const auto found = team.arrivals.find(child);
@@ -254,6 +277,7 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   ++team.finished;
   team.waiters.clear();
   team.deadlocked.clear();
+  team.fewest_strays = kNobody;
   if (id.era == 0) ++era_;
   const std::vector<std::byte> encoded = team.outcome.encode();
   for (NodeId child : team.tree.children)
@@ -270,6 +294,8 @@ void Collectives::release_all(Series id, Team& team) {
   team.arrived = team.withheld = false;
   team.ask_at = kNever;
   open_.erase(id);
+  for (const auto& [local_rank, next_call] : std::exchange(team.strayed, {}))
+    if (next_call != nullptr) enter(*next_call);
 }
 
 void Collectives::release(Series id, const Entry& entry, const Team& team) {

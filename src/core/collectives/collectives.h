@@ -15,6 +15,10 @@
 // A member that is in another group's round will join its own only after that. So queries carry the rounds that cannot
 // finish before theirs, and pass them on through such members. A round that meets itself there is in a cycle, which no
 // delay can bring about and none can end. The member that closes the cycle counts as refusing too.
+//
+// A call that names no group, as with a malformed set, is a stray: its rank has only counted it, and gone on. If
+// another member has waited for a whole timeout and has made fewer strays, one of them is taken to be meant for its
+// round, and counts as refusing. Members that have all made the same mistake are thus still waited for.
 #pragma once
 
 #include <map>
@@ -41,6 +45,8 @@ class Collectives : ConductorPart {
   std::map<NodeId, std::size_t> take_large_receivers() { return std::exchange(large_receivers_, {}); }
 
  private:
+  static constexpr std::uint32_t kNobody = UINT32_MAX;
+
   struct Series {
     std::uint64_t era;  // 0 for the whole job's.
     std::uint64_t team;
@@ -54,11 +60,16 @@ class Collectives : ConductorPart {
     Op* op;
     CollectiveCall call;
     MutableBytes header, values;
+    Instant since;
+    std::uint32_t strays;  // Of its rank, since the round before.
   };
   struct Arrival {
     std::uint64_t round;
     std::uint32_t failures;
     Contribution contribution;
+  };
+  struct QueryHeader {
+    std::uint32_t waiters, fewest_strays;
   };
   struct Table {  // Of sizes, in the heap.
     Place place;
@@ -78,10 +89,12 @@ class Collectives : ConductorPart {
     Contribution outcome;        // Of the last of them.
     std::map<std::uint32_t, Entry> entered;
     std::map<NodeId, Arrival> arrivals;
-    std::set<Round> waiters;             // They cannot finish before this round, while no other rank fails.
-    std::set<std::uint32_t> deadlocked;  // Local ranks that are in one of those.
-    bool arrived = false;                // In this tree.
-    bool withheld = false;               // Those who have entered are of the finished round.
+    std::set<Round> waiters;                // They cannot finish before this round, while no other rank fails.
+    std::set<std::uint32_t> deadlocked;     // Local ranks that are in one of those.
+    std::uint32_t fewest_strays = kNobody;  // Among the members that have waited for a timeout, on any node.
+    std::map<std::uint32_t, Op*> strayed;   // Local ranks whose stray counts for this round, and any call for the next.
+    bool arrived = false;                   // In this tree.
+    bool withheld = false;                  // Those who have entered are of the finished round.
     Instant ask_at = kNever;
   };
 
@@ -89,6 +102,7 @@ class Collectives : ConductorPart {
   bool repeat_outcome(NodeId to, Series id, const Team& team, std::uint64_t round);
   void open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
   void follow_waits(Series id, Team& team);
+  void count_strays(Team& team, Instant now) const;
   static std::vector<std::byte> query_of(const Team& team);
   void forget_past_eras();
   std::uint32_t survivors_before(Series id, const Team& team) const;

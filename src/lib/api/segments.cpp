@@ -73,6 +73,22 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
       });
 }
 
+// There is no telling who else takes part, so the agent answers for this rank where a group waits for it in vain.
+Status refuse_alone(Client& client, Status refusal) {
+  ++client.attachment.memory().local_rank(client.attachment.local_rank()).stray_calls;
+  return refusal;
+}
+
+Status name_group(Client& client, const int* ranks, int count) {
+  if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
+  const std::span members(ranks, count);
+  const bool valid = std::ranges::min(members) >= 0 && std::ranges::max(members) < ferry_size() &&
+                     std::ranges::count(members, ferry_rank()) > 0 && client.group.assign(members);
+  if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them"))
+    return status;
+  return require(client.group.runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps");
+}
+
 void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
   if (segment.in_pool) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is an output of a pool; end that first"));
 }
@@ -143,10 +159,11 @@ ferry_segment expose(Client& client, const Segment& segment) {
 }
 
 // With a handle that names no segment, this rank still meets the whole job and refuses the call there. If the handle
-// was a group's there is no telling who else takes part, so that is refused at once.
+// was a group's, it is refused at once.
 Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
   const Status refusal = client.find(handle, segment);
-  if (refusal == FERRY_OK || (handle.id & kMarkBits) == kGroupMark) return refusal;
+  if (refusal == FERRY_OK) return FERRY_OK;
+  if ((handle.id & kMarkBits) == kGroupMark) return refuse_alone(client, refusal);
   return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
     rounds.refuse(refusal);
     return rounds.run();
@@ -218,14 +235,7 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment) {
   return in_job(__func__, [&](Client& client) {
-    if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
-    const std::span members(ranks, count);
-    const bool valid = std::ranges::min(members) >= 0 && std::ranges::max(members) < ferry_size() &&
-                       std::ranges::count(members, ferry_rank()) > 0 && client.group.assign(members);
-    if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them"))
-      return status;
-    const bool fits = client.group.runs.size() * sizeof(RankRun) <= kMaxPayload / 2;
-    if (const Status status = require(fits, "the group has too many gaps")) return status;
+    if (const Status refusal = name_group(client, ranks, count)) return refuse_alone(client, refusal);
     return allocate(client, client.group, bytes, options, segment);
   });
 }

@@ -102,6 +102,7 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   call.tally.flags = flags | (inexact_ ? kSomeInexact : 0);
   call.team = team_.id;
   call.runs = team_.runs.size();
+  call.timeout = attachment_.settings().timeout;
 
   const std::span runs = team_.runs;
   Outcome outcome(call, values);

@@ -47,6 +47,8 @@ struct alignas(64) LocalRank {
   std::atomic<bool> exited;
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
+  // Calls for a group that it could not name, since its last collective (core/collectives/collectives.h).
+  std::atomic<std::uint32_t> stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
   std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open in-place accesses, plus kHoldForWriting.

@@ -2,6 +2,7 @@
 // The op's action.bytes is the size of all three. The agent writes the outcome over the header and the values.
 #pragma once
 
+#include "base/time/clock.h"
 #include "memory/ops/op.h"
 
 namespace ferry {
@@ -53,6 +54,7 @@ struct CollectiveCall {
   // Out: the team's collectives so far, this one included. For a group, those of this era
   // (core/collectives/collectives.h), plus the era times 2^32.
   std::uint64_t round;
+  Duration timeout;  // How long to wait for a member whose own call has gone astray.
 };
 
 }  // namespace ferry
