@@ -116,6 +116,18 @@ TEST(Mutexes, ANewThreadWaitsForTheMutexOfOneThatHasEnded) {
   });
 }
 
+TEST(Mutexes, OneThatWasClearedWhileHeldCanBeUsedAgain) {
+  Job job(without_failover(1));
+  const ferry_address mutex = {job.allocate(8), 0, 0};
+  job.on(0, [=] {
+    EXPECT_EQ(lock_in_new_thread(mutex), FERRY_OK);
+    put(mutex, 0);
+    EXPECT_OK(ferry_lock(mutex));
+    EXPECT_OK(ferry_unlock(mutex));
+    EXPECT_EQ(get(mutex), 0u);
+  });
+}
+
 // The bytes travel as they would in a save, to a job that has a live rank of that number and to one that has none.
 TEST(Mutexes, OneThatWasLockedInAnotherJobIsTakenOver) {
   uint64_t saved;

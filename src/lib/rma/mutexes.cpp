@@ -38,10 +38,13 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
   lock.unlock();
   const Status status = acquire(target, offset, word_of(seat->first));
   lock.lock();
-  if (is_done(status))
-    seat->second.state = Seat::held;
-  else
+  if (!is_done(status)) {
     leave(seat);
+    return status;
+  }
+  // Another thread seems to hold it only if the program has cleared the word meanwhile.
+  if (const auto former = find_seat(target, offset, Seat::held, false); former != seats_.end()) leave(former);
+  seat->second.state = Seat::held;
   return status;
 }
 
