@@ -19,3 +19,6 @@ of node 0 ends the job in any case.
 
 **Attack.** A reviewer who did not write it ran the case with `FERRY_KEEPERS=one`, where the crash still ends the job, as that setting says, and with etcd
 hidden, where the job is refused. Jobs that now get etcd [no longer outlived two crashes of three](two_members_need_each_other.md), which has been mended.
+
+**Later.** The shared folder is such a third party, and [a job without etcd now keeps its log there](two_machines_lose_their_keeper.md). So it is no longer
+refused, and etcd is sought only on the `PATH` again. The tests are now `DoesWithoutItWhereDevShmIsSmall` and `OutlivesMachineZeroWithoutItOnThePath`.

@@ -1,8 +1,13 @@
 # Open: etcd comes back old to nobody
 
-**How it showed.** A machine is paused and expelled, and the other goes on, and then ends. Then the etcd of --etcd is restored from a
+**How it showed.** A machine is paused and expelled, and the other goes on, and then ends. Then the etcd of `--etcd` is restored from a
 backup. The paused machine wakes, finds itself a member, takes the other for crashed, and reads a value that was overwritten.
 
-**Fix.** None yet. The script says what was tried or argued.
+**Fix.** None is possible without giving up another promise. Take a second story: the other machine crashes as the pause begins, and etcd is
+stopped and started again with its own disk. That disk is then byte for byte the backup of the first story. The paused machine has the same memory
+in both, has been away as long, and gets the same answers from etcd and none from the other machine. With `--etcd` they share nothing else. In the
+second story there has been one crash, so it must go on with its copy. So it does in the first.
+
+It could refuse to go on whenever etcd has restarted during its absence. That would lose fenced data in the second story, which is the likelier.
 
 **Test.** [`open.etcd_comes_back_old_to_nobody`](../../tests/open/etcd_comes_back_old_to_nobody.sh), which is expected to fail.

@@ -13,5 +13,20 @@ answer there within twice `FERRY_EXPEL`.
 **Cost.** Two new kinds of event, `miss` and `present`.
 
 **Attack.** A reviewer who did not write it simulated the crash of a machine followed by cuts and pauses of the others, and no
-node ended itself. With a job's own etcd on three machines, two crashes end its quorum, and then the last machine cannot go on
-([why](two_members_need_each_other.md)). The reproducer now finds etcd off its `PATH`, so it passes only with `FERRY_KEEPERS=one`.
+node ended itself.
+
+## With etcd
+
+**How it showed.** Where the three machines ran the job's etcd, the same two crashes ended its majority.
+
+**Cause.** A silent member keeps its vote. [Taking it](two_members_need_each_other.md) let a cut and one crash end the job.
+
+**Fix.** When the members that answer are just a majority, and no spare is about to help, they move the log to one launcher and
+[the folder](two_machines_lose_their_keeper.md). There it outlives any machine, whether the silent one has died or comes back. They first try the
+folder, and stay in etcd if that fails or hangs. This replaces the shrinking of etcd to one member.
+
+**What remains.** [A second crash before the move](two_members_die_together.md).
+
+**Test.** `lifetimes.power_cuts.in_turn` and `launcher.IsTheKeeper/LastOfThree.OutlivesTheOthersInTurn`. `beside_a_cut` still passes.
+
+**Cost.** A cut of 4 s can move the log for the rest of the job. From then on failovers wait while the folder hangs.

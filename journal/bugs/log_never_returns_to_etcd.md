@@ -1,10 +1,13 @@
-# Open: log never returns to etcd
+# The log never returned to etcd
 
-**How it showed.** Of three machines, one is warned and leaves, so the log moves from etcd to one launcher. The machine then rejoins. Though
-three machines with etcd are there again, and all memory has two copies, the crash of that one launcher's machine ends the job.
+**How it showed.** Of three machines, one was warned and left, so the log moved from etcd to one launcher. The machine then rejoined. Though all
+memory had two copies, the crash of that one launcher's machine ended the job.
 
-**Cause.** OwnStore::on_move drops etcd for good.
+**Cause.** After the move the log was in that launcher's memory alone.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** It still does not return, but it no longer needs to. The new keeper [writes it to the folder](two_machines_lose_their_keeper.md), with
+all that etcd had. If that keeper dies first, any other launcher writes that first batch, which is the same for all.
 
-**Test.** [`open.log_never_returns_to_etcd`](../../tests/open/log_never_returns_to_etcd.sh), which is expected to fail.
+**Test.** `launcher.Leaving.TheLogOutlivesTheMachineThatItHasMovedTo`.
+
+**Cost.** From the move on, failovers wait while the folder hangs.

@@ -16,3 +16,5 @@ while its launcher ran. After twice `FERRY_EXPEL` and 15 s, the launcher gave th
 **Attack.** A reviewer who did not write it crashed two of four machines in turn, so that a spare first stepped in and then stood back, and stopped
 the only member for 30 s. The job waited, and a fenced word was kept. With three machines and the only member killed instead, both launchers
 gave up after 24 s, as they should. Each was run once.
+
+**Later.** [There is no only member any more](only_member_is_paused_at_once.md), so this fix and its test have gone.

@@ -1,10 +1,13 @@
-# Open: a pause of the only member of etcd, just after a crash
+# A pause of the only member of etcd, just after a crash, ended the job
 
-**How it showed.** One of three machines crashes, and etcd shrinks to one member. Within a second that process is stopped, for over twice
-`FERRY_EXPEL` and 15 s. Its launcher gives the job up.
+**How it showed.** One of three machines crashed, and etcd shrank to one member. Within a second that process was stopped, for over twice
+`FERRY_EXPEL` and 15 s. Its launcher gave the job up.
 
-**Cause.** The launcher has not yet heard that its member is the only one. It is what remains of [an earlier bug](only_member_is_paused.md).
+**Cause.** The launcher had not yet heard that its member was the only one. It was what remained of [an earlier bug](only_member_is_paused.md).
 
-**Fix.** None yet. The second launcher could tell the first that it has stood back.
+**Fix.** etcd no longer shrinks to one member. The log [moves to the folder](last_machine_gives_itself_up.md) instead, and from then on no member
+is needed. Until then there are three, and two that accept calls are waited for.
 
-**Test.** [`open.only_member_is_paused_at_once`](../../tests/open/only_member_is_paused_at_once.sh), which is expected to fail.
+**Test.** `launcher.Leaving.AfterOneCrashOfThreeNoPauseOfEtcdHoldsTheJobUp`, which never resumes them.
+
+**Cost.** That of the move.

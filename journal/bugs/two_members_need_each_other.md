@@ -11,7 +11,7 @@ then itself, and becomes a spare. When the third is back or has rejoined, the tw
 goes first. At first the third could, and if its link flapped, the log depended on it and the job ended.
 
 **What remains.** The job cannot outlive the one that is kept. Nor can it outlive a second crash before the first is known, which after a loss of
-power takes `FERRY_EXPEL`. That is the case that first showed, so it is still open (`tests/open`).
+power takes `FERRY_EXPEL`.
 
 **Test.** `launcher.Leaving.TheFirstOfThreeMachinesOutlivesTheOthersInTurn` and `EtcdGrowsFromOneMemberToThreeWhenAMachineRejoins`,
 `OneOfThreeMembersIsReplacedOnItsOwnMachine`, and `lifetimes.power_cuts.in_turn`.
@@ -26,3 +26,6 @@ Another reviewer gave three machines a network namespace each. The second was cu
 resets, or was paused; then the first crashed. Only [the resets](resets_cost_a_member_its_vote.md) ended the job. In the other order, the second
 crashed, and the first was then cut off, or paused during or after the shrinking. Only [a pause of its etcd alone](only_member_is_paused.md) ended
 the job. Both have been mended.
+
+**Later.** etcd no longer shrinks to one member. The log [moves to the folder](last_machine_gives_itself_up.md), which serves both cases. The tests named
+above, but for those of `power_cuts`, have given way to `LastOfThree` and the two `launcher.Leaving.ThreeMachinesOutlive...`.

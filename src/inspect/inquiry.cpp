@@ -120,10 +120,11 @@ bool is_complete(const Snapshot& job) {
 
 std::string order_key_from(const Secret& secret) { return secret.derive("a key for orders"); }
 
-Respondent::Respondent(Endpoint listen, std::uint32_t first_node, const Secret& secret)
+Respondent::Respondent(Endpoint listen, std::uint32_t first_node, std::uint32_t machines, const Secret& secret)
     : listener_(listen_tcp(listen)),
       file_(or_throw(memfd_create(kFileName, MFD_CLOEXEC), "memfd_create")),
       contact_{first_node, local_endpoint(listener_.get()), secret.derive(kPurpose), order_key_from(secret)},
+      most_callers_(kMostCallers + 2 * machines),
       thread_(std::bind_front(&Respondent::run, this)) {}
 
 void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
@@ -148,7 +149,7 @@ void Respondent::run(std::stop_token stop) {
       callers.erase(caller);
     }
     if (Fd accepted = accept_tcp(listener_.get())) callers.emplace_back(std::move(accepted));
-    if (callers.size() > kMostCallers) callers.pop_front();
+    if (callers.size() > most_callers_) callers.pop_front();
   }
 }
 

@@ -29,7 +29,7 @@ std::string order_key_from(const Secret& secret);
 // The launcher's side. It has a thread of its own, and so never delays the job's log.
 class Respondent {
  public:
-  Respondent(Endpoint listen, std::uint32_t first_node, const Secret& secret);
+  Respondent(Endpoint listen, std::uint32_t first_node, std::uint32_t machines, const Secret& secret);
   const Contact& contact() const { return contact_; }
   // Tells observers on this machine of a launcher, through a file that only this user can reach.
   void introduce(std::uint32_t first_node, Endpoint endpoint);
@@ -39,6 +39,7 @@ class Respondent {
 
   const Fd listener_, file_;
   const Contact contact_;
+  const std::size_t most_callers_;  // Each launcher may hold two idle calls.
   std::jthread thread_;
 };
 

@@ -59,12 +59,7 @@ std::vector<std::string> settings_of(const Keeper& self, std::vector<std::string
 
 }  // namespace
 
-// A job's PATH is often cut down to what its program needs, which is no reason to refuse the job.
-std::string find_etcd() {
-  for (const char* name : {"etcd", "/usr/local/bin/etcd", "/usr/bin/etcd"})
-    if (const std::string path = find_program(name); !path.empty()) return path;
-  return "";
-}
+std::string find_etcd() { return find_program("etcd"); }
 
 // Its runtime reserves about 900 MiB of addresses, and each file of its log takes 64 MB at once.
 bool do_limits_allow_a_member() {

@@ -9,7 +9,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRemovalLimit = 5s, kWidestConfirmSpacing = 250ms, kAskEvery = 500ms;
-constexpr int kQuestionsBeforeALook = 3;  // Into the folder, for a new keeper.
+constexpr int kQuestionsBeforeALook = 3;   // Into the folder, for the log or a new keeper.
+constexpr Duration kLookPerMachine = 2ms;  // So that the folder's server is asked only so often.
+constexpr Duration kEtcdRestart = 15s;
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
 std::uint32_t address_for_agents(const std::string& towards_etcd) {
@@ -33,6 +35,8 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     own_.emplace(plan, agents_address_, scratch, terms);
     secret_ = own_->secret();
     etcd_ = own_->etcd();
+    may_use_folder_ = !own_->log_folder().empty();
+    if (!etcd_ && !own_->was_keeper()) keeper_ = own_->embedded();
   }
   const Secret secret(secret_, plan.job);
   terms.proof = secret.derive("a proof for the meeting");
@@ -42,7 +46,8 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
-  if (plan.meets_others()) respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), secret);
+  if (plan.meets_others())
+    respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), plan.machines, secret);
   if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact().for_looking()).dump());
   // Any machine of a job that keeps its own log may come to serve it to the others.
   Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
@@ -77,9 +82,8 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
     wakeup_.signal();
   };
   const auto first_store = [&](EventLog::Listener listener) {
-    if (!etcd_ && own_ && !own_->is_kept_here())
-      return connect_to_log(own_->embedded(), Secret(secret_, plan_.job), listener);
-    if (!etcd_) return make_memory_log(listener);
+    if (own_ && (own_->was_keeper() || own_->has_missed_move())) return open_folder(false, listener);
+    if (!etcd_) return own_ && !own_->is_kept_here() ? connect_to_keeper(listener) : keep(listener);
     return make_etcd_log({.access = *etcd_,
                           .run = run_,
                           .preferred_member = plan_.machine,
@@ -99,22 +103,37 @@ void JobStore::append(const Event& event) {
 JobStore::News JobStore::take_news() {
   std::unique_lock lock(mutex_);
   wakeup_.clear();
-  const News news{std::exchange(news_.events, {}), news_.removed};
+  const News news{std::exchange(news_.events, {}), news_.removed, std::exchange(news_.has_left_folder, false)};
   lock.unlock();
   for (const Event& event : news.events) {
     if (!unlanded_.empty() && unlanded_.front() == event) unlanded_.pop_front();
+    if (may_use_folder_ && own_->etcd()) past_.push_back(event);
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
     if (event.kind != EventKind::launcher || !respondent_) continue;
     roster_.on_announcement(event);
     respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
-  // A later keeper has all that this machine has missed, with the moves that lead to it.
-  if (own_ && !is_given_up_ && unanswered_ > kQuestionsBeforeALook)
-    if (const auto keeper = own_->look_for_later_keeper())
-      log_->follow([&](EventLog::Listener listener) { return connect_to(*keeper, listener); });
+  if (own_ && !is_given_up_) seek_log(news.has_left_folder);
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();
   return news;
+}
+
+// The folder has all that this machine has missed, with the moves. So does a later keeper.
+void JobStore::seek_log(bool has_left_folder) {
+  const auto call_keeper = [this] { log_->follow(std::bind_front(&JobStore::connect_to_keeper, this)); };
+  if (has_left_folder && is_in_folder_ && (own_->etcd() || !own_->is_kept_here())) {
+    may_use_folder_ = false;
+    if (keeper_ == Endpoint{} && !own_->etcd()) throw std::runtime_error(OwnStore::kHasGoneWithIt);
+    return call_keeper();
+  }
+  if (is_in_folder_ || unanswered_ <= kQuestionsBeforeALook) return;
+  const OwnStore::Clue clue = own_->look_for_log();
+  if (clue.keeper) keeper_ = *clue.keeper;
+  if (may_use_folder_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
+    log_->follow(std::bind_front(&JobStore::open_folder, this, false));
+  else if (clue.keeper)
+    call_keeper();
 }
 
 void JobStore::announce(Intent intent) {
@@ -136,27 +155,70 @@ void JobStore::tend_etcd(const View& view) {
   if (own_->seat() != announced_seat_) announce(intent_);
 }
 
+// To the keepers, and to the next machine that has a node.
+void JobStore::tend_tethers(const View& view) {
+  if (!respondent_ || !view.started()) return;
+  std::map<std::uint32_t, Endpoint> wanted;
+  for (const Keeper& keeper : own_ ? own_->keepers(roster_) : std::vector<Keeper>())
+    if (keeper.machine != plan_.machine) wanted[keeper.machine] = roster_.endpoint(keeper.machine);
+  for (std::uint32_t step = 1; step < plan_.machines; ++step) {
+    const std::uint32_t machine = (plan_.machine + step) % plan_.machines;
+    if (!roster_.is_live(machine, view)) continue;
+    wanted[machine] = roster_.endpoint(machine);
+    break;
+  }
+  tethers_.tend(wanted);
+}
+
+bool JobStore::is_tethered_to_others(const View& view) const {
+  for (std::uint32_t machine = 0; machine < plan_.machines; ++machine)
+    if (tethers_.holds(machine) && roster_.is_live(machine, view)) return true;
+  return false;
+}
+
 // The machine offers itself, so the log never goes to one that had died before.
 void JobStore::offer_to_keep(const View& view) {
   if (!own_ || intent_ != Intent::stays || is_given_up_ || offer_.epoch > moves() || !view.started()) return;
   if (view.over() || !roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
   offer_ = {.kind = EventKind::log_moves, .epoch = moves() + 1, .endpoint = endpoint(), .machine = plan_.machine};
   offer_.incarnation = load<Incarnation>(random_nonce().data());  // Unlike that of an earlier launcher here.
+  offered_at_ = Clock::now();
   append(offer_);
 }
 
 // Every launcher's server has the whole log, so the new keeper only has to go on from there.
 void JobStore::follow(const Event& move) {
-  if (move.machine == plan_.machine && move != offer_) throw std::runtime_error(OwnStore::kHasGoneWithIt);
+  const bool was_keeper = move.machine == plan_.machine && move != offer_;  // Before it rejoined.
+  if (was_keeper && !may_use_folder_) throw std::runtime_error(OwnStore::kHasGoneWithIt);
+  keeper_ = was_keeper ? Endpoint{} : move.endpoint;
   log_->follow([&](EventLog::Listener listener) {
-    if (move.machine == plan_.machine) return make_memory_log(listener);
-    return connect_to(move.endpoint, listener);
+    if (was_keeper) return open_folder(false, listener);
+    return move == offer_ ? keep(listener) : connect_to_keeper(listener);
   });
-  own_->on_move(move);
+  own_->on_move(move, move == offer_);
 }
 
-std::unique_ptr<EventLog> JobStore::connect_to(Endpoint keeper, EventLog::Listener listener) {
-  return connect_to_log(keeper, Secret(secret_, plan_.job), std::move(listener), received_);
+std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listener) {
+  is_in_folder_ = false;
+  return connect_to_log(keeper_, Secret(secret_, plan_.job), std::move(listener), received_);
+}
+
+std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {
+  is_in_folder_ = true;
+  FolderLogOptions options{.folder = own_->log_folder(), .known = received_, .is_keeper = is_keeper};
+  if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
+  if (offer_.epoch > 0) options.sure_at = offered_at_;
+  if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
+  options.on_end = [this](FolderLogOptions::End end) {
+    const std::lock_guard lock(mutex_);
+    (end == FolderLogOptions::End::removed ? news_.removed : news_.has_left_folder) = true;
+    wakeup_.signal();
+  };
+  return make_folder_log(std::move(options), std::move(listener));
+}
+
+std::unique_ptr<EventLog> JobStore::keep(EventLog::Listener listener) {
+  return own_ && !own_->log_folder().empty() ? open_folder(true, listener) : make_memory_log(listener);
 }
 
 bool JobStore::let_go(const View& view, bool may_retire) {
@@ -169,15 +231,18 @@ bool JobStore::is_needed_by_others(const View& view) const {
 }
 
 // Questions are counted, and not time, so that a launcher that has been paused does not blame the store.
-// Keepers that answer nothing may only be cut off, so a machine that `holds_data` waits for them without limit.
-bool JobStore::is_lost(bool holds_data) {
-  if (!own_ || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
+// Keepers that answer nothing may only be cut off, so a machine that `holds_data` waits for them without limit. So it
+// does for a folder that hangs.
+bool JobStore::is_lost(bool holds_data, bool is_over) {
+  if (!(own_ || (etcd_ && is_over)) || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
   asked_at_ = Clock::now();
   // Only the last questions come with calls, which wait in a queue at a keeper that is paused.
   using enum OwnStore::Fate;
   const auto most_for = [this](OwnStore::Fate fate) { return 1 + own_->silence_limit(fate) / kAskEvery; };
-  if (++unanswered_ >= most_for(dead)) {
-    const OwnStore::Fate fate = own_->fate_of_keepers(roster_);
+  if (!own_) {
+    is_given_up_ = ++unanswered_ > (kExpelsInDoubt * plan_.settings.expel + kEtcdRestart) / kAskEvery;
+  } else if (++unanswered_ >= most_for(dead) && !(is_in_folder_ && holds_data)) {
+    const OwnStore::Fate fate = own_->fate_of_keepers(roster_, tethers_);
     if (fate == paused) unanswered_ = 0;
     const bool waits_on = holds_data && fate == unreachable;
     if (waits_on && unanswered_ == most_for(fate))
@@ -193,7 +258,7 @@ void JobStore::on_end() {
 }
 
 void JobStore::close(const View& view, bool has_job_ended) {
-  if (own_) return own_->close(view, roster_, has_job_ended);
+  if (own_) return own_->close(view, roster_, has_job_ended, is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }

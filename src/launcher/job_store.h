@@ -8,12 +8,14 @@
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
 #include "store/etcd_log.h"
+#include "store/folder_log.h"
 #include "store/movable_log.h"
 
 namespace ferry {
 
 // The launcher's hold on the job's log, which it also serves to this machine's agents. The log is in this
-// launcher's memory, in another's, or in etcd. The launcher always has an event before any of them does.
+// launcher's memory, in another's, in the job's folder, or in etcd. The launcher always has an event before any of
+// them does.
 class JobStore {
  public:
   // First waits for the other machines, if there are any. It may make the folder `scratch`.
@@ -31,21 +33,26 @@ class JobStore {
   struct News {
     std::vector<Event> events;
     bool removed = false;  // No more will come.
+    bool has_left_folder = false;
   };
   int fd() const { return wakeup_.fd(); }  // Readable when there is news.
   News take_news();
 
   const Roster& roster() const { return roster_; }
   void announce(Intent intent);
-  void tend_etcd(const View& view);      // Called again and again, if the job runs its own.
+  void tend_etcd(const View& view);     // Called again and again, if the job runs its own.
+  void tend_tethers(const View& view);  // Called again and again.
+  // Whether the launcher of a machine with a live node is known not to have exited, whatever resets come from there.
+  bool is_tethered_to_others(const View& view) const;
   void offer_to_keep(const View& view);  // Called again and again. It does so when the keepers are leaving.
   // Asked again and again by a machine that is leaving. Returns whether the others can do without it, as to the log.
   bool let_go(const View& view, bool may_retire);
   // The same question, once this machine's nodes have all gone.
   bool is_needed_by_others(const View& view) const;
 
-  // Asked again and again. True if the job's own store has not answered for so long that it must be gone.
-  bool is_lost(bool holds_data);
+  // Asked again and again. True if the job's own store has not answered for so long that it must be gone. An etcd of
+  // the user's is given up only once the job is over.
+  bool is_lost(bool holds_data, bool is_over);
   // The log shows an abort, so a store that is the job's own may go at any moment.
   void on_end();
   // If the job has ended, removes it for every machine. The others still receive the events that they have not seen.
@@ -54,7 +61,11 @@ class JobStore {
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
-  std::unique_ptr<EventLog> connect_to(Endpoint keeper, EventLog::Listener listener);  // Once no other store runs.
+  void seek_log(bool has_left_folder);
+  // These three are for when no other store runs.
+  std::unique_ptr<EventLog> connect_to_keeper(EventLog::Listener listener);
+  std::unique_ptr<EventLog> open_folder(bool is_keeper, EventLog::Listener listener);
+  std::unique_ptr<EventLog> keep(EventLog::Listener listener);
   std::uint32_t moves() const { return own_ ? own_->moves() : 0; }
   Endpoint port_after_agents(std::uint32_t index) const;
 
@@ -72,6 +83,11 @@ class JobStore {
   bool may_retire_ = false;
   Event offer_{};                            // The last move of the log that this launcher has proposed.
   std::atomic<std::uint64_t> received_ = 0;  // Events.
+  Instant offered_at_;
+  std::vector<Event> past_;  // What the job's own etcd has had.
+  Endpoint keeper_;          // The last single one that this launcher knows of.
+  bool may_use_folder_ = false, is_in_folder_ = false;
+  LauncherTethers tethers_;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false;
   Instant asked_at_;

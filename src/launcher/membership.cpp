@@ -54,16 +54,12 @@ void Membership::become_spare() try {
 
 Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? Seat::none : seat_; }
 
-std::optional<Keeper> Membership::sole_keeper() const {
-  if (seat() == Seat::spare) return heir_;
-  return is_sole_ ? std::optional(self_) : std::nullopt;
-}
-
 void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
+  if (seat() == Seat::member) strike_out_the_dead(candidates);
+  lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates);
   if (step_.valid() || Clock::now() < step_at_) return;
   if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
-  if (seat() == Seat::member) strike_out_the_dead(candidates);
 
   std::vector<Keeper> members;
   std::size_t spares = 0, place = kMostInLine;
@@ -74,23 +70,14 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
     if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
     spares += one.stays_as(Seat::spare);
   }
-  // Its member may have been removed while it was cut off.
-  if (seat_ == Seat::member && !is_running() && members.size() <= 1) may_have_predecessor_ = true;
   const bool steps_in = seat() == Seat::spare && (is_listed_ || (members.size() < wanted_ && place < kMostInLine));
   const bool withdraws = seat() == Seat::member && may_retire && !is_vote_needed_;
   // Spares and those that leave remove the votes of the dead. If there are neither, the members do.
   const bool is_unaided = seat() == Seat::member && spares == 0 && !is_member_leaving && !members.empty();
   const bool tidies =
       is_unaided && members.front().machine == self_.machine && voters_ > std::max<std::size_t>(members.size(), 3);
-  const bool stands_back = is_unaided && members.size() == 2 && members.back().machine == self_.machine &&
-                           std::ranges::count(candidates, Seat::none, &Candidate::seat) > 0;
-  if (stands_back) heir_ = members.front();
   voters_ = std::max(voters_, members.size());
-  const bool was_sole = std::exchange(is_sole_, seat() == Seat::member && voters_ == 1);
-  if (is_sole_ && !was_sole) spdlog::info("this machine runs the only member of the job's etcd");
-  // Only etcd can tell whether the others have given up their votes, or have died with them.
-  const bool counts = seat() == Seat::member && !is_member_leaving && members.size() == 1 && voters_ > 1;
-  if (!steps_in && !withdraws && !tidies && !stands_back && !counts) {
+  if (!steps_in && !withdraws && !tidies) {
     streak_ = {};
     return;
   }
@@ -102,12 +89,9 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
       if (streak_.calls == 0 || streak_.sound != call.sound.size() || streak_.learner != learner)
         streak_ = {call.sound.size(), learner, 0, Clock::now()};
       ++streak_.calls;
-      if (steps_in) return step_in(call, place, spares, is_running);
+      if (steps_in) return step_in(call, place, is_running);
       if (withdraws) return withdraw(call, spares > 0);
-      if (tidies) return tidy(call);
-      if (stands_back) return stand_back(call, candidates);
-      voters_ = call.all.size();
-      return Next::again;
+      return tidy(call);
     } catch (const EtcdError& error) {
       spdlog::debug("{}", error.what());
       streak_ = {};  // That etcd has no majority just now says nothing of any member.
@@ -145,6 +129,23 @@ void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
   }
 }
 
+// The dead are not counted, since a spare or the others remove their votes. But two members always need each other, and
+// a spare takes long to replace one whose calls all have to time out.
+bool Membership::is_slack_gone(const std::vector<Candidate>& candidates) const {
+  const auto is_silent = [](const auto& entry) {
+    return entry.second.misses >= kCallsToBeSure && !entry.second.was_refused;
+  };
+  std::size_t answering = 0, silent = 0, spares = 0;
+  for (const Candidate& one : candidates) {
+    spares += one.stays_as(Seat::spare);
+    if (one.seat != Seat::member) continue;
+    const auto pulse = pulses_.find(one.keeper.machine);
+    ++(pulse != pulses_.end() && is_silent(*pulse) ? silent : answering);
+  }
+  if (silent > 0) return answering == (answering + silent) / 2 + 1;
+  return answering == 2 && (spares == 0 || std::ranges::any_of(pulses_, is_silent));
+}
+
 void Membership::take(Next next) {
   switch (next) {
     case Next::again:
@@ -155,12 +156,7 @@ void Membership::take(Next next) {
     case Next::sit:
       spdlog::info("this machine now runs a member of the job's etcd");
       seat_ = Seat::member;
-      heir_.reset();
       break;
-    case Next::stand_back:
-      spdlog::warn("until a machine rejoins, this job cannot outlive machine {} ({}), which keeps its log",
-                   heir_->machine, heir_->host);
-      [[fallthrough]];
     case Next::end:  // A member that has been removed would linger for a second, with clients that hear no news.
       member_.reset();
       seat_ = Seat::none;
@@ -180,7 +176,7 @@ void Membership::start_learner() try {
 }
 
 // A learner fails to start if the members change meanwhile. So where those that leave need not wait, they go first.
-Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, std::size_t spares, bool is_running) {
+Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, bool is_running) {
   const RollCall::Member* self = call.find(self_);
   if (self && may_have_predecessor_) return EtcdClient(call.access, 0).remove_member(self->id), Next::again;
   may_have_predecessor_ = false;
@@ -192,10 +188,6 @@ Membership::Next Membership::step_in(RollCall& call, std::size_t place_in_line, 
 
   const Duration waited = Clock::now() - streak_.since;
   if (call.sound.size() >= (call.leaving.empty() ? wanted_ : 3)) return Next::again;
-  // Two members are worse than one. For the moment that there are two, the second should not be one that has just
-  // failed.
-  if (call.all.size() == 1 && spares < 2) return Next::again;
-  if (call.all.size() == 1) place_in_line = heir_ ? 0 : place_in_line + 1;
   if (call.learner) {
     if (waited > kLongestLearning) EtcdClient(call.access, 0).remove_member(call.learner->id);
   } else if (waited >= kTurn * place_in_line) {
@@ -223,22 +215,6 @@ Membership::Next Membership::tidy(RollCall& call) {
   if (!call.gone.empty()) call.remove_dead_weight();
   voters_ = call.sound.size() + call.leaving.size() + call.silent.size() + call.gone.size();
   return Next::again;
-}
-
-// Two members need each other, while one outlives the other's crash.
-Membership::Next Membership::stand_back(RollCall& call, const std::vector<Candidate>& candidates) {
-  const std::size_t dead = std::ranges::count_if(candidates, [&](const Candidate& one) {
-    const RollCall::Member* member = call.find(one.keeper);
-    return one.seat == Seat::none && member && !member->is_learner;
-  });
-  const RollCall::Member* heir = call.find(*heir_);
-  if (!heir || call.learner || call.sound.size() != 2 || !call.leaving.empty() || !call.silent.empty() ||
-      call.gone.size() != dead)
-    return Next::again;
-  for (const RollCall::Member& member : call.gone) EtcdClient(call.access, 0).remove_member(member.id);
-  may_have_predecessor_ = true;  // So it becomes a spare once its member has ended.
-  retire(call, heir->id);
-  return Next::stand_back;
 }
 
 void Membership::retire(const RollCall& call, const std::string& heir) const {

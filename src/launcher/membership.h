@@ -6,8 +6,7 @@
 //
 // A machine that rejoins is a spare. It first removes the member that it ran before, so its new one has a new id.
 //
-// When a death leaves two members and no spare, the second stands back as a spare. Both it and a machine that rejoins
-// step in together.
+// A member that is only silent keeps its vote. If one more crash would then end etcd, the log should move out of it.
 #pragma once
 
 #include <future>
@@ -31,26 +30,27 @@ class Membership {
   bool is_needed() const { return step_.valid() || is_running(); }
   // This machine is leaving, and too few members would stay to outlive a crash.
   bool is_vote_needed() const { return is_vote_needed_; }
-  std::optional<Keeper> sole_keeper() const;  // The only member, if this machine runs it or has stood back for it.
+  // The members that answer are just a majority, and no spare is about to change that.
+  bool lacks_slack() const { return lacks_slack_; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
   void tend(std::vector<Candidate> candidates, bool may_retire);
 
  private:
-  enum class Next { again, start_learner, sit, stand_back, end, stay };
+  enum class Next { again, start_learner, sit, end, stay };
   bool is_running() const { return member_ && member_->is_running(); }
   void become_spare();  // Unless its ports are taken.
   void strike_out_the_dead(std::vector<Candidate>& candidates);
+  bool is_slack_gone(const std::vector<Candidate>& candidates) const;
   void take(Next next);
   void start_learner();
 
   // These run in a thread, one at a time, and throw EtcdError.
-  Next step_in(RollCall& call, std::size_t place_in_line, std::size_t spares, bool is_running);
+  Next step_in(RollCall& call, std::size_t place_in_line, bool is_running);
   Next go_on_learning(RollCall& call, const RollCall::Member& learner, bool is_running);
   Next withdraw(RollCall& call, bool has_spare);
   Next tidy(RollCall& call);
-  Next stand_back(RollCall& call, const std::vector<Candidate>& candidates);
   void retire(const RollCall& call, const std::string& heir) const;
 
   const Keeper self_;
@@ -60,8 +60,7 @@ class Membership {
   Seat seat_ = Seat::none;
   std::vector<Fd> ports_;  // Held for this machine's member.
   std::optional<EtcdMember> member_;
-  bool is_vote_needed_ = false, is_sole_ = false;
-  std::optional<Keeper> heir_;
+  bool is_vote_needed_ = false, lacks_slack_ = false;
   Instant step_at_, probed_at_;
   struct Pulse {  // Of another member's launcher.
     Probe probe;

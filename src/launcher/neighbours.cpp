@@ -8,14 +8,14 @@ constexpr Duration kCallEvery = 1s;
 }  // namespace
 
 // While one agent answers, the others are not called.
-Neighbours::Verdict Neighbours::look(const View& view) {
+Neighbours::Verdict Neighbours::look(const View& view, bool may_refusals_be_forged) {
   std::optional<Endpoint> answering;
   for (const Call& call : calls_)
     if (call.probe.was_accepted()) answering = call.to;
   if (answering) unanswered_ = 0;
   if (Clock::now() - called_at_ >= kCallEvery) {
     unanswered_ += !answering;
-    have_all_refused_ = std::ranges::all_of(calls_, &Probe::was_reset, &Call::probe);
+    have_all_refused_ = !may_refusals_be_forged && std::ranges::all_of(calls_, &Probe::was_reset, &Call::probe);
     called_at_ = Clock::now();
     calls_.clear();
     const auto call = [&](Endpoint to) { calls_.push_back({to, Probe(to)}); };

@@ -15,7 +15,7 @@ class Neighbours {
   enum class Verdict { there, unknown, gone };
   // Asked again and again. They are gone once none has answered for twice FERRY_EXPEL and all refuse. Silent ones
   // may only be cut off, and need this machine's copies or its log when they are back.
-  Verdict look(const View& view);
+  Verdict look(const View& view, bool may_refusals_be_forged);
 
  private:
   const Plan& plan_;

@@ -1,15 +1,18 @@
 #include "launcher/own_store.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
 #include <fstream>
 
+#include "base/sys/files.h"
 #include "launcher/scratch.h"
 #include "net/secret.h"
 #include "net/socket.h"
 #include "store/certificate.h"
+#include "store/folder_log.h"
 #include "store/folder_place.h"
 
 namespace ferry {
@@ -47,25 +50,25 @@ std::vector<Keeper> choose_members(const std::vector<Json>& offers) {
   return members;
 }
 
-// A job that ends at the first death has no use for etcd. Nor has one on two machines: neither could tell the other's
-// crash from a cut between them, so only one of them may ever go on alone.
-Json decide(const Plan& plan, const std::vector<Json>& offers) {
-  const bool needs_etcd = plan.survive && plan.machines >= 3 && plan.settings.keepers == "etcd";
-  const std::vector<Keeper> members = needs_etcd ? choose_members(offers) : std::vector<Keeper>();
-  Json decision = {{"secret", Secret::random_text()}};
+// A job that ends at the first death has no use for etcd, nor for a log in its folder.
+Json decide(const Plan& plan, const std::vector<Json>& offers, const std::string& folder) {
+  const bool outlives_keeper = plan.survive && plan.machines > 1 && plan.settings.keepers == "etcd";
+  const std::vector<Keeper> members = outlives_keeper ? choose_members(offers) : std::vector<Keeper>();
+  const bool uses_folder = outlives_keeper && can_keep_log_in(folder);
+  Json decision = {{"secret", Secret::random_text()}, {"uses_folder", uses_folder}};
   if (members.empty()) {
     const std::string first = names_of({offers.front().get<Keeper>()});
-    if (needs_etcd)
+    if (outlives_keeper && !uses_folder)
       throw Meeting::Refusal(fmt::format(
-          "with --survive this job needs etcd, or it would not outlive {}; {}. To run it all the same, set "
+          "with --survive this job would not outlive {}: its log cannot be kept in {} (--meet-in), which must have "
+          "room and allow hard links, and fewer than three machines can run etcd. To run it all the same, set "
           "FERRY_KEEPERS=one",
-          first,
-          can_use_etcd() ? "install that on three of its machines that have 192 MiB free in /dev/shm, and allow 1.5 "
-                           "GiB by ulimit -v, 256 MiB by ulimit -d and 80 MiB by ulimit -f; or use --etcd"
-                         : "but this ferry was built without libcurl or OpenSSL"));
+          first, *plan.meet_in));
     decision["keepers"] = Json::array({offers.front()});
-    if (plan.survive)
-      spdlog::warn("this job cannot outlive {}, which keeps its log; it could with etcd on three machines", first);
+    if (uses_folder)
+      spdlog::info("{} keeps the log of this job, in {}", first, *plan.meet_in);
+    else if (plan.survive)
+      spdlog::warn("this job cannot outlive {}, which keeps its log", first);
     return decision;
   }
   std::set<std::string> addresses;
@@ -93,7 +96,9 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     : plan_(plan), place_(make_folder_place(*plan.meet_in, plan.job)), meeting_(*place_, terms) {
   if (plan.rejoin) {
     take_up(meeting_.rejoin(), scratch);
-    if (!etcd_ && plan.machine == keepers_.front().machine) throw std::runtime_error(kHasGoneWithIt);
+    has_missed_move_ = etcd_ && uses_folder_ && has_log(log_folder());
+    if (has_missed_move_) etcd_.reset();
+    if (was_keeper() && !uses_folder_) throw std::runtime_error(kHasGoneWithIt);
     // Its ports are the same as before, since the others call no new ones.
     for (const auto* some : {&keepers_, &spares_})
       for (const Keeper& self : *some)
@@ -109,7 +114,8 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     const Fd port = listen_tcp({address, first}), peer_port = listen_tcp({address, first ? first + 1 : 0});
     self.port = local_endpoint(port.get()).port;
     self.peer_port = local_endpoint(peer_port.get()).port;
-    take_up(meeting_.meet(self, [&](const auto& offers) { return decide(plan, offers); }), scratch);
+    const auto decides = [&](const auto& offers) { return decide(plan, offers, place_->path_of(meeting_.run())); };
+    take_up(meeting_.meet(self, decides), scratch);
   }
   is_keeper_ = !etcd_ && is_among(keepers_, plan.machine);
   if (etcd_ && self.has_etcd) membership_.emplace(self, keepers_, *etcd_, scratch, Membership::Arrival::first);
@@ -120,6 +126,7 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
   secret_ = decision.at("secret");
   keepers_ = decision.at("keepers").get<std::vector<Keeper>>();
   moves_ = decision.value("moves", 0);
+  uses_folder_ = decision.at("uses_folder");
   if (!decision.contains("certificate")) return;
   scratch_lock_ = make_scratch(scratch);
   const std::string certificate = write_file(scratch + "/certificate.pem", decision.at("certificate"));
@@ -145,32 +152,55 @@ std::string OwnStore::loss() const {
                      silence_limit(fate_) / 1.0s);
 }
 
-// The kernel of a paused process still accepts.
-OwnStore::Fate OwnStore::fate_of_keepers(const Roster& roster) {
-  const std::optional<Keeper> sole = etcd_ && membership_ ? membership_->sole_keeper() : std::nullopt;
-  const std::size_t all = std::max(calls_to_keepers_.size(), sole ? 1 : keepers_.size());
-  const std::size_t accepted = std::ranges::count_if(calls_to_keepers_, &Probe::was_accepted);
-  const std::size_t possible = calls_to_keepers_.size() - std::ranges::count_if(calls_to_keepers_, &Probe::was_reset);
-  fate_ = accepted > all / 2 ? Fate::paused : possible > all / 2 ? Fate::unreachable : Fate::dead;
-  calls_to_keepers_.clear();
+std::vector<Keeper> OwnStore::keepers(const Roster& roster) const {
+  std::vector<Keeper> all;
   for (const auto* some : {&keepers_, &spares_})
     for (const Keeper& one : *some)
-      if (sole ? one.machine == sole->machine : !etcd_ || roster.seat(one.machine) == Seat::member)
-        calls_to_keepers_.emplace_back(Endpoint{interface_address(one.address), one.port});
+      if (!etcd_ || roster.seat(one.machine) == Seat::member) all.push_back(one);
+  return all;
+}
+
+// The kernel of a paused process still accepts. A firewall can forge a reset, but it cannot close a tether, or speak
+// for a launcher that has outlived its member.
+OwnStore::Fate OwnStore::fate_of_keepers(const Roster& roster, const LauncherTethers& tethers) {
+  const std::size_t all = std::max(calls_to_keepers_.size(), keepers_.size());
+  std::size_t accepted = 0, possible = 0;
+  for (const auto& [machine, call] : calls_to_keepers_) {
+    accepted += call.was_accepted();
+    possible += !call.was_reset() || (tethers.holds(machine) && !ended_members_.contains(machine));
+  }
+  fate_ = accepted > all / 2 ? Fate::paused : possible > all / 2 ? Fate::unreachable : Fate::dead;
+  calls_to_keepers_.clear();
+  for (const Keeper& one : keepers(roster))
+    calls_to_keepers_.emplace(one.machine, Endpoint{interface_address(one.address), one.port});
   return fate_;
 }
 
-std::optional<Endpoint> OwnStore::look_for_later_keeper() {
+OwnStore::Sight OwnStore::look_in_folder(bool has_member_ended) const {
+  const std::string folder = place_->path_of(meeting_.run()), mark = ".ended-";
+  const std::string own_mark = fmt::format("{}/{}{}", folder, mark, plan_.machine);
+  if (has_member_ended)
+    Fd(open(own_mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  else
+    unlink(own_mark.c_str());  // Of an earlier launcher.
+  Sight sight{meeting_.decision(), has_log(folder)};
+  for (const std::string& name : list_folder(folder))
+    if (name.starts_with(mark)) sight.ended_members.insert(std::atoi(&name[mark.size()]));
+  return sight;
+}
+
+OwnStore::Clue OwnStore::look_for_log() {
   if (!look_.valid() && Clock::now() - looked_at_ >= kLookEvery) {
     looked_at_ = Clock::now();
-    look_ = std::async(std::launch::async, &Meeting::decision, &meeting_);
+    look_ = std::async(std::launch::async, &OwnStore::look_in_folder, this, etcd_ && seat() == Seat::none);
   }
   if (!look_.valid() || look_.wait_for(0s) != std::future_status::ready) return {};
-  const Json decision = look_.get();
-  if (decision.is_null() || decision.value("moves", 0u) <= std::max(moves_, moves_found_)) return {};
+  const auto [decision, is_in_folder, ended_members] = look_.get();
+  ended_members_ = ended_members;
+  if (decision.is_null() || decision.value("moves", 0u) <= std::max(moves_, moves_found_)) return {{}, is_in_folder};
   moves_found_ = decision.at("moves");
   const auto keeper = decision.at("keepers").front().get<Keeper>();
-  return Endpoint{interface_address(keeper.address), keeper.port};
+  return {Endpoint{interface_address(keeper.address), keeper.port}, is_in_folder};
 }
 
 std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& view) const {
@@ -182,9 +212,13 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
   return all;
 }
 
+bool OwnStore::should_move(const Roster& roster, const View& view) const {
+  return (etcd_ && is_folder_safer_) || are_keepers_leaving(roster, view);
+}
+
 // Two members would need both their machines, and the embedded store needs only one. A keeper announces the move to it
 // only after it has noted that in the folder, so its successor's note comes later.
-bool OwnStore::should_move(const Roster& roster, const View& view) const {
+bool OwnStore::are_keepers_leaving(const Roster& roster, const View& view) const {
   if (!etcd_) return roster.intent(keepers_.front().machine, moves_) != Intent::stays;
   std::size_t seats = 0;
   bool is_keeper_leaving = false;
@@ -197,7 +231,7 @@ bool OwnStore::should_move(const Roster& roster, const View& view) const {
   return is_keeper_leaving && seats < 3;
 }
 
-void OwnStore::on_move(const Event& move) {
+void OwnStore::on_move(const Event& move, bool is_keeper) {
   const std::string address = address_text(move.endpoint.address);
   keepers_ = {
       {.machine = std::uint32_t(move.machine), .host = address, .address = address, .port = move.endpoint.port}};
@@ -205,10 +239,13 @@ void OwnStore::on_move(const Event& move) {
   etcd_.reset();
   moves_ = move.epoch;
   moves_found_ = 0;  // The log is now followed to that keeper, which may have gone too.
-  is_keeper_ = move.machine == plan_.machine;
+  is_keeper_ = is_keeper;
   if (!is_keeper_) return;
-  spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
-  const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}};
+  if (uses_folder_)
+    spdlog::warn("this job now relies on {}, where {} has taken over its log", *plan_.meet_in, names_of(keepers_));
+  else
+    spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
+  const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}, {"uses_folder", uses_folder_}};
   note_ = std::async(std::launch::async, [this, decision] {
     try {
       meeting_.revise(decision);
@@ -223,13 +260,19 @@ std::uint32_t OwnStore::noted_moves() const {
 }
 
 void OwnStore::tend_etcd(const Roster& roster, const View& view, bool may_retire) {
-  if (etcd_ && membership_ && view.started() && !view.over() && !should_move(roster, view))
-    membership_->tend(candidates(roster, view), may_retire);
+  if (!etcd_ || !membership_ || !view.started() || view.over() || are_keepers_leaving(roster, view)) return;
+  membership_->tend(candidates(roster, view), may_retire);
+  if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
+  is_folder_safer_ &= membership_->lacks_slack();
+  if (uses_folder_ && membership_->lacks_slack() && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
+    tried_at_ = Clock::now();
+    trial_ = std::async(std::launch::async, can_keep_log_in, log_folder());
+  }
 }
 
-void OwnStore::close(const View& view, const Roster& roster, bool has_job_ended) {
+void OwnStore::close(const View& view, const Roster& roster, bool has_job_ended, bool is_in_folder) {
   meeting_.leave();
-  if (!is_kept_here() || !has_job_ended) return;
+  if (!(is_kept_here() || is_in_folder) || !has_job_ended) return;
   if (note_.valid()) note_.wait();
   // A machine that has said its last word waits for that of the others, and may be cut off meanwhile.
   meeting_.see_off([&](std::uint32_t machine) { return roster.has_ended(machine); }, plan_.settings.expel);

@@ -1,6 +1,8 @@
 // The store of a job that was given no etcd. Its machines meet in a folder, and choose keepers of the log from among
-// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store. When keepers
-// leave and too few can replace them, the log moves to the embedded store of a machine that stays.
+// themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store. When etcd could
+// not outlive another crash, or keepers leave, the log moves to the embedded store of a machine that stays.
+//
+// Such a single keeper writes the log to the folder, where the others go on with it whenever that keeper is silent.
 #pragma once
 
 #include <future>
@@ -10,6 +12,7 @@
 #include "launcher/launcher.h"
 #include "launcher/membership.h"
 #include "launcher/roster.h"
+#include "launcher/tethers.h"
 #include "net/probe.h"
 #include "store/meeting.h"
 
@@ -27,22 +30,30 @@ class OwnStore {
   Endpoint embedded() const;  // Where the keeper serves the log, if there is no etcd.
   std::uint32_t moves() const { return moves_; }
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
+  // Where a single keeper writes the log. Empty if it has it only in memory.
+  std::string log_folder() const { return uses_folder_ ? place_->path_of(meeting_.run()) : ""; }
+  bool was_keeper() const { return plan_.rejoin && !etcd_ && keepers_.front().machine == plan_.machine; }
+  bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and the keeper never noted its move.
+  std::vector<Keeper> keepers(const Roster& roster) const;   // As they are now.
   bool is_kept_here() const { return etcd_ ? membership_ && membership_->is_needed() : is_keeper_; }
 
   // What has become of keepers that are silent. Those that are unreachable may be dead, or behind a network that is
   // down.
   enum class Fate { paused, unreachable, dead };
   // Asked again and again while they are silent. Goes by their answers to the calls of the last time.
-  Fate fate_of_keepers(const Roster& roster);
+  Fate fate_of_keepers(const Roster& roster, const LauncherTethers& tethers);
   // After this much silence from keepers that are not just paused, the job cannot go on, for this reason.
   Duration silence_limit(Fate fate) const;
   std::string loss() const;
-  // Asked again and again while they are silent. Gives, once, a keeper that has taken the log over meanwhile.
-  std::optional<Endpoint> look_for_later_keeper();
+  struct Clue {
+    std::optional<Endpoint> keeper;  // Given once: it has taken the log over meanwhile.
+    bool is_in_folder = false;
+  };
+  Clue look_for_log();  // Asked again and again while they are silent.
 
-  // Whether keepers are leaving, and too few members of etcd stay to outlive another.
+  // Whether etcd could not outlive another crash, or a single keeper is leaving.
   bool should_move(const Roster& roster, const View& view) const;
-  void on_move(const Event& move);
+  void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
   void tend_etcd(const Roster& roster, const View& view, bool may_retire);
   Seat seat() const { return etcd_ && membership_ ? membership_->seat() : Seat::none; }
@@ -51,10 +62,17 @@ class OwnStore {
   EtcdMember* member() { return membership_ ? membership_->member() : nullptr; }
   void leave() { meeting_.leave(); }  // This machine needs the log no more.
   // A keeper gives the others the time to learn that the job has ended, and then clears the meeting away.
-  void close(const View& view, const Roster& roster, bool has_job_ended);
+  void close(const View& view, const Roster& roster, bool has_job_ended, bool is_in_folder);
 
  private:
   std::vector<Candidate> candidates(const Roster& roster, const View& view) const;
+  struct Sight {
+    nlohmann::json decision;
+    bool has_log;
+    std::set<std::uint32_t> ended_members;
+  };
+  Sight look_in_folder(bool has_member_ended) const;  // In a thread.
+  bool are_keepers_leaving(const Roster& roster, const View& view) const;
   void take_up(const nlohmann::json& decision, const std::string& scratch);
 
   const Plan& plan_;
@@ -66,14 +84,18 @@ class OwnStore {
   std::optional<EtcdAccess> etcd_;
   std::optional<Membership> membership_;
   bool is_keeper_ = false;  // Of the embedded store.
+  bool uses_folder_ = false, has_missed_move_ = false;
   std::uint32_t moves_ = 0;
-  std::future<void> note_;  // These two use threads, because a shared folder may hang.
-  std::future<nlohmann::json> look_;
-  Instant looked_at_;
+  std::future<void> note_;  // These three use threads, because a shared folder may hang.
+  std::future<Sight> look_;
+  std::set<std::uint32_t> ended_members_;  // Their machines, as of the last look.
+  std::future<bool> trial_;                // Of the folder, which may be on the machine that etcd misses.
+  bool is_folder_safer_ = false;
+  Instant looked_at_, tried_at_;
   std::uint32_t moves_found_ = 0;
 
   Fate fate_ = Fate::dead;
-  std::vector<Probe> calls_to_keepers_;
+  std::map<std::uint32_t, Probe> calls_to_keepers_;  // By machine.
 };
 
 }  // namespace ferry

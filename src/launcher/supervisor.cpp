@@ -59,7 +59,7 @@ bool Supervisor::has_work() {
 
 // Returns whether another machine answers just now.
 bool Supervisor::look_for_others() {
-  const Neighbours::Verdict verdict = neighbours_.look(view_);
+  const Neighbours::Verdict verdict = neighbours_.look(view_, store_.is_tethered_to_others(view_));
   if (verdict == Neighbours::Verdict::gone)
     end_here(1, "no other machine answers, so what became of the job is not known here");
   return verdict == Neighbours::Verdict::there;
@@ -68,7 +68,7 @@ bool Supervisor::look_for_others() {
 void Supervisor::step() {
   for (const int signal : signals_.take()) on_signal(signal);
   read_log();
-  if (store_.is_lost(view_.started() && !over_at_ && !ending_)) {
+  if (store_.is_lost(view_.started() && !over_at_ && !ending_, over_at_.has_value())) {
     is_log_gone_ = true;
     if (!over_at_) end_here(1, store_.own()->loss());  // Afterwards no rank needs it.
   }
@@ -83,6 +83,7 @@ void Supervisor::step() {
   store_.offer_to_keep(view_);
   leave_if_unneeded();
   store_.tend_etcd(view_);
+  store_.tend_tethers(view_);
   tend_nodes();
   janitor_.forget_empty_groups();
   report_gone_nodes();
@@ -152,7 +153,8 @@ void Supervisor::read_log() {
   is_log_gone_ |= news.removed;
   if (news.removed && !is_finished()) {
     aborted_ = true;
-    end_here(1, "the job's keys have gone from etcd, so it has ended without this machine");
+    end_here(1, store_.own() ? "the job's log has been removed, so it has ended without this machine"
+                             : "the job's keys have gone from etcd, so it has ended without this machine");
   }
 }
 

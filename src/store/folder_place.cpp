@@ -84,6 +84,7 @@ class FolderPlace final : public MeetingPlace {
       if (fs::remove_all(folder_of(run), error); !error) return;
   }
 
+  std::string path_of(const std::string& run) const override { return folder_of(run); }
   std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
 
  private:

@@ -3,6 +3,8 @@
 //
 //   .ferry-UID/job-NAME.RUN/.call             the call, and later the decision
 //   .ferry-UID/job-NAME.RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
+//   .ferry-UID/job-NAME.RUN/.log-PLACE        a part of the log, if that is kept here (folder_log.h)
+//   .ferry-UID/job-NAME.RUN/.ended-MACHINE    that launcher runs no member of etcd any more, and misses the log
 #pragma once
 
 #include <memory>

@@ -66,6 +66,7 @@ class MeetingPlace {
   // These two do what they can, and do not throw.
   virtual void remove_answer(const std::string& run, const std::string& ticket) = 0;
   virtual void remove_run(const std::string& run) = 0;
+  virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
   virtual std::string advice() const { return ""; }  // Follows a sentence that says who has not come.
 };
 

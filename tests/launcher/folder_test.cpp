@@ -18,14 +18,14 @@ const std::string kQuick = "FERRY_LEASE=500ms FERRY_EXPEL=2s FERRY_TIMEOUT=1s ";
 class Folder : public testing::Test {
  protected:
   Launcher& start(int machine, const std::string& options = "--survive", const std::string& environment = "") {
-    return machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines 3 --machine {} {}",
-                                             shared.path(), machine, options),
+    return machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines {} --machine {} {}",
+                                             shared.path(), count, machine, options),
                                  program.command(), environment + (has_etcd ? "" : " FERRY_KEEPERS=one"));
   }
   void start_all(const std::string& options = "--survive", const std::string& environment = "") {
     const std::size_t first = machines.size();
-    for (int machine = 0; machine < 3; ++machine) start(machine, options, environment);
-    for (int machine = 0; machine < 3; ++machine) await_ranks(machines[first + machine], machine, machine);
+    for (int machine = 0; machine < count; ++machine) start(machine, options, environment);
+    for (int machine = 0; machine < count; ++machine) await_ranks(machines[first + machine], machine, machine);
   }
   void expect_success_on(std::initializer_list<int> indices) {
     program.finish();
@@ -37,6 +37,7 @@ class Folder : public testing::Test {
   }
 
   bool has_etcd = false;
+  int count = 3;
   const Scratch shared;
   const std::string private_folder = shared / fmt::format(".ferry-{}", geteuid());
   const Barriers program;
@@ -316,6 +317,7 @@ TEST_F(Folder, WithoutSurviveOneDeathEndsEveryMachine) {
 }
 
 TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
+  count = 5;  // With fewer, the log would leave etcd.
   start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=3s https_proxy=http://127.0.0.1:1 ETCD_NAME=other");
   EXPECT_THAT(machines[0].output(), Not(HasSubstr("cannot outlive")));
   EXPECT_EQ(call_member(0, with_key()), 0);
@@ -327,7 +329,7 @@ TEST_F(FolderWithEtcd, JobOutlivesMachineZeroWhoseMemberNeverReturns) {
   start(0, "--survive --rejoin", "FERRY_LOG=info").await_output("now runs a member");
   EXPECT_NE(id_of_member(0), first_id);
   EXPECT_NE(call_member(0, ""), 0);
-  expect_success_on({1, 2, 3});
+  expect_success_on({1, 2, 3, 4, 5});
 }
 
 TEST_F(FolderWithEtcd, CallersWithoutTheKeyAreFewAndDoNotStay) {
@@ -372,30 +374,52 @@ TEST_F(FolderWithEtcd, MachineZeroCanRejoinAfterItWasFirstStartedWithoutThatOpti
   expect_success_on({1, 2, 4});
 }
 
-TEST_F(FolderWithEtcd, FindsItOffThePath) {
-  if (!fs::exists("/usr/bin/etcd")) GTEST_SKIP() << "etcd is not installed in /usr/bin";
-  start_all("--survive", "PATH=/nowhere");
-  EXPECT_TRUE(decision().contains("certificate"));
-  expect_success_on({0, 1, 2});
+TEST_F(FolderWithEtcd, JobEndsWithMostOfItsMembers) {
+  start_all("--survive", kQuick);
+  const std::string members = shell(fmt::format("pgrep -d ' ' -x etcd -P {},{}", machines[0].pid(), machines[1].pid()));
+  shell("kill -KILL " + members);
+  for (Launcher& machine : machines) machine.expect_end(1, "this machine cannot go on");
 }
 
-TEST_F(FolderWithEtcd, DoesWithoutItWhereDevShmIsSmallOnlyIfAsked) {
+TEST_F(FolderWithEtcd, OutlivesMachineZeroWithoutItOnThePath) {
+  start_all("--survive", "PATH=/nowhere FERRY_LEASE=1s FERRY_EXPEL=3s");
+  EXPECT_FALSE(decision().contains("certificate"));
+  machines[0].signal(SIGKILL);
+  expect_success_on({1, 2});
+}
+
+TEST_F(FolderWithEtcd, DoesWithoutItWhereDevShmIsSmall) {
   if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
+  std::deque<Child> small;
+  for (int machine = 0; machine < 3; ++machine)
+    small.emplace_back(fmt::format(
+        "FERRY_LEASE=1s FERRY_EXPEL=3s exec unshare -rm sh -c 'mount -t tmpfs -o size=64m none /dev/shm && exec {} run "
+        "--meet-in {} --interface lo --job job --machines 3 --machine {} --survive --start-timeout 20s -- {}'",
+        FERRY_PROGRAM, shared.path(), machine, program.command()));
+  for (Child& machine : small) machine.await_output("is on node");
+  small[0].signal(SIGKILL);
   program.finish();
-  for (const bool is_asked : {false, true}) {
-    std::deque<Child> small;
-    for (int machine = 0; machine < 3; ++machine)
-      small.emplace_back(
-          fmt::format("{} exec unshare -rm sh -c 'mount -t tmpfs -o size=64m none /dev/shm && exec " FERRY_PROGRAM
-                      " run --meet-in {} --interface lo --job job --machines 3 --machine {} --survive "
-                      "--start-timeout 20s -- {}'",
-                      is_asked ? "FERRY_KEEPERS=one" : "", shared.path(), machine, program.command()));
-    for (Child& machine : small) {
-      EXPECT_EQ(machine.wait(), is_asked ? 0 : 1) << machine.output();
-      EXPECT_THAT(machine.output(), HasSubstr(is_asked ? "is done" : "192 MiB free in /dev/shm"));
-    }
-    EXPECT_TRUE(fs::is_empty(private_folder));
-  }
+  for (int machine : {1, 2}) EXPECT_EQ(small[machine].wait(), 0) << small[machine].output();
+  EXPECT_TRUE(fs::is_empty(private_folder));
+}
+
+TEST_F(FolderWithEtcd, AFolderThatFillsUpDoesNotStopTheLog) {
+  if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
+  const Scratch scratch;
+  Child job(fmt::format("exec unshare -rm sh {}", scratch.write("job", fmt::format(R"(
+    cd {0} && mount -t tmpfs -o size=4m none {1} || exit
+    for machine in 0 1; do
+      {2} run --meet-in {1} --interface lo --job job --machines 2 --machine $machine --survive -- {3} >$machine 2>&1 &
+    done
+    until grep -qs 'is on node' 0 && grep -qs 'is on node' 1; do sleep 0.02; done
+    cat /dev/zero >{1}/filler; echo filled; wait; cat 0 1)",
+                                                                                   scratch.path(), shared.path(),
+                                                                                   FERRY_PROGRAM, program.command()))));
+  job.await_output("filled");
+  program.finish();
+  job.wait();
+  for (const char* text : {"cannot outlive this machine", "rank 0 is done", "rank 1 is done"})
+    EXPECT_THAT(job.output(), HasSubstr(text));
 }
 
 TEST(PidFile, IsRemovedOnlyIfThisJobWroteIt) {

@@ -120,6 +120,11 @@ class Leaving : public testing::Test {
       return std::ranges::all_of(shards, [](const json& shard) { return shard["state"] == "moved"; });
     });
   }
+  int await_keeper() {
+    const auto has_log = [](const Launcher& one) { return one.output().find("taken over") != std::string::npos; };
+    await("the log to move", [&] { return std::ranges::any_of(machines, has_log); });
+    return std::ranges::find_if(machines, has_log) - machines.begin();
+  }
   void expect_log_in_etcd() {
     for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("taken over")));
   }
@@ -349,56 +354,85 @@ TEST_F(Leaving, ASpareReplacesAMemberThatHasCrashed) {
 }
 
 TEST_F(Leaving, EtcdOutlivesTheCrashOfEachMachineInTurnIfTheyRejoin) {
-  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
-  for (int machine : {0, 1}) {
-    crash(machine, 2);
+  start_all(5, "FERRY_LEASE=3s FERRY_LOG=info");
+  for (int machine : {0, 1, 2}) {
+    crash(machine, 4);
     start(machine, "--rejoin").await_output("now runs a member");
-    await("three members with votes", [&] {
+    await("five members with votes", [&] {
       const json members = members_known_to(machine);
-      return members.size() == 3 &&
+      return members.size() == 5 &&
              std::ranges::none_of(members, [](const json& one) { return one.value("isLearner", false); });
     });
+  }
+  expect_log_in_etcd();
+  expect_success_on({3, 4, 5, 6, 7});
+}
+
+TEST_F(Leaving, ThreeMachinesOutliveTheCrashOfEachInTurnIfTheyRejoin) {
+  start_all(3, "FERRY_LEASE=3s");
+  for (int machine : {0, 1}) {
+    crash(machine, 2);
+    await_keeper();
+    start(machine, "--rejoin").node(0);
+    await("its shard to be home", [&] { return status()["shards"].empty(); });
   }
   expect_success_on({2, 3, 4});
 }
 
-TEST_F(Leaving, TheFirstOfThreeMachinesOutlivesTheOthersInTurn) {
+class LastOfThree : public Leaving, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsTheKeeper, LastOfThree, testing::Bool());
+
+TEST_P(LastOfThree, OutlivesTheOthersInTurn) {
   start_all(3, "FERRY_LEASE=3s");
   crash(1, 0);
-  machines[2].await_output("cannot outlive machine 0");
-  crash(2, 0);
-  expect_success_on({0});
+  const int last = GetParam() ? await_keeper() : 2 - await_keeper();
+  await_two_copies();
+  crash(2 - last, last);
+  expect_success_on({last});
 }
 
-// A member that had died would be given up after twice FERRY_EXPEL and 15 s.
-TEST_F(Leaving, TheOnlyMemberIsWaitedForWhileItIsPaused) {
-  start_all(3, "FERRY_LEASE=2s FERRY_EXPEL=4s FERRY_LOG=info");
+TEST_F(Leaving, AfterOneCrashOfThreeNoPauseOfEtcdHoldsTheJobUp) {
+  start_all(3, "FERRY_LEASE=3s");
   crash(1, 0);
-  machines[0].await_output("runs the only member");
-  signal_member(0, SIGSTOP);
-  std::this_thread::sleep_for(28s);
-  ASSERT_TRUE(machines[0].is_running());
-  signal_member(0, SIGCONT);
+  await_keeper();
+  for (int machine : {0, 2}) signal_member(machine, SIGSTOP);
   expect_success_on({0, 2});
 }
 
-TEST_F(Leaving, EtcdGrowsFromOneMemberToThreeWhenAMachineRejoins) {
-  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
-  machines[1].signal(SIGKILL);
-  machines[2].await_output("cannot outlive machine 0");
-  start(1, "--rejoin").await_output("now runs a member");
-  EXPECT_EQ(members_known_to(0).size(), 3);  // The machine that has just failed is never one of only two.
-  machines[2].await_output("now runs a member");
-  crash(0, 2);
-  expect_success_on({2, 3});
+TEST_F(Leaving, TheLogOutlivesTheMachineThatItHasMovedTo) {
+  start_all(3, "FERRY_LEASE=3s");
+  expect_to_leave({0});
+  const int keeper = await_keeper();
+  start(0, "--rejoin").node(0);
+  await("its shard to be home", [&] { return status()["shards"].empty(); });
+  crash(keeper, 3 - keeper);
+  expect_success_on({3 - keeper, 3});
 }
 
-TEST_F(Leaving, OneOfThreeMembersIsReplacedOnItsOwnMachine) {
-  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
+TEST_F(Leaving, ThreeMachinesOutliveAMemberAndThenAnotherMachine) {
+  start_all(3, "FERRY_LEASE=3s");
   signal_member(1, SIGKILL);
-  for (int machine : {1, 2}) machines[machine].await_output("now runs a member");
+  await_keeper();
   crash(0, 2);
   expect_success_on({1, 2});
+}
+
+TEST_F(Leaving, TwoMachinesOutliveTheirKeeper) {
+  start_all(2, "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  machines[0].signal(SIGKILL);
+  machines[1].await_output("node 0 has been expelled");
+  start(0, "--rejoin").node(0);
+  expect_success_on({1, 2});
+}
+
+// The other machine has finished the job, and removed its folder.
+TEST_F(Leaving, AKeeperThatWakesAfterTheEndDoesNotGoOnAlone) {
+  start_all(2, "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  machines[0].signal_node(0, SIGSTOP);
+  machines[0].signal(SIGSTOP);
+  expect_success_on({1});
+  machines[0].signal(SIGCONT);
+  machines[0].expect_end(1, "it has ended without this machine");
 }
 
 TEST_F(Leaving, EtcdOutlivesThreeCrashesInTurnOnFiveMachines) {

@@ -133,6 +133,23 @@ TEST_F(MachinesWithThreeMembers, OutliveOneMemberAndWaitForAll) {
   expect_success_on({0, 1, 2}, "rank 0 did not survive");
 }
 
+TEST_F(Machines, DoNotWaitForEverForLastWordsThatEtcdCannotCarry) {
+  program.finish();
+  const std::string rank =
+      fmt::format("sh -c '{} && until test -e {}; do sleep 0.02; done'", program.command(), scratch / "exit");
+  for (int machine = 0; machine < 2; ++machine)
+    machines.emplace_back(fmt::format("{} --job job --machines 2 --machine {}", common_options(), machine), rank,
+                          "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  for (Launcher& machine : machines) machine.await_output("is done");
+  for (Launcher& machine : machines) {
+    const std::string agent = fmt::format("/proc/{}", machine.node(0)["agent"].get<pid_t>());
+    await("the agent to end", [&] { return !std::filesystem::exists(agent); });
+  }
+  etcd.kill(0);
+  scratch.write("exit", "");
+  for (Launcher& machine : machines) machine.expect_end(1, "not known here");
+}
+
 TEST_F(Machines, SayWhyTheyCannotStart) {
   start(0, "");
   start(1, "--ranks-per-node 2");

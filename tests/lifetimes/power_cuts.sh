@@ -1,8 +1,9 @@
 #!/bin/bash
 # power_cuts.sh FERRY RANK_PROGRAM STORY: three machines run etcd.
-#   in_turn        Two lose power in turn, and the first goes on.
+#   in_turn        Two lose power in turn, within FERRY_EXPEL, and the first goes on.
 #   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
 #   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
+#   only_resets    Machine 0 alone keeps the log, and such a firewall stands before it for over twice FERRY_EXPEL.
 set -eu
 if [ $# = 3 ]; then
   command -v etcd && unshare --map-root-user --net nft add table ip cut || exit 77
@@ -15,6 +16,7 @@ cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -p) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_LEASE=2s FERRY_EXPEL=8s
 [ "$3" = in_turn ] || FERRY_EXPEL=25s
+[ "$3" != only_resets ] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
 
 for machine in 0 1 2; do
   "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
@@ -29,6 +31,15 @@ cut_off() {
 cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
 for machine in 0 1 2; do await $machine "is on node"; done
+if [ "$3" = only_resets ]; then
+  sleep 2  # Nothing shows that the launchers' first calls have been acknowledged.
+  nft add rule ip cut input tcp dport 7000-7009 reject with tcp reset
+  sleep 11
+  nft flush chain ip cut input
+  touch finish
+  for pid in "${pids[@]}"; do wait "$pid"; done
+  exit
+fi
 if [ "$3" = beside_resets ]; then
   # The third launcher has called the second, whose greeting has come. Half a second later it is acknowledged too.
   timeout 60 sh -c "until ss -Htnp state established dport = :7013 | grep -q '^[1-9].*pid=${pids[2]},'; do sleep 0.05; done"
@@ -49,8 +60,7 @@ if [ "$3" != in_turn ]; then
   exit
 fi
 cut_power 1
-await 2 "cannot outlive machine 0"
-await 0 "node 1 has been expelled"
+await '[02]' "taken over its log"
 cut_power 2
 touch finish
 wait "${pids[0]}"

@@ -116,29 +116,30 @@ TEST(AddressSpace, StatusNeedsLittle) {
   EXPECT_THAT(run("env STATUS='prlimit --as=200000000 " FERRY_PROGRAM " status'", "status"), HasSubstr("2 up"));
 }
 
-void expect_of_job_with_etcd(const std::string& limit, int status, const std::string& words) {
+// Machine 0 says who keeps the log.
+void expect_of_job_with_etcd(const std::string& limit, const std::string& program, const std::string& words) {
   const Scratch shared;
   std::deque<Child> machines;
   for (int machine = 0; machine < 3; ++machine)
-    machines.emplace_back(fmt::format("exec prlimit {} " FERRY_PROGRAM " run --meet-in {} --interface lo --job job "
-                                      "--machines 3 --machine {} --survive --start-timeout 30s -- " CONFINED_PROGRAM
-                                      " fit",
-                                      limit, shared.path(), machine));
+    machines.emplace_back(fmt::format("FERRY_LOG=info exec prlimit {} " FERRY_PROGRAM
+                                      " run --meet-in {} --interface lo "
+                                      "--job job --machines 3 --machine {} --survive --start-timeout 30s -- {}",
+                                      limit, shared.path(), machine, program));
   for (Child& machine : machines) {
-    EXPECT_EQ(machine.wait(), status);
-    EXPECT_THAT(machine.output(), HasSubstr(words));
+    EXPECT_EQ(machine.wait(), 0);
     EXPECT_THAT(machine.output(), Not(HasSubstr("etcd has ended")));
   }
+  EXPECT_THAT(machines[0].output(), HasSubstr(words));
 }
 
 TEST(OwnEtcd, RunsUnderALimitOnAddresses) {
-  expect_of_job_with_etcd("--as=$((1536 << 20))", 0, "");
-  expect_of_job_with_etcd("--as=$((8 << 30))", 0, "");
+  expect_of_job_with_etcd("--as=$((1536 << 20))", CONFINED_PROGRAM " fit", "run etcd for this job");
+  expect_of_job_with_etcd("--as=$((8 << 30))", CONFINED_PROGRAM " fit", "run etcd for this job");
 }
 
 TEST(OwnEtcd, IsNotStartedUnderALimitThatWouldEndIt) {
-  expect_of_job_with_etcd("--as=$((900 << 20))", 1, "ulimit -v");
-  expect_of_job_with_etcd("--fsize=$((60 << 20))", 1, "ulimit -f");
+  expect_of_job_with_etcd("--as=$((900 << 20))", "true", "keeps the log of this job");
+  expect_of_job_with_etcd("--fsize=$((60 << 20))", "true", "keeps the log of this job");
 }
 
 // FERRY_MEMORY keeps the machine safe, should the whole file ever be locked again. It would then take 4.5 GiB.

@@ -53,7 +53,7 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",
-     "Who keeps the log of a job on several machines with --survive. With one, the job cannot outlive machine 0."},
+     "Who keeps the log of a job on several machines with --survive. With one, machine 0 alone does, in its memory."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},
     {"FERRY_PORT", &Settings::port, "0", "0..65535",

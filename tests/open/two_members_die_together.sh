@@ -1,7 +1,8 @@
 #!/bin/sh
-# Of three machines, one is warned and leaves, so the log moves from etcd to one launcher. The machine then rejoins. Though three machines with etcd
-# are there again, and all memory has two copies, the crash of that one launcher's machine ends the job.
-# Cause: OwnStore::on_move drops etcd for good. Fix: on a leaving, shrink etcd to one member (Membership::stand_back) instead of moving the log.
+# Of three machines that run the job's etcd, one loses power, and two seconds later a second one. The third is healthy and may have a whole copy of
+# everything by then, but etcd has no majority, so the job cannot go on. (CONTROL=1: the second crash comes after ten seconds.)
+# Cause: the log leaves etcd only once a member has been silent for 4 s, and that move needs a majority.
+# No fix is known but to do without etcd: the third cannot tell this from being cut off while the other two go on.
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'rm -rf "$work"' EXIT
 cat >keep.c <<'C'
@@ -73,31 +74,22 @@ def launch(machine, machines, options, program, job="", **settings):
     return start(inside(machine) + ["env", *(f"{name}={value}" for name, value in settings.items()),
                                     shutil.which("ferry"), "run", "--job", f"job{job}", "--machine", str(machine), "--machines", str(machines),
                                     "--pid-file", f"pids{job}{machine}", *options, "--", *program], f"log{job}{machine}")
+def crash(machine, launcher):  # As a loss of power: nobody is told.
+    sh(f"ip link set v{machine} down")
+    for group in nodes_of(machine) + [launcher.pid]: send(group, signal.SIGKILL)
 
 # ---- The story ----
-O = ["--meet-in", os.getcwd(), "--survive"]
-def ready(n):
-    if not until(lambda: all("ready" in text(f"log{m}") for m in range(n)), 30): give_up("the job did not start")
-def power_off(m):
-    sh(f"ip link set v{m} nomaster"); L[m].kill(); L[m].wait()
-def verdict(ms, limit=40):
-    open("go", "w").close()
-    until(lambda: all(L[m].poll() is not None for m in ms), limit)
-    logs = "".join(f"-- {m}\n" + text(f"log{m}") for m in L)
-    print(logs, end="")
-    statuses = [L[m].poll() for m in ms]
-    if "has read all" in logs and "the word of" not in logs and not any(s != 0 for s in statuses): finish(0, "Every fenced word is there.")
-    finish(1, f"The launchers gave {statuses}, and the words were not all read.")
 make_machines(3)
-S = dict(FERRY_LEASE="1s", FERRY_EXPEL="3s")
-L = {m: launch(m, 3, O, ["./keep"], **S) for m in range(3)}; ready(3)
-L[0].terminate()
-if not until(lambda: L[0].poll() is not None, 25): give_up("machine 0 did not leave")
-L[0] = launch(0, 3, O + ["--rejoin"], ["./keep"], **S)
-time.sleep(8)
-keeper = 2 if "taken over" in text("log2") else 1
-L[keeper].kill()
-verdict([3 - keeper], 15)
+launchers = [launch(m, 3, ["--meet-in", os.getcwd(), "--survive"], ["./keep"], FERRY_EXPEL="15s") for m in range(3)]
+if not until(lambda: all("ready" in text(f"log{m}") for m in range(3)), 30): give_up("the job did not start")
+crash(1, launchers[1])
+time.sleep(10 if CONTROL else 2)
+crash(2, launchers[2])
+open("go", "w").close()
+until(lambda: "has read all" in text("log0") or "rank 0 is expelled" in text("log0"), 70)
+print(text("log0"), end="")
+if "has read all" in text("log0") and "the word of" not in text("log0"): finish(0, "The last machine has read every fenced word.")
+finish(1, "The last machine was healthy and had a copy of everything, but gave itself up or never went on.")
 PY
 unshare -n true || exit 2
 timeout 115 unshare -n python3 test.py

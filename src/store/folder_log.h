@@ -1,0 +1,39 @@
+// A log in a folder that the machines share, so that it outlives any of them.
+//
+// Each batch of events is a file, named after the place of its first event in the log. It gets that name through
+// link(2), which fails if the name is taken. So the file system puts the batches in order, and any number of launchers
+// may append side by side. Nobody hears of an event before its file has been closed and has that name.
+//
+// An empty batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "store/event_log.h"
+
+namespace ferry {
+
+struct FolderLogOptions {
+  std::filesystem::path folder;
+  std::uint64_t known = 0;  // So many events the listener has had already.
+  std::vector<Event> past;  // If the log began in another store: all that it had there.
+  bool is_keeper = false;
+  Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
+  Duration look_every = 50ms;
+
+  enum class End {
+    ask_keeper,  // The folder does not have the log. The keeper may.
+    removed,     // It has been removed, perhaps with events that not everybody has had.
+  };
+  std::function<void(End)> on_end = [](End) {};  // Nothing follows it.
+};
+
+std::unique_ptr<EventLog> make_folder_log(FolderLogOptions options, EventLog::Listener listener);
+
+// These two may hang with the folder.
+bool can_keep_log_in(const std::filesystem::path& folder);
+bool has_log(const std::filesystem::path& folder);
+
+}  // namespace ferry
