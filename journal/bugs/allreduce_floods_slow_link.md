@@ -1,12 +1,15 @@
-# Open: allreduce floods slow link
+# An allreduce flooded a slow link
 
-**How it showed.** With no fault, on nine machines with links of 100 Mbit/s, each 256 KiB of an allreduce takes several times as long as the
-last, and the agents' memory grows without bound. So an allreduce of 3 MiB, which needs about 5 s, never ends.
+**How it showed.** With no fault, on nine machines with links of 100 Mbit/s, each 256 KiB of an allreduce took several times as long as the
+last, and the agents' memory grew without bound. An allreduce of 3 MiB never ended.
 
-**Cause.** Collectives::advance sends the whole Arrive again every eighth of a lease, whether or not the last has left the send queue: 17
-Mbit/s from each of 8 children. And repeat_outcome answers each stale one, and each Query, with the whole Outcome. The next round waits
-behind that, and adds more meanwhile.
+**Cause.** A node sent its whole `Arrive` again every eighth of a lease, whether or not the last had left. Each stale one, and each `Query`,
+was answered with the whole `Outcome`. The next round waited behind all that, and added more meanwhile.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Only queries are repeated by the clock. Every message has a serial number, and names the last that its sender has heard. An `Arrive`
+or an `Outcome` is sent again only to a node that has heard it or a later message, and still lacks it.
 
-**Test.** [`open.allreduce_floods_slow_link`](../../tests/open/allreduce_floods_slow_link.sh), which is expected to fail.
+**Test.** `Overload.ACollectiveOnSlowLinksSendsItsValuesOnce` in `sim.scenarios`. The first case now takes 4.8 s.
+
+**Cost.** The protocol has changed. A lost message is made good after about a quarter of a lease, where it was an eighth. The lanes still
+probe a path once in a lease while large messages use it, which at 20 Mbit/s triples the bytes.

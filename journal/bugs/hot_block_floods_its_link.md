@@ -1,13 +1,19 @@
-# Open: hot block floods its link
+# A hot block flooded its link
 
-**How it showed.** With no fault and the default settings, 240 ranks on 15 machines each add 2.5 MiB into one 64 KiB block of rank 0, over
-links of 1 Gbit/s. That needs 5 s. But most of it is sent many times over, so the link is full of writes that are thrown away, and fences
-toward a healthy, working target time out.
+**How it showed.** With no fault, 240 ranks on 15 machines each added 2.5 MiB into one 64 KiB block, over links of 1 Gbit/s. Most of it was
+sent many times over, and fences toward a healthy target timed out.
 
-**Cause.** from nine nodes on, their windows (4 MiB each) exceed the shard's quota (32 MiB). Primary::admit
-(src/core/replication/primary.cpp) then takes one write from each node and refuses the rest, and after a Retry Stream::resend
-(src/core/lane/stream.cpp) sends all 64 writes of the window again.
+**Cause.** From nine nodes on, their windows (4 MiB each) exceed the shard's quota (32 MiB). The primary then takes one write from each
+node, and after a refusal the stream sent its whole window again, with the writes that had been taken. Other shapes showed two more causes.
+Every late request brought a probe of up to 256 KiB, again and again. And a rank timed out while its writes waited behind its neighbours'.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A `Retry` names its write, and the stream goes back only that far. It then keeps half of what the primary has taken on its way,
+and adds an eighth of each confirmation (`core/lane/throttle.h`). So after the first window, at most an eighth is sent in vain. A path that has
+passed a probe gets no other while its oldest requests are answered. Such answers also count as progress for all ranks of the node.
 
-**Test.** [`open.hot_block_floods_its_link`](../../tests/open/hot_block_floods_its_link.sh), which is expected to fail.
+**Test.** `Overload.WritesToAFullLogAreSeldomSentTwice` and `Overload.APathIsNotProbedAgainWhileItsQueueMoves` in `sim.scenarios`, and
+`faults.NarrowLink.NoRankTimesOutBehindTheOthersOfItsNode`. The first case now takes 7 s and 737 MiB, for 600 MiB of accumulates. With 31 senders
+of 256 KiB at 200 Mbit/s it is 430 MiB for 248: each sender's first window is still mostly refused.
+
+**Cost.** The protocol has changed. After a refusal or a reset, a stream has its full window again only once 32 MiB have been confirmed.
+What that costs on a long link was not measured.

@@ -1,13 +1,14 @@
-# Open: many readers never finish
+# Many readers never finished
 
-**How it showed.** With no fault and the default settings, 80 ranks on five machines each get the same 2 MiB of rank 0, over links of 1
-Gbit/s. That needs 1.5 s, but for many never ends: rank 0's machine goes on sending replies at full speed, and nearly all are thrown away.
-ferry_wait keeps giving FERRY_ERR_TIMEOUT; a blocking get fails.
+**How it showed.** With no fault, 80 ranks on five machines each got the same 2 MiB of rank 0, over links of 1 Gbit/s. For many that never
+ended: rank 0's machine went on sending replies at full speed, and nearly all were thrown away.
 
-**Cause.** once 64 MiB of replies wait in a lane, Primary::try_get (src/core/replication/primary.cpp) refuses further gets with a Retry,
-which overtakes the replies that FlowControl::admit holds. Stream::resend (src/core/lane/stream.cpp) then sends ALL gets again under new
-tags, so no queued reply matches, and the queue stays full.
+**Cause.** Once 64 MiB of replies wait in a lane, it refuses further gets. The refusal overtakes those replies, and the stream then sent all
+its gets again under new tags. So no queued reply matched, and the queue stayed full.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Only the refused get is sent again, and the others keep their tags. Gets have a throttle of their own, like
+[writes](hot_block_floods_its_link.md), so that small ones do not fill the link with refusals instead.
 
-**Test.** [`open.many_readers_never_finish`](../../tests/open/many_readers_never_finish.sh), which is expected to fail.
+**Test.** `Overload.NoGetIsAnsweredTwiceWhileOthersAreRefused` in `sim.scenarios`. The first case now sends 168 MiB for 160 MiB of gets.
+
+**Cost.** After a refusal a stream has fewer gets on their way, until it next has none. Not measured.

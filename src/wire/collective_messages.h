@@ -13,6 +13,8 @@ struct Round {
   std::uint64_t number = 0;    // From 1 in each era.
   std::uint32_t failures = 0;  // View::failures at the sender. It tells which tree the message belongs to.
   std::uint32_t unused = 0;
+  std::uint64_t serial = 0;  // Counts the messages that the sender has sent for collectives.
+  std::uint64_t heard = 0;   // The serial of the last that it has had from the receiver.
 };
 
 // The sender's whole subtree has entered the round. The payload is its Contribution: a Tally, and values.
@@ -26,6 +28,8 @@ struct Arrive {
 // Has the round finished? The payload may list who waits for a group, and its members (Collectives::query_of).
 struct Query {
   Round round;
+  Flag lacks_arrival;  // The sender is the receiver's parent, and has no Arrive from it.
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return is_list_of<std::uint64_t>(payload); }

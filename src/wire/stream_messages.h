@@ -33,7 +33,7 @@ struct Write {
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint32_t failures = 0;  // View::failures at the origin. Only a lane that has seen just as many serves it.
-  std::uint32_t attempt = 0;   // Rises each time the stream starts over.
+  std::uint32_t attempt = 0;   // Rises each time the stream goes back to an earlier write.
   std::uint64_t sequence = 0;  // Its number in the stream, from 1.
   std::uint64_t acked = 0;     // The stream was confirmed this far when the write got its number.
   Action action;
@@ -46,12 +46,12 @@ struct Write {
 struct Get {
   ShardId shard{};
   std::uint32_t epoch = 0;
-  std::uint32_t failures = 0;  // These two, as in Write.
-  std::uint32_t attempt = 0;
+  std::uint32_t failures = 0;  // As in Write.
+  std::uint32_t unused = 0;
   std::uint64_t after = 0;  // It must see the stream's writes up to this number.
   std::uint64_t acked = 0;  // The stream was confirmed this far when `after` was chosen.
   std::uint64_t tag = 0;    // Names this sending of it.
-  Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, attempt, after and acked.
+  Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, after and acked.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
   Flag may_be_refused;                // Only with kAnyEpoch: a holder whose link is full leaves it to the other.
@@ -104,10 +104,11 @@ struct Durable {
   bool is_valid(Bytes payload) const { return is_list_of<SavedResult>(payload); }
 };
 
-// A Write or a Get was dropped. The origin sends everything again, later. All fields are the request's.
+// A Write or a Get was dropped. The origin sends it again, later. All fields are the request's.
 struct Retry {
   ShardId shard{};
   std::uint32_t epoch = 0;
+  std::uint64_t sequence = 0;  // These two are 0 for a get.
   std::uint32_t attempt = 0;
   std::uint32_t rank_connection = 0;  // These two are 0 for a write.
   std::uint64_t tag = 0;
@@ -135,15 +136,11 @@ struct RepairSteps {
 };
 
 inline Retry retry_of(const Write& write) {
-  return {.shard = write.shard, .epoch = write.epoch, .attempt = write.attempt};
+  return {.shard = write.shard, .epoch = write.epoch, .sequence = write.sequence, .attempt = write.attempt};
 }
 
 inline Retry retry_of(const Get& get) {
-  return {.shard = get.shard,
-          .epoch = get.epoch,
-          .attempt = get.attempt,
-          .rank_connection = get.rank_connection,
-          .tag = get.tag};
+  return {.shard = get.shard, .epoch = get.epoch, .rank_connection = get.rank_connection, .tag = get.tag};
 }
 
 }  // namespace wire

@@ -55,25 +55,31 @@ bool Collectives::set_rooms_aside() {
 }
 
 // Every message tells how many rounds its sender has finished. Returns null if the era is not one to take part in.
-Collectives::Team* Collectives::hear_of(Series id, std::uint64_t finished_there) {
+Collectives::Team* Collectives::hear_of(NodeId from, const wire::Round& round, std::uint64_t finished_there) {
+  heard_[from] = round.serial;
+  const Series id{round.era, round.team};
   if (id.era != 0 && id.era != era_ && id.era != era_ + 1) return nullptr;  // No survivor's node is further ahead.
   Team& team = teams_[id];
   if (team.withheld && finished_there >= team.finished) release_all(id, team);
   return &team;
 }
 
-// A node that is still in the round which has finished here has missed its outcome. Returns whether that was so.
-bool Collectives::repeat_outcome(NodeId to, Series id, const Team& team, std::uint64_t round) {
-  if (round == 0 || round != team.finished) return false;
-  send<wire::Outcome>(to, id, round, team.outcome.encode());
+// A node that is still in the round which has finished here may have missed its outcome. Returns whether that
+// was the round. A query about the next tells a root that we have the outcome, and any other node what it has missed.
+bool Collectives::repeat_outcome(NodeId to, Team& team, const wire::Round& round) {
+  if (round.number == 0 || round.number != team.finished) return false;
+  const Series id{round.era, round.team};
+  if (std::uint64_t& serial = team.outcome_serials[to]; round.heard >= serial)
+    serial = send<wire::Outcome>(to, id, team.finished, team.outcome.encode());
+  else
+    send<wire::Query>(to, id, team.finished + 1);
   return true;
 }
 
 void Collectives::on_arrive(NodeId from, const wire::Arrive& arrive, Bytes payload) {
   const wire::Round& round = arrive.round;
-  const Series id{round.era, round.team};
-  Team* team = hear_of(id, round.number - 1);
-  if (team == nullptr || repeat_outcome(from, id, *team, round.number)) return;
+  Team* team = hear_of(from, round, round.number - 1);
+  if (team == nullptr || repeat_outcome(from, *team, round)) return;
   if (round.number > team->finished)
     team->arrivals[from] = {round.number, round.failures, Contribution::decode(payload)};
 }
@@ -81,7 +87,7 @@ void Collectives::on_arrive(NodeId from, const wire::Arrive& arrive, Bytes paylo
 void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes payload) {
   const wire::Round& round = outcome.round;
   const Series id{round.era, round.team};
-  Team* team = hear_of(id, round.number);
+  Team* team = hear_of(from, round, round.number);
   if (team == nullptr || round.number != team->finished + 1 || !open_.contains(id)) return;
   // A node that has dropped out of the tree may hold an outcome that the others have since decided afresh.
   const Tree& tree = team->tree;
@@ -93,8 +99,10 @@ void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes pa
 void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload) {
   const wire::Round& round = query.round;
   const Series id{round.era, round.team};
-  Team* team = hear_of(id, round.number - 1);
-  if (team == nullptr || repeat_outcome(from, id, *team, round.number) || round.number != team->finished + 1) return;
+  Team* team = hear_of(from, round, round.number - 1);
+  if (team == nullptr || repeat_outcome(from, *team, round) || round.number != team->finished + 1) return;
+  if (query.lacks_arrival && round.failures == team->tree.failures && round.heard >= team->arrive_serial)
+    team->arrived = false;
   open_for_query(id, *team, round.failures, payload);
 }
 
@@ -195,7 +203,6 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
     return;
   }
 
-  // Any message may be lost, so whoever has waited for a while says again what it has, and asks around.
   const std::uint64_t round = team.finished + 1;
   const bool overdue = now >= team.ask_at;
   if (overdue || team.ask_at == kNever) team.ask_at = now + lease() / 8;
@@ -205,7 +212,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
     return;
   }
   if (overdue && id.era != 0) follow_waits(id, team), count_strays(team, now);
-  auto sum = settled && (overdue || !team.arrived) ? collect(id, team) : std::nullopt;
+  auto sum = settled && !team.arrived ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
     if (sum->tally.survivors < survivors_before(id, team))
       sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
@@ -214,12 +221,19 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   }
   if (sum) {
     team.arrived = true;
-    send<wire::Arrive>(tree.parent, id, round, sum->encode());
+    team.arrive_serial = send<wire::Arrive>(tree.parent, id, round, sum->encode());
   }
   if (!overdue) return;
   const std::vector<std::byte> query = id.era == 0 ? std::vector<std::byte>() : query_of(team);
-  if ((!sum || id.era != 0) && tree.parent != kNoNode) send<wire::Query>(tree.parent, id, round, query);
-  for (NodeId child : tree.children) send<wire::Query>(child, id, round, query);
+  if (tree.parent != kNoNode) send<wire::Query>(tree.parent, id, round, query);
+  for (NodeId child : tree.children)
+    send(child, id, round, query, wire::Query{.lacks_arrival = !has_arrived(team, child)});
+}
+
+bool Collectives::has_arrived(const Team& team, NodeId child) const {
+  const auto found = team.arrivals.find(child);
+  return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
+         found->second.failures == view_.failures();
 }
 
 void Collectives::plant_tree(Team& team) const {
@@ -247,12 +261,8 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
     return team.entered.contains(local_rank) || team.deadlocked.contains(local_rank) ||
            team.strayed.contains(local_rank) || (id.era != 0 && is_ending_era(local_rank));
   };
-  const auto has_arrived = [&](NodeId child) {
-    const auto found = team.arrivals.find(child);
-    return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
-           found->second.failures == view_.failures();
-  };
-  if (!std::ranges::all_of(team.tree.local_ranks, has_entered) || !std::ranges::all_of(team.tree.children, has_arrived))
+  const auto is_here = [&](NodeId child) { return has_arrived(team, child); };
+  if (!std::ranges::all_of(team.tree.local_ranks, has_entered) || !std::ranges::all_of(team.tree.children, is_here))
     return std::nullopt;
   Contribution sum;
   for (std::uint32_t local_rank : team.tree.local_ranks) {
@@ -280,8 +290,9 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   team.fewest_strays = kNobody;
   if (id.era == 0) ++era_;
   const std::vector<std::byte> encoded = team.outcome.encode();
+  team.outcome_serials = {{source, UINT64_MAX}};
   for (NodeId child : team.tree.children)
-    if (child != source) send<wire::Outcome>(child, id, team.finished, encoded);
+    if (child != source) team.outcome_serials[child] = send<wire::Outcome>(child, id, team.finished, encoded);
   // Asking about the next round tells the root that this one has arrived.
   if (source == team.tree.root) send<wire::Query>(source, id, team.finished + 1);
   team.withheld = source == kNoNode && !team.tree.children.empty();
@@ -343,9 +354,16 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
 }
 
 template <class Body>
-void Collectives::send(NodeId to, Series id, std::uint64_t round, Bytes payload) {
+std::uint64_t Collectives::send(NodeId to, Series id, std::uint64_t round, Bytes payload, Body body) {
   if (payload.size() >= kLargeFrom) large_receivers_[to] = std::max(large_receivers_[to], payload.size());
-  outbox_.send(to, Body{{.era = id.era, .team = id.team, .number = round, .failures = view_.failures()}}, payload);
+  body.round = {.era = id.era,
+                .team = id.team,
+                .number = round,
+                .failures = view_.failures(),
+                .serial = ++last_serial_,
+                .heard = heard_[to]};
+  outbox_.send(to, body, payload);
+  return last_serial_;
 }
 
 // A cut between neighbours in a tree would hold the round up for ever, unless they watch each other.

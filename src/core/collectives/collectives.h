@@ -8,6 +8,10 @@
 // The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
 // a rank has acted on, even if that rank has failed since.
 //
+// Any message may be lost, so whoever has waited for a while sends small queries. An Arrive or an Outcome may be large,
+// and is sent again only to a node which lacks it though it has heard that message or a later one. So it is not on its
+// way.
+//
 // A rank is in one collective at a time, so when a round of the whole job finishes, no survivor is in a group's round.
 // Those rounds therefore divide time into eras. A group's series begins anew in each, and the last is forgotten. And a
 // member that is in the round that ends an era can never join its group in that era, so it counts as refusing.
@@ -96,10 +100,13 @@ class Collectives : ConductorPart {
     bool arrived = false;                   // In this tree.
     bool withheld = false;                  // Those who have entered are of the finished round.
     Instant ask_at = kNever;
+    std::uint64_t arrive_serial = 0;                  // Of the last Arrive that was sent.
+    std::map<NodeId, std::uint64_t> outcome_serials;  // Likewise, of `outcome`. The highest, for the node that sent it.
   };
 
-  Team* hear_of(Series id, std::uint64_t finished_there);
-  bool repeat_outcome(NodeId to, Series id, const Team& team, std::uint64_t round);
+  Team* hear_of(NodeId from, const wire::Round& round, std::uint64_t finished_there);
+  bool repeat_outcome(NodeId to, Team& team, const wire::Round& round);
+  bool has_arrived(const Team& team, NodeId child) const;
   void open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
   void follow_waits(Series id, Team& team);
   void count_strays(Team& team, Instant now) const;
@@ -117,7 +124,7 @@ class Collectives : ConductorPart {
   [[nodiscard]] bool set_rooms_aside();
   void keep_table(CollectiveCall& call, Bytes steps);
   template <class Body>
-  void send(NodeId to, Series id, std::uint64_t round, Bytes payload = {});
+  std::uint64_t send(NodeId to, Series id, std::uint64_t round, Bytes payload = {}, Body body = {});  // Its serial.
 
   Heap& heap_;
   std::map<Series, Team> teams_;
@@ -129,6 +136,8 @@ class Collectives : ConductorPart {
   std::map<SegmentId, Table> tables_;
   std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.
   std::map<NodeId, std::size_t> large_receivers_;
+  std::uint64_t last_serial_ = 0;
+  std::map<NodeId, std::uint64_t> heard_;  // As wire::Round::heard.
 };
 
 }  // namespace ferry

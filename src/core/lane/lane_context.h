@@ -77,7 +77,15 @@ struct Envelope {
 struct Unanswered {
   std::size_t requests = 0, largest = 0;
 
-  void add(std::size_t bytes) {
+  // They were first sent in `round`. This changes whenever one of them is answered.
+  struct Oldest {
+    std::uint64_t round = UINT64_MAX, requests = 0;
+    bool operator==(const Oldest&) const = default;
+  } oldest;
+
+  void add(std::uint64_t round, std::size_t bytes) {
+    if (round < oldest.round) oldest = {round};
+    oldest.requests += round == oldest.round;
     ++requests;
     largest = std::max(largest, bytes);
   }

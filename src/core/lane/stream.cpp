@@ -50,8 +50,8 @@ void Stream::submit(const Work& work) {
   follow_repair();
   if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
     // Every write to a sealed segment was confirmed long ago, so this get need not queue.
-    if (!share_fetch(work)) transmit(gets_.emplace_back(Request{work}));
-    return;
+    if (!share_fetch(work)) unsent_gets_.push_back({work});
+    return send_unsent();
   }
   puts_begun_ += work.action.verb == Verb::put;
   // Whatever this rank has waiting must now go first, unless this op can join it.
@@ -67,7 +67,8 @@ void Stream::submit(const Work& work) {
 }
 
 bool Stream::share_fetch(const Work& get) {
-  Request* fetch = find_recent(gets_, get.action);
+  Request* fetch = find_recent(unsent_gets_, get.action);
+  if (fetch == nullptr) fetch = find_recent(gets_, get.action);
   if (fetch == nullptr || !context_.can_share(fetch->work, get)) return false;
   // The others may have expelled this node and unsealed the segment since that fetch was answered.
   if (!context_.is_in_job()) return false;
@@ -107,6 +108,7 @@ void Stream::release_held() {
 }
 
 void Stream::pump() {
+  send_unsent();
   if (is_returning()) return;
   ready_.splice(ready_.begin(), returned_);
   while (can_send() && !ready_.empty()) {
@@ -117,15 +119,15 @@ void Stream::pump() {
     }
     if (is_retrying()) return;  // That write may be blocked again, and so would be all behind it.
     const bool is_get = next.work.action.verb == Verb::get;
-    if (!is_get && is_full()) return;
+    if (!is_get && (is_full() || unsent_ != writes_.end() || !write_throttle_.has_room())) return;
     if (next.wants_packing) next.work.pack(context_.scratch.get());
     if (!is_get) in_flight_ += next.work.weight();
     next.sequence = is_get ? numbered_ : ++numbered_;
     next.acked = acked_;
-    Requests& sent = is_get ? gets_ : writes_;
-    sent.splice(sent.end(), ready_, ready_.begin());
+    Requests& numbered = is_get ? unsent_gets_ : writes_;
+    numbered.splice(numbered.end(), ready_, ready_.begin());
     if (is_get)
-      transmit(next);
+      send_unsent();
     else
       transmit_fresh(next);
   }
@@ -135,6 +137,7 @@ std::uint64_t Stream::adopt(const Work& work) {
   FERRY_CHECK(held_.empty());
   puts_begun_ += work.action.verb == Verb::put;
   in_flight_ += work.weight();
+  if (unsent_ == writes_.end()) write_throttle_.on_sent(work.weight());
   writes_.push_back({.work = work, .sequence = ++numbered_, .acked = acked_});
   return numbered_;
 }
@@ -145,7 +148,6 @@ Message Stream::message_for(const Request& request) const {
     return wire::Get{.shard = shard_,
                      .epoch = placement_.epoch,
                      .failures = failures,
-                     .attempt = attempt_,
                      .after = request.sequence,
                      .acked = request.acked,
                      .tag = request.tag,
@@ -162,6 +164,7 @@ Message Stream::message_for(const Request& request) const {
 // Nobody has seen this write's number yet, so only a primary that has read this very message can confirm it.
 void Stream::transmit_fresh(Request& write) {
   FERRY_CHECK(write.sequence == numbered_ && can_send());
+  write_throttle_.on_sent(write.work.weight());
   if (placement_.holds_writes) return;
   write.round = context_.round;
   Message message = message_for(write);
@@ -175,7 +178,7 @@ void Stream::transmit_fresh(Request& write) {
 // What is sent again is summed again, so that a wrong checksum, too, costs only a retry.
 void Stream::transmit(Request& request) {
   request.loan.forfeit();
-  if (!can_send() || (placement_.holds_writes && request.work.action.verb != Verb::get)) return;
+  if (placement_.holds_writes && request.work.action.verb != Verb::get) return;
   if (request.work.action.verb == Verb::get) request.tag = ++last_tag_;
   if (request.round == 0) request.round = context_.round;
   context_.send(placement_.primary, message_for(request), payload_of(request.work));
@@ -199,24 +202,18 @@ void Stream::on_repair_steps(NodeId from, const wire::RepairSteps& news) {
   ++context_.memory.entry(owner_of(shard_)).repair_news;
 }
 
+// So is an answer to the oldest request, whichever rank's it is: the others only wait for their turn.
+void Stream::note_progress() {
+  if (is_blocked_ || std::exchange(progress_noted_in_, context_.round) == context_.round) return;
+  ++context_.memory.entry(owner_of(shard_)).queue_news[is_unmirrored(shard_)];
+}
+
 void Stream::give_up() {
-  for (Requests* list : {&writes_, &gets_, &aside_, &returned_, &ready_, &held_})
+  for (Requests* list : {&writes_, &gets_, &unsent_gets_, &aside_, &returned_, &ready_, &held_})
     while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
+  unsent_ = writes_.end();
+  acked_ = numbered_;
   resume_at_ = kNever;
-}
-
-void Stream::suspend() {
-  if (!can_send() || (writes_.empty() && gets_.empty())) return;
-  ++attempt_;
-  resume_at_ = context_.set_alarm(backoff_.after(context_.outbox.now()));
-}
-
-void Stream::resend() {
-  resume_at_ = kNever;
-  context_.inbox.retries += !writes_.empty() || !gets_.empty();
-  for (Request& write : writes_) transmit(write);
-  for (Request& get : gets_) transmit(get);
-  pump();
 }
 
 void Stream::on_view() {
@@ -226,17 +223,11 @@ void Stream::on_view() {
   if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return;
   repair_steps_ = 0;
   if (!is_idle()) follow_repair();
-  ++attempt_;
-  backoff_.reset();
-  resend();
-}
-
-void Stream::on_reset(NodeId node) {
-  if (node == placement_.primary) suspend();
+  start_over();
 }
 
 void Stream::on_alarm(Instant now) {
-  if (now >= resume_at_) resend();
+  if (now >= resume_at_) resume();
   if (now >= retry_blocked_at_) retry_blocked();
   if (now >= ask_at_) {
     ask_at_ = kNever;
@@ -249,23 +240,17 @@ void Stream::on_alarm(Instant now) {
 }
 
 NodeId Stream::take_silent_node() {
-  const bool waiting = can_send() && !(writes_.empty() && gets_.empty());
+  const bool waiting = can_send() && is_waiting();
   const bool silent = waiting && !heard_;
   heard_ = !waiting;  // Silence counts only from a call at which the stream was already waiting.
   return silent ? placement_.primary : kNoNode;
 }
 
 void Stream::add_unanswered(std::uint64_t before, Unanswered& unanswered) const {
-  for (const Requests* sent : {&writes_, &gets_})
+  for (const Requests* sent : {&writes_, &gets_, &unsent_gets_})
     for (const Request& request : *sent)
       if (request.round != 0 && request.round < before)
-        unanswered.add(std::max(request.work.payload.size(), request.work.landing.size()));
-}
-
-void Stream::on_retry(NodeId from, const wire::Retry& retry) {
-  if (!is_current(from, retry.epoch)) return;
-  heard_ = true;
-  if (retry.attempt == attempt_) suspend();
+        unanswered.add(request.round, std::max(request.work.payload.size(), request.work.landing.size()));
 }
 
 void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results) {
@@ -284,6 +269,10 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
     }
     if (result.status == FERRY_OK && unprotected) result.status = FERRY_ERR_UNPROTECTED;
     in_flight_ -= writes_.front().work.weight();
+    if (unsent_ == writes_.begin())
+      ++unsent_;
+    else
+      write_throttle_.on_answered(writes_.front().work.weight());
     writes_.front().loan.repay();
     if (is_put_off(result.status))
       put_off(writes_, writes_.begin(), result.status);
@@ -291,6 +280,8 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
       finish(writes_, writes_.begin(), result);
   }
   FERRY_CHECK(writes_.size() == numbered_ - acked_ && (in_flight_ == 0) == writes_.empty());
+  const auto is_later = [this](const Requests& gets) { return gets.empty() || gets.front().sequence >= acked_; };
+  if (is_later(gets_) && is_later(unsent_gets_)) note_progress();
   backoff_.reset();
   release_held();
   pump();
@@ -307,23 +298,27 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
   heard_ = true;
   const auto get = std::ranges::find(gets_, data.tag, &Request::tag);
   if (get == gets_.end()) return;
+  if (data.status == FERRY_OK && payload.size() != get->work.landing.size()) return;
+  get_throttle_.on_answered(get->reply_weight());
+  if (gets_.size() == 1 && unsent_gets_.empty()) get_throttle_ = {};  // To be refused costs a get little.
   if (is_put_off(data.status)) {
     put_off(gets_, get, data.status);
     pump();
     return;
   }
   if (data.status == FERRY_OK) {
-    if (payload.size() != get->work.landing.size()) return;
     for (const Work& joined : get->merged) std::memcpy(joined.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());
   }
   backoff_.reset();
+  if (writes_.empty() || (get->sequence <= acked_ && !get->work.action.has(Action::sealed))) note_progress();
   finish(gets_, get, {0, data.status});
+  send_unsent();
 }
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
-  if (request->was_blocked) blocked_backoff_.reset();
+  if (request->was_blocked) blocked_backoff_.reset(), is_blocked_ = !aside_.empty();
   puts_finished_ += request->work.action.verb == Verb::put;
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
   for (const Work& joined : request->merged) context_.finish(joined, result);

@@ -2,8 +2,9 @@
 //
 //   submit ─► held (merging) ─► ready ─► numbered and sent ─► durable: the ops finish
 //
-// A write keeps its number and its bytes until it is durable. After a reset, a refusal or a failover everything
-// unconfirmed is sent again, and the shard's filter drops what it has seen. So every write is applied exactly once.
+// A write keeps its number and its bytes until it is durable. After a reset or a failover everything unconfirmed is
+// sent again, and the shard's filter drops what it has seen. So every write is applied exactly once. After a refusal
+// only what was refused is sent again, and no faster than answers come (throttle.h).
 //
 // A primary puts off a request for bytes that a stalled rank is writing. That uses up a write's number, and the write
 // is set aside with all later ones of its rank, to be numbered anew. So other ranks of this node pass it.
@@ -15,6 +16,7 @@
 
 #include "base/time/backoff.h"
 #include "core/lane/lane_context.h"
+#include "core/lane/throttle.h"
 
 namespace ferry {
 
@@ -23,6 +25,7 @@ class Stream {
   static constexpr std::size_t kLookBack = 32;  // Finding a partner is worth only a bounded search.
 
   Stream(LaneContext& context, ShardId shard);
+  Stream(const Stream&) = delete;
 
   void submit(const Work& work);
   // Numbers a write that a local rank has applied to this node's own copy. No other write may be queued.
@@ -73,6 +76,7 @@ class Stream {
     Loan loan;
 
     bool carries(std::uint32_t local_rank) const;
+    std::size_t reply_weight() const { return weight_of(work.action.bytes); }  // Of a get.
   };
   using Requests = std::list<Request>;
 
@@ -92,11 +96,18 @@ class Stream {
   Message message_for(const Request& request) const;
   Payload payload_of(const Work& work) const;
   void follow_repair();
+  void note_progress();
   void give_up();
-  void suspend();
-  void resend();
+  void take_back_writes(std::uint64_t first);
+  void take_back_get(Requests::iterator get);
+  void pause();
+  void start_over();
+  void resume();
+  void send_unsent();
   void finish(Requests& list, Requests::iterator request, Result result);
-  bool is_idle() const { return held_.empty() && ready_.empty() && writes_.empty() && gets_.empty(); }
+  bool is_waiting() const { return !writes_.empty() || !gets_.empty() || !unsent_gets_.empty(); }
+  bool is_idle() const { return held_.empty() && ready_.empty() && !is_waiting(); }
+  std::uint64_t sent() const { return unsent_ == writes_.end() ? numbered_ : unsent_->sequence - 1; }
   bool is_returning() const { return acked_ < put_off_until_; }
   bool is_retrying() const { return !writes_.empty() && writes_.back().was_blocked; }
   bool can_send() const { return placement_.serves() && resume_at_ == kNever; }
@@ -110,8 +121,10 @@ class Stream {
 
   // Invariant: a held write is the latest op of every rank that it carries, so holding it reorders nothing.
   Requests held_, ready_;
-  Requests writes_;  // Numbered acked_ + 1 to numbered_.
-  Requests gets_;
+  Requests writes_;                            // Numbered acked_ + 1 to numbered_.
+  Requests::iterator unsent_ = writes_.end();  // It and those after it are not on their way.
+  Requests gets_, unsent_gets_;
+  Throttle write_throttle_, get_throttle_;  // They count the writes before unsent_, and gets_.
   // For any one rank, the order of its writes is: aside_, returned_, writes_, ready_, held_.
   Requests aside_;     // Blocked, or waiting for a request that is. No write here is merged.
   Requests returned_;  // Writes that were put off only for being behind another.
@@ -124,10 +137,13 @@ class Stream {
   std::size_t in_flight_ = 0;  // The weight of writes_.
 
   std::uint32_t attempt_ = 0;
-  Instant resume_at_ = kNever;  // Otherwise, nothing is sent until then.
+  std::uint64_t attempt_from_ = 0;  // Writes with lower numbers were last sent in earlier attempts.
+  Instant resume_at_ = kNever;      // Otherwise, nothing is sent until then.
   Instant retry_blocked_at_ = kNever;
   Instant ask_at_ = kNever;  // How far the repair has come.
   std::uint64_t repair_steps_ = 0;
+  std::uint64_t progress_noted_in_ = 0;  // LaneContext::round.
+  bool is_blocked_ = false;              // From when a request is blocked until one that was has finished.
   Backoff blocked_backoff_ = kResendBackoff;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;

@@ -61,7 +61,7 @@ void Stream::put_off(Requests& list, Requests::iterator request, std::int64_t re
   next.splice(next.end(), list, request);
   if (!is_get) put_off_until_ = numbered_;
   if (reason != kBlocked) return;
-  request->was_blocked = true;
+  request->was_blocked = is_blocked_ = true;
   unmerge(aside_, request);
   note_aside(request);
   if (retry_blocked_at_ == kNever)

@@ -27,11 +27,15 @@ void PathProber::answer_roll_call() {
 
 void PathProber::on_round(const Survey& survey) {
   const std::uint64_t round = ++context_.round;
-  std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second; });
   auto by_node = survey([&](NodeId node) {
     const auto found = open_.find(node);
     return found != open_.end() ? found->second.round + 1 : round - std::min(round, kLateAfter - 1);
   });
+  for (auto& [node, rest] : resting_) {
+    const Unanswered::Oldest before = std::exchange(rest.oldest, by_node[node].oldest);
+    if (before.requests > 0 && before != rest.oldest) rest.until = round + kRestAfterPassing;
+  }
+  std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second.until; });
   for (auto& [node, trial] : open_) {
     const std::size_t ahead = by_node[node].requests;
     const bool answered = ahead < trial.ahead;
@@ -65,7 +69,7 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || payload.size() < found->second.bytes) return;
-  resting_[from] = context_.round + kRestAfterPassing;
+  resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
 

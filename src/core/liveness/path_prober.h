@@ -41,6 +41,11 @@ class PathProber {
     std::uint64_t resent_in = 0;
     bool lost = false, was_reset = false;
   };
+  // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
+  struct Rest {
+    std::uint64_t until;  // A round.
+    Unanswered::Oldest oldest;
+  };
   void open(NodeId node, std::size_t largest_request);
   bool have_bytes_moved(NodeId node, Trial& trial);
   void send_probe(NodeId node, Trial& trial);
@@ -49,7 +54,7 @@ class PathProber {
   LaneContext& context_;
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
-  std::map<NodeId, std::uint64_t> resting_;  // Nodes that have passed lately, and the round when that stops counting.
+  std::map<NodeId, Rest> resting_;
 };
 
 }  // namespace ferry

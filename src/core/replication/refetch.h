@@ -42,7 +42,7 @@ class Refetch {
   // As in ReplicationLog.
   NodeId awaited_node() const { return landing_.empty() ? kNoNode : placement_.mirror; }
   void add_unanswered(std::uint64_t before, Unanswered& unanswered) const {
-    if (asked_in_ < before) unanswered.add(landing_.size());
+    if (asked_in_ < before) unanswered.add(asked_in_, landing_.size());
   }
 
  private:
@@ -56,7 +56,7 @@ class Refetch {
   const ShardId shard_;
   const Placement& placement_;
   Replica& replica_;
-  std::uint64_t pieces_ = 0;    // That have arrived, so that a repeated reply matches nothing.
+  std::uint64_t pieces_ = 0;        // That have arrived, so that a repeated reply matches nothing.
   std::vector<std::byte> landing_;  // Empty unless a piece is awaited.
   std::uint64_t asked_in_ = 0;      // LaneContext::round.
   Instant ask_at_;

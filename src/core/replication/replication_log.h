@@ -86,7 +86,7 @@ class ReplicationLog {
   NodeId awaited_node() const { return mirror_; }
   void add_unanswered(std::uint64_t before, Unanswered& unanswered) const {
     for (auto entry = entries_.begin(); entry != entries_.end() && entry->round < before; ++entry)
-      unanswered.add(entry->payload.bytes().size());
+      unanswered.add(entry->round, entry->payload.bytes().size());
   }
 
  private:

@@ -18,10 +18,11 @@ Patience::Patience() { ++patience; }
 Patience::~Patience() { --patience; }
 
 bool RecoveryWatch::has_news(const Attachment& attachment, ShardId shard) {
-  if (is_unmirrored(shard)) return false;
   const RankEntry& entry = attachment.memory().entry(owner_of(shard));
-  const std::uint32_t news = entry.repair_news;
-  if (std::exchange(seen_, news) != news) return true;
+  const std::uint32_t news =
+      entry.queue_news[is_unmirrored(shard)] + (is_unmirrored(shard) ? 0 : entry.repair_news.load());
+  if (std::exchange(seen_, news).value_or(news) != news) return true;
+  if (is_unmirrored(shard)) return false;
   return patience > 0 && (entry.awaits_holder || store_may_be_paused(attachment));
 }
 

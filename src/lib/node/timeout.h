@@ -1,6 +1,8 @@
 // Counts how long a wait has gone without progress. Time for which this process was itself stopped does not count.
 #pragma once
 
+#include <optional>
+
 #include "lib/node/attachment.h"
 
 namespace ferry {
@@ -39,11 +41,12 @@ class Patience {
 // Tells a wait whether the recovery of a shard counts as progress.
 class RecoveryWatch {
  public:
-  // Whether its repair has advanced since the last call, or else this thread has patience with it.
+  // Whether its repair, or this node's queue for it, has advanced since the last call, or else this thread has patience
+  // with it.
   bool has_news(const Attachment& attachment, ShardId shard);
 
  private:
-  std::uint32_t seen_ = 0;
+  std::optional<std::uint32_t> seen_;
 };
 
 // For a wait before acceptance, or for a blocking get. Nothing is left under way when those time out.

@@ -66,15 +66,16 @@ struct alignas(64) LocalRank {
 
 struct RankEntry {
   NodeId home;
-  std::atomic<std::uint32_t> failed_at;    // As View::failed_at, once every lane has cut the rank off.
-  std::atomic<NodeId> primary, mirror;     // Of its mirrored shard: for messages and estimates, never for safety.
-  std::atomic<NodeId> standby;             // Likewise, as Placement::standby.
-  std::atomic<std::uint8_t> state;         // A PlacementState, for observers.
-  std::atomic<bool> unprotected;           // As Placement::is_unprotected, in a job of several nodes.
-  std::atomic<bool> awaits_second_copy;    // As in Placement.
-  std::atomic<bool> awaits_holder;         // Its writes wait for a takeover, a repair or a silent node.
-  std::atomic<std::uint32_t> repair_news;  // Rises while this node's requests wait for a repair that advances.
-  std::atomic<bool> lost[2];               // These three are indexed by is_unmirrored.
+  std::atomic<std::uint32_t> failed_at;      // As View::failed_at, once every lane has cut the rank off.
+  std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: for messages and estimates, never for safety.
+  std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
+  std::atomic<std::uint8_t> state;           // A PlacementState, for observers.
+  std::atomic<bool> unprotected;             // As Placement::is_unprotected, in a job of several nodes.
+  std::atomic<bool> awaits_second_copy;      // As in Placement.
+  std::atomic<bool> awaits_holder;           // Its writes wait for a takeover, a repair or a silent node.
+  std::atomic<std::uint32_t> repair_news;    // Rises while this node's requests wait for a repair that advances.
+  std::atomic<bool> lost[2];                 // These four are indexed by is_unmirrored.
+  std::atomic<std::uint32_t> queue_news[2];  // Rises while the oldest of this node's requests are being answered.
   std::atomic<std::uint32_t> epoch[2];
   std::atomic<Place> gate[2];
   std::atomic<std::uint64_t> copy_bytes;  // The room that this node's whole copy of the mirrored shard takes.
