@@ -116,6 +116,7 @@ class Cluster(ExitStack):
         }
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
+        settings |= {"FERRY_PHASE_EXACT": "on"}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
         settings |= {"FERRY_PACK": shape.pack}
         if not shape.fullness:

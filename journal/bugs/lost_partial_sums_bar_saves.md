@@ -1,11 +1,18 @@
-# Open: lost partial sums bar saves
+# Lost partial sums spoilt blocks that they were not for
 
-**How it showed.** K14's rest. In a phase, two nodes crash that hold no part of a segment. Every byte of it has two healthy copies, and
-those two nodes never added to it. But a block that another node had partial sums for is lost, with its value from before the phase, and the
-segment can never be saved again.
+**How it showed.** K14's rest. In a phase, two nodes crashed that held no part of a segment, and had never added to it. But a block that
+another node had partial sums for was lost, with its value from before the phase, and the segment could never be saved again. So was any
+block of a rank that had failed before the phase.
 
-**Cause.** a block's mark does not say which nodes had sums for it, and save refuses a segment with any lost block.
+**Cause.** A block's mark said only that some node had sums for it. A rank that had failed had no marks at all.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The mark counts the block's slots. If some node's set is lost, the fold goes on with the other nodes' slots. It takes each block
+that still has as many as its mark says, and then clears the mark. Blocks of ranks without marks get no slots.
 
-**Test.** [`open.lost_partial_sums_bar_saves`](../../tests/open/lost_partial_sums_bar_saves.sh), which is expected to fail.
+A block whose own partial sum has lost both copies stays lost, as any memory does that loses both. What its home holds is neither the
+value from before the phase nor the sum, so to give it out would be a wrong answer. Two cases are still judged on the safe side:
+blocks 256 MiB apart share a mark, and a slot whose taker died just after marking it counts as lost.
+
+**Test.** `Phase.LostPartialSumsSpoilNoBlockThatOnlyOtherNodesHadSumsFor` and `Phase.LostPartialSumsSpoilNoBlockOfARankThatHadFailedBefore`.
+
+**Cost.** Taking a slot needs one more round trip. Hot blocks of a rank that failed before the phase load their home. Not measured.

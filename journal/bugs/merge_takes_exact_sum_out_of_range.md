@@ -14,4 +14,4 @@
 
 **Attack.** A reviewer who did not write it read how a refused merge keeps each rank's order, and found no fault. They added
 random terms that take floats, doubles and complex numbers to the edge of the range in a phase, packed and not. Partial sums [have
-the same mistake](partial_sum_leaves_range_alone.md), which is still open. Merging did not.
+the same mistake](partial_sum_leaves_range_alone.md). Merging did not.

@@ -12,7 +12,7 @@ starting value avoids both.
 
 **Test.** `InPhase.APartialSumIsNotRoundedForWhatItsTargetOnceHeld`. The test of the undone fix went with it.
 
-**Cost.** The old bug is open again.
+**Cost.** The old bug was open again, until it was mended another way.
 
 **Attack.** A reviewer who did not write it compared the partial sums' code and the arithmetic with those before the undone fix. Only
 [a later fix](lost_blocks_without_heap.md) differs. The case above was exact with both signs, on two to four nodes, and the old bug showed again.

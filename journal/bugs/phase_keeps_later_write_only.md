@@ -1,10 +1,14 @@
-# Open: phase keeps later write only
+# A phase kept a later write without an earlier one
 
-**How it showed.** K26. In a phase a rank adds twice to one target, and its node crashes before a flush. The second accumulate counts, and
-the first does not.
+**How it showed.** K26. In a phase a rank added twice to one target, and its node crashed before a flush. The second accumulate counted, and
+the first did not. The other way round, a put to another segment could overtake an accumulate that was on its way to a partial sum.
 
-**Cause.** an accumulate to a hot block goes to the node's partial sums, and overtakes those on their way to the target.
+**Cause.** The agent keeps order within a shard, and a partial sum lies in another shard than its target.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A write waits for the rank's earlier writes that went to the same target by another shard. It did so already for a target's mirrored
+and unmirrored memory (`PieceWriter::wait_for_other_shards`).
 
-**Test.** [`open.phase_keeps_later_write_only`](../../tests/open/phase_keeps_later_write_only.sh), which is expected to fail.
+**Test.** `Phase.NoWriteOvertakesOneThatWentTheOtherWay`.
+
+**Cost.** A round trip whenever consecutive pieces for one target go different ways. An accumulate into a partial sum may now time out
+behind one that waits for a paused target. Not measured.

@@ -123,6 +123,30 @@ TEST_F(InPhase, APartialSumIsNotRoundedForWhatItsTargetOnceHeld) {
   EXPECT_EQ(get<double>({segment, 0, 0}), 2);
 }
 
+// A partial sum would be rounded in the first case, and the target in the second.
+TEST_F(InPhase, AnExactSumThatStaysInRangeIsNotRounded) {
+  if (std::getenv("FERRY_PHASE_EXACT")) GTEST_SKIP() << "this job vouches for every sum of some of its terms";
+  const ferry_segment segment = allocate(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const auto add = [&](int rank, double term) {
+    if (me == rank) {
+      EXPECT_OK(ferry_accumulate({segment, 0, 0}, &term, 8, FERRY_DOUBLE, nullptr, nullptr));
+    }
+    EXPECT_OK(ferry_barrier());
+  };
+  const auto expect_sum = [&](double start, double from_afar, int next_rank, double next, double sum) {
+    EXPECT_OK(ferry_barrier());
+    EXPECT_OK(ferry_put({segment, me, 0}, &start, 8, nullptr));
+    EXPECT_OK(ferry_accumulate_begin(segment));
+    for (int i = 0; i < 8; ++i) add(ranks - 1, 0);
+    add(ranks - 1, from_afar), add(next_rank, next);
+    EXPECT_OK(ferry_accumulate_end(segment));
+    EXPECT_EQ(get<double>({segment, 0, 0}), sum);
+  };
+  const double most = 0x1p53 - 1;
+  expect_sum(-most, most, ranks - 1, most - 5, most - 5);
+  expect_sum(most, -5, 0, 4, most - 1);
+}
+
 TEST_F(InPhase, AllElseIsRefused) {
   ferry_segment segment;
   ASSERT_OK(ferry_alloc(8, nullptr, &segment));

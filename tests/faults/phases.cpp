@@ -203,6 +203,38 @@ TEST(Phase, AFlushOfTheTargetWaitsForTheMirrorOfItsPartialSum) {
   });
 }
 
+// If the later write of either pair were accepted, a crash of node 1 would leave it without the earlier.
+TEST(Phase, NoWriteOvertakesOneThatWentTheOtherWay) {
+  Job job(without_failover());
+  const ferry_address hot = {job.allocate(kPart), 3, 0}, cold = {hot.segment, 3, kBlock},
+                      flag = {job.allocate(8), 3, 0};
+  job.on_all([=] { begin(hot.segment); });
+  job.on(1, [=] {
+    for (int term = 0; term < kTerms; ++term) add_pattern(hot, kBlock, 1), flush(3);
+  });
+  static constexpr uint64_t kOne = 1;
+  job.pause_agent(3);
+  job.on(1, [=] {
+    add_pattern(cold, kBlock, 1);
+    expect_timeout(FERRY_ERR_UNREACHABLE,
+                   [&] { return ferry_accumulate(hot, &kOne, 8, FERRY_INT64, nullptr, nullptr); });
+  });
+  job.resume(3);
+  job.on(1, [] { flush(3); });
+  job.pause_agent(2);
+  job.on(1, [=] {
+    add_pattern(hot, kBlock, 1);
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_put(flag, &kOne, 8, nullptr); });
+  });
+  job.resume(2);
+  job.on_all([=] {
+    EXPECT_OK(end(hot.segment));
+    EXPECT_TRUE(holds_pattern(hot, kBlock, kTerms + 1));
+    EXPECT_TRUE(holds_pattern(cold, kBlock, 1));
+    EXPECT_EQ(get(flag), 0u);
+  });
+}
+
 TEST(Phase, CountsThePartialSumsOfADeadNode) {
   Job job(ring(4, 2));
   const ferry_segment segment = job.allocate(kPart);
@@ -255,6 +287,51 @@ TEST(Phase, LostPartialSumsSpoilNoOtherBlock) {
     EXPECT_STATUS(ferry_get(words, hot, 8, nullptr), FERRY_ERR_LOST);
     EXPECT_STATUS(ferry_get(words, {segment, 4, kBlock - 8}, 16, nullptr), FERRY_ERR_LOST);
     EXPECT_STATUS(ferry_fetch_add(hot, FERRY_INT64, 1, nullptr, nullptr), FERRY_ERR_LOST);
+  });
+}
+
+// There is one set, which holds both blocks. Node 3 has sums for both, and the lost node for one or for none.
+TEST(Phase, LostPartialSumsSpoilNoBlockThatOnlyOtherNodesHadSumsFor) {
+  for (const bool adds_too : {false, true}) {
+    Job job(ring(6, 1));
+    const ferry_address kept = {job.allocate(2 * kBlock), 4, 0}, shared = {kept.segment, 4, kBlock};
+    const auto add = [](ferry_address to) {
+      for (int term = 0; term < kTerms; ++term) add_pattern(to, kBlock, 1), flush(4);
+    };
+    job.on(0, [=] { put_pattern(kept, kBlock, 7); });
+    job.on_all([=] { begin(kept.segment); });
+    job.on(3, [=] { add(kept), add(shared); });
+    job.on(0, [=] { add(kept); });
+    if (adds_too) job.on(1, [=] { add(shared); });
+    job.pause_node(2);  // So that it cannot hand node 1's memory on.
+    job.crash_node(1);
+    job.crash_node(2);
+    job.on_all([=] {
+      uint64_t word;
+      EXPECT_STATUS(end(kept.segment), FERRY_ERR_LOST);  // Rank 1's part is.
+      EXPECT_TRUE(holds_pattern(kept, kBlock, 7 + 2 * kTerms));
+      EXPECT_STATUS(patiently([&] { return ferry_get(&word, shared, 8, nullptr); }),
+                    adds_too ? FERRY_ERR_LOST : FERRY_OK);
+    });
+  }
+}
+
+TEST(Phase, LostPartialSumsSpoilNoBlockOfARankThatHadFailedBefore) {
+  Job job(ring(6, 1));
+  const ferry_address kept = {job.allocate(kBlock), 4, 0};
+  job.on(0, [=] { put_pattern(kept, kBlock, 7), flush(4); });
+  job.crash_rank(4);
+  job.expect_failures_reported();
+  job.on_all([=] { begin(kept.segment); });
+  job.on(1, [=] {
+    for (int term = 0; term < kTerms; ++term) add_pattern(kept, kBlock, 1), flush(4);
+  });
+  job.pause_node(2);
+  job.crash_node(1);
+  job.crash_node(2);
+  job.on_all([=] {
+    end(kept.segment);
+    EXPECT_TRUE(holds_pattern(kept, kBlock, 7 + kTerms));
   });
 }
 

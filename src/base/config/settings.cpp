@@ -50,6 +50,8 @@ const SettingDefinition kDefinitions[] = {
      "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
     {"FERRY_PACK", &Settings::pack, "auto", "auto|on|off",
      "Whether exact sums travel at the width that they need. auto packs where that saves more than it costs."},
+    {"FERRY_PHASE_EXACT", &Settings::phase_exact, "off", "",
+     "Whether exact floats collect in partial sums. Only for sums that stay in range whichever terms are left out."},
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",

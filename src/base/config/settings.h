@@ -22,7 +22,7 @@ struct Settings {
   bool lease_was_given;
   bool shed;
   bool trust_clock;
-  bool merge;
+  bool merge, phase_exact;
   Switch pack;
   bool separate_jobs;
   std::string sums, repair, keepers, interface, agent, log, connect;

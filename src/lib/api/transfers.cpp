@@ -133,7 +133,8 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   const Scale factor = scale_of(type, scale);
   if (client.accesses.may_cover(target, patch) && !target.segment->accumulating && !target.segment->in_pool)
     return accumulate_under_access(client, target, patch, model, factor);
-  PartialSums* partial_sums = target.segment->sums_in_any_order(type) ? target.segment->partial_sums.get() : nullptr;
+  PartialSums* partial_sums = target.segment->partial_sums.get();
+  if (partial_sums != nullptr && !partial_sums->may_hold(type)) partial_sums = nullptr;
   bool in_range = true;
   const auto add = [&](auto... row) { in_range &= apply_scaled_row(model, factor, row...); };
   if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(target, patch, add)) {

@@ -77,6 +77,7 @@ void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request
   pending.serial = ++last_serial_;
   if (request != RequestId::none) ++requests_[request].unfinished_ops;
   if (pending.is_get()) ++gets_;
+  if (pending.is_diverted()) ++diverted_writes_;
   if (pending.is_write()) writes_.add(raw(pending.slot.shard), 1);
   if (pending.is_write() && kind != PendingOp::Kind::control && !is_unmirrored(pending.slot.shard))
     written_[raw(owner_of(pending.slot.shard))] = true;
@@ -105,6 +106,7 @@ void InFlight::finish(PendingOp& pending) {
   const ShardId shard = pending.slot.shard;
   if (status == FERRY_OK) deliver_data(pending);
   if (pending.is_get()) --gets_;
+  if (pending.is_diverted()) --diverted_writes_;
   if (pending.is_write()) {
     if (pending.kind != PendingOp::Kind::control) write_errors_.add(pending.destination, status);
     if (result.value == PendingOp::kAppliedHere) write_errors_.add(pending.destination, pending.local_warning);

@@ -46,6 +46,9 @@ class InFlight {
   // These two count an op until it is reaped, which may be long after it is done. They need no lock.
   bool may_have_writes() const { return writes_.total() > 0; }
   bool may_have_relayed_writes() const { return relayed_writes_.total() > 0; }
+  bool may_have_diverted_writes() const {
+    return diverted_writes_ > 0;
+  }  // To partial sums. Likewise, but with the lock.
   // These two reap before they say yes.
   bool has_writes(ShardId shard) { return has_any(writes_, shard); }
   bool has_relayed_writes(ShardId shard) { return has_any(relayed_writes_, shard); }
@@ -73,7 +76,7 @@ class InFlight {
   std::vector<PendingOp*> tracked_;
   std::optional<OpSlot> untracked_;
   std::uint64_t last_serial_ = 0;
-  std::size_t gets_ = 0;
+  std::size_t gets_ = 0, diverted_writes_ = 0;
   std::vector<Transport*> transports_;
   Counts writes_, relayed_writes_;  // By shard. Routes are chosen so that nothing overtakes them.
   std::vector<bool> written_;

@@ -51,6 +51,7 @@ struct PendingOp {
   bool is_get() const { return kind == Kind::get || kind == Kind::get_in_place; }
   bool is_relayed_write() const { return kind == Kind::relayed_write || kind == Kind::control; }
   bool is_write() const { return is_relayed_write() || kind == Kind::logged_write; }
+  bool is_diverted() const { return is_write() && destination != slot.shard; }
 
   OpSlot slot;
   Op* op;

@@ -54,16 +54,17 @@ Status Fold::run() {
   return FERRY_OK;
 }
 
-// Every rank reads the marks for itself. A home whose marks cannot be had may have had any of them.
+// In a broken set, the mark of each block that has all its sums has been cleared. Every rank reads the marks for
+// itself. A home whose marks are lost may have had any of them.
 void Fold::note_lost_blocks(Rank home) {
   static_assert(kMarkBytes <= kBlockBytes);
   const Target marks = marks_of(sums_.scratch(), home);
-  const bool has_marks =
-      marks.size > 0 && rma_.reader.get_between_rounds(marks, 0, {room_.part.get(), kMarkBytes}) == FERRY_OK;
+  if (marks.size == 0) return;
+  const bool has_marks = rma_.reader.get_between_rounds(marks, 0, {room_.part.get(), kMarkBytes}) == FERRY_OK;
   // A part that is lost says so by itself. One of its blocks is enough to make the segment count as spoilt.
   const bool is_lost = attachment_.is_lost(shard_of(home, segment_.unmirrored));
   for (std::uint64_t block = 0; block * kBlockBytes < segment_.sizes.of(home); ++block) {
-    const bool is_marked = !has_marks || load<Mark>(&room_.part[mark_of(block) * sizeof(Mark)]) != 0;
+    const bool is_marked = !has_marks || load<Mark>(&room_.part[offset_of_mark(block)]) != 0;
     if (!is_marked || !is_broken(SlotKey{.block = block, .rank = raw(home)}.set(sums_.plan().sets))) continue;
     segment_.lost.add(home, block);
     if (is_lost) return;
@@ -87,16 +88,29 @@ Status Fold::repeat(void (Fold::*step)(const Block&)) {
 }
 
 void Fold::take_step(void (Fold::*step)(const Block&), std::uint32_t set) {
-  if (listed_ != set) list_slots(set);
-  for (std::span<const UsedSlot> rest = room_.slots; !rest.empty() && !is_broken(set);) {
+  if (listed_ != set || is_broken(set)) list_slots(set);
+  const bool was_broken = is_broken(set);
+  for (std::span<const UsedSlot> rest = room_.slots; !rest.empty();) {
     const SlotKey key = rest.front().key;
     const auto end = std::ranges::find_if(rest, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
     const Rank rank = Rank(key.rank);
     const Target home{&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
     const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes;
-    (this->*step)({home, offset, std::min(kBlockBytes, home.size - offset), {rest.begin(), end}});
+    const Block block{home, offset, std::min(kBlockBytes, home.size - offset), {rest.begin(), end}};
+    if (!is_broken(set) || has_all_slots(block)) (this->*step)(block);
     rest = {end, rest.end()};
   }
+  if (is_broken(set) && !was_broken) take_step(step, set);  // To clear the marks of the blocks that came before.
+}
+
+// Not once it has been committed and its mark cleared, since what is left of its slots may then begin with another
+// twin.
+bool Fold::has_all_slots(const Block& block) {
+  const Target marks = marks_of(sums_.scratch(), owner_of(block.home.shard));
+  Mark mark;
+  const MutableBytes bytes = std::as_writable_bytes(std::span(&mark, 1));
+  return succeeded(marks, rma_.reader.get_between_rounds(marks, offset_of_mark(block.offset / kBlockBytes), bytes)) &&
+         mark == block.slots.size();
 }
 
 // By block, and within each in an order that depends on the set alone, so whoever commits finds the twin that was
@@ -108,13 +122,11 @@ void Fold::list_slots(std::uint32_t set) {
     const SetPlace place = place_at(turn);
     return Read{place.host, place.keys()};
   };
-  const bool whole =
-      read(sums_.plan().nodes.size(), sizeof(SetKeys), source, [&](std::uint32_t turn, const std::byte* data) {
-        const auto keys = load<SetKeys>(data);
-        for (std::uint32_t way = 0; way < kWays; ++way)
-          if (keys[way].state == SlotKey::ready) room_.slots.push_back({keys[way], turn, way});
-      });
-  if (!whole) room_.slots.clear();
+  read(sums_.plan().nodes.size(), sizeof(SetKeys), source, [&](std::uint32_t turn, const std::byte* data) {
+    const auto keys = load<SetKeys>(data);
+    for (std::uint32_t way = 0; way < kWays; ++way)
+      if (keys[way].state == SlotKey::ready) room_.slots.push_back({keys[way], turn, way});
+  });
   std::ranges::sort(room_.slots, {}, [](UsedSlot slot) { return std::tuple(slot.key.address(), slot.turn, slot.way); });
 }
 
@@ -132,10 +144,12 @@ void Fold::stage(const Block& block) {
     const SetPlace place = place_at(block.slots[i - 1].turn);
     return Read{place.host, place.sum(block.slots[i - 1].way)};
   };
+  bool has_home = false;
   const bool whole = read(block.slots.size() + 1, block.bytes, source, [&](std::size_t i, const std::byte* data) {
+    has_home |= i == 0;
     if (i == 0)
       std::memcpy(room_.total.get(), data, block.bytes);
-    else
+    else if (has_home)
       add(block, ferry_type(block.slots[i - 1].key.type), data);
   });
   const SetPlace first = place_at(block.slots.front().turn);
@@ -146,8 +160,12 @@ void Fold::stage(const Block& block) {
 void Fold::commit(const Block& block) {
   const SetPlace first = place_at(block.slots.front().turn);
   const std::uint64_t twin = first.twin(block.slots.front().way);
-  if (succeeded(first.host, rma_.reader.get_between_rounds(first.host, twin, {room_.total.get(), block.bytes})))
-    put(block.home, block.offset, block.bytes);
+  if (!succeeded(first.host, rma_.reader.get_between_rounds(first.host, twin, {room_.total.get(), block.bytes})))
+    return;
+  put(block.home, block.offset, block.bytes);
+  if (!is_broken(*listed_)) return;
+  std::memset(room_.total.get(), 0, sizeof(Mark));  // It has the same target, so it applies after the total.
+  put(marks_of(sums_.scratch(), owner_of(block.home.shard)), offset_of_mark(block.offset / kBlockBytes), sizeof(Mark));
 }
 
 // Untouched elements keep their bits: they may be of another type, or not yet rounded.
@@ -173,8 +191,8 @@ bool Fold::read(std::size_t count, std::size_t bytes, Source source, Take take) 
   std::array<RequestId, kReadsAhead> requests{};
   std::array<Status, kReadsAhead> statuses{};
   bool good = true;
-  for (std::size_t taken = 0, started = 0; taken < (good ? count : started); ++taken) {
-    for (; good && started < std::min(taken + window, count); ++started)
+  for (std::size_t taken = 0, started = 0; taken < count; ++taken) {
+    for (; started < std::min(taken + window, count); ++started)
       if (const Read next = source(started); next.from.size > 0)
         statuses[started % window] =
             rma_.reader.get(next.from, Patch(buffer(started), next.offset, bytes), &requests[started % window]);
@@ -184,8 +202,10 @@ bool Fold::read(std::size_t count, std::size_t bytes, Source source, Take take) 
     if (const RequestId request = std::exchange(requests[taken % window], {}); request != RequestId::none)
       status = rma_.requests.wait(request, Timeout::never());
     if (status != FERRY_OK) status = rma_.reader.get_between_rounds(next.from, next.offset, {buffer(taken), bytes});
-    good &= succeeded(next.from, status);
-    if (good) take(taken, buffer(taken));
+    if (succeeded(next.from, status))
+      take(taken, buffer(taken));
+    else
+      good = false;
   }
   return good;
 }
@@ -203,7 +223,7 @@ void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
   if (status != FERRY_ERR_TIMEOUT) succeeded(to, status);  // Otherwise the fence before the next round waits for it.
 }
 
-// A lost home spoils only itself. A set that any node has lost is folded no further, and spoils its marked blocks.
+// A lost home spoils only itself. A set that any node has lost is broken: each block must show that it is whole.
 bool Fold::succeeded(const Target& target, Status status) {
   if (status == FERRY_OK) return true;
   if (status == FERRY_ERR_EXPELLED) {

@@ -36,14 +36,15 @@ class Fold {
   Status repeat(void (Fold::*step)(const Block&));
   void take_step(void (Fold::*step)(const Block&), std::uint32_t set);
   bool is_broken(std::uint32_t set) const { return (broken_[set / 64] >> set % 64 & 1) != 0; }
+  bool has_all_slots(const Block& block);
   void note_lost_blocks(Rank home);
   void list_slots(std::uint32_t set);
   SetPlace place_at(std::uint32_t turn) const;
   void stage(const Block& block);
   void commit(const Block& block);
   void add(const Block& block, ferry_type type, const std::byte* part);
-  // Reads `bytes` from each of source(0) to source(count - 1), and calls take(index, data) in that order, until one
-  // cannot be read. Returns whether all were.
+  // Reads `bytes` from each of source(0) to source(count - 1), and calls take(index, data) in that order, for those
+  // that can be read. Returns whether all could.
   template <class Source, class Take>
   bool read(std::size_t count, std::size_t bytes, Source source, Take take);
   void put(const Target& to, std::uint64_t offset, std::uint64_t bytes);

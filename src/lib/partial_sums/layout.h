@@ -8,8 +8,9 @@
 //
 // A slot gets its memory when it is taken, so a phase without hot blocks takes none.
 //
-// Invariant: before a slot is ready, its block is marked at its home, if that has a part. So if a set is lost, with the
-// keys that said which blocks it held, the homes still know which it may have held.
+// Invariant: before a slot is ready, it is counted in its block's mark, at the block's home. So if a node's set is
+// lost, with the keys that said which blocks it held, a block that has as many slots left as its mark says has lost
+// none.
 #pragma once
 
 #include <array>
@@ -25,7 +26,7 @@ inline constexpr std::uint64_t kMostSets = 1024;
 using Mark = std::uint32_t;
 inline constexpr std::uint64_t kMarks = 4096,
                                kMarkBytes = kMarks * sizeof(Mark);  // Blocks of a larger part share them.
-inline std::uint64_t mark_of(std::uint64_t block) { return block % kMarks; }
+inline std::uint64_t offset_of_mark(std::uint64_t block) { return block % kMarks * sizeof(Mark); }
 
 // Says what a slot holds. It goes from `free` to `taken` to `ready`, and never changes again.
 struct SlotKey {

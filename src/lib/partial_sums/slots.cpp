@@ -62,8 +62,16 @@ PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan pla
   fold_room_.slots.reserve(plan_.nodes.size() * kWays);
 }
 
+// A partial sum lacks its block's value, and the block lacks the partial sum's terms. So either may leave the range of
+// an exact sum where the whole never does, unless the program vouches that neither will.
+bool PartialSums::may_hold(ferry_type type) const {
+  const bool has_range = scratch_->sums == FERRY_SUMS_EXACT && type >= FERRY_FLOAT;
+  return has_range ? attachment_.settings().phase_exact : scratch_->sums_in_any_order(type);
+}
+
 PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait) {
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
+  if (scratch_->sizes.of(target) == 0) return {};  // The block could not be marked.
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;
   const SlotKey key{SlotKey::ready, type, block, raw(target)};
   const std::uint32_t set = key.set(plan_.sets);
@@ -140,6 +148,7 @@ Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_
     if (!is_free) break;
     bool won = false;
     if (const Status status = take(place, way, key, won); !won) return status;
+    if (const Status status = mark(key); !is_done(status)) return status;
     if (const Status status = prepare(place, way, key)) return status;
     known_[set][way] = key.word();
     break;
@@ -157,29 +166,36 @@ Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, 
                     .bytes = sizeof key,
                     .verb = Verb::compare_swap,
                     .type = FERRY_INT64};
-  const Target home = marks_of(*scratch_, Rank(key.rank));
-  const Action mark{.segment = scratch_->id,
-                    .offset = mark_of(key.block) * sizeof(Mark),
-                    .bytes = sizeof(Mark),
-                    .verb = Verb::swap,
-                    .type = FERRY_INT32};
   const Timeout timeout = Timeout::usual(attachment_);
   const RequestId reserving = rma_.requests.open();
   std::int64_t old = -1;
-  RequestId swapping{}, marking{};
+  RequestId swapping{};
   Status status = rma_.routes.via_agent.send_control(place.host.shard, reserve, reserving, timeout);
   try {
     if (status == FERRY_OK)
       status = rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
-    if (status == FERRY_OK && home.size > 0) status = rma_.writer.atomic(home, mark, {.value = 1}, nullptr, marking);
   } catch (const std::bad_alloc&) {
     status = FERRY_ERR_NO_MEMORY;
   }
-  for (const RequestId request : {swapping, reserving, marking}) {
+  for (const RequestId request : {swapping, reserving}) {
     if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, timeout);
     rma_.requests.abandon(request);
   }
   won = is_done(status) && old == 0;
+  return status;
+}
+
+// Only a slot that has been won is counted, or the block would seem to have lost one.
+Status PartialSums::mark(SlotKey key) {
+  const Action count{.segment = scratch_->id,
+                     .offset = offset_of_mark(key.block),
+                     .bytes = sizeof(Mark),
+                     .verb = Verb::fetch_add,
+                     .type = FERRY_INT32};
+  RequestId request{};
+  Status status = rma_.writer.atomic(marks_of(*scratch_, Rank(key.rank)), count, {.value = 1}, nullptr, request);
+  if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, Timeout::usual(attachment_));
+  rma_.requests.abandon(request);
   return status;
 }
 

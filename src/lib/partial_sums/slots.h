@@ -38,6 +38,7 @@ class PartialSums {
   PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan);
   void keep_in(Segment& scratch) { scratch_ = &scratch; }  // Before any other use.
 
+  bool may_hold(ferry_type type) const;
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
   // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
   Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait);
@@ -54,6 +55,7 @@ class PartialSums {
   Status await_slot(std::uint32_t set, SlotKey key);
   Status look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken);
   Status take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
+  Status mark(SlotKey key);
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
   const Attachment& attachment_;

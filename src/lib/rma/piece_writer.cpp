@@ -32,7 +32,7 @@ auto is_write_to(ShardId shard) {
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
-  if (const Status status = wait_for_other_shard(lock, write.shard)) return status;
+  if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
   if (is_long_fill(action)) {
     if (const Status status = wait_for_long_fills(lock, write.shard)) return status;
   }
@@ -69,7 +69,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
 Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old,
                            RequestId& request) {
   Lock lock = in_flight_.lock();
-  if (const Status status = wait_for_other_shard(lock, shard)) return status;
+  if (const Status status = wait_for_other_shards(lock, shard, shard)) return status;
   LocalPath path = routes_.shared_memory.path_to(shard, action.segment, action.offset + action.bytes);
   if (needs_no_op(path, shard, action)) {
     lock.unlock();
@@ -120,10 +120,16 @@ PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) con
   return facts;
 }
 
-// Writes to one target apply in the order issued. But a target has two shards, mirrored and unmirrored, and the agent
-// keeps order only within a shard. So a write to one waits until the earlier writes to the other are finished.
-Status PieceWriter::wait_for_other_shard(Lock& lock, ShardId shard) {
-  return wait_for_writes(lock, shard_of(owner_of(shard), !is_unmirrored(shard)));
+// Writes to one target apply in the order issued. But a target has two shards, mirrored and unmirrored, its partial
+// sums lie in yet others, and the agent keeps order only within a shard. So a write waits until the earlier ones that
+// went to the same target by another shard are finished.
+Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination) {
+  if (shard == destination && !in_flight_.may_have_diverted_writes())
+    return wait_for_writes(lock, shard_of(owner_of(shard), !is_unmirrored(shard)));
+  const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
+    return pending.is_write() && owner_of(pending.destination) == owner_of(destination) && pending.slot.shard != shard;
+  });
+  return refuse_if_timed_out(status, attachment_, destination);
 }
 
 Status PieceWriter::wait_for_writes(Lock& lock, ShardId shard) {

@@ -40,7 +40,7 @@ class PieceWriter {
   // These need InFlight's lock.
   Action stage(const Write& write, const Piece& piece, Action action, std::byte* payload);
   PackingFacts packing_facts(ShardId shard, const Action& action) const;
-  Status wait_for_other_shard(Lock& lock, ShardId shard);
+  Status wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination);
   Status wait_for_writes(Lock& lock, ShardId shard);
   Status wait_for_long_fills(Lock& lock, ShardId shard);
   void keep_pace(Lock& lock, ShardId shard, const Action& action);

@@ -42,7 +42,9 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
       random.one_of({"FERRY_TIMEOUT=10ms", "FERRY_TIMEOUT=100ms", "FERRY_TIMEOUT=10s"}),
       random.one_of({"FERRY_PHASE_NODES=2", "FERRY_PHASE_NODES=100"}),
       random.one_of({"FERRY_MERGE=on", "FERRY_MERGE=on", "FERRY_MERGE=off"}),
-      random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}), "FERRY_SPIN=0"};
+      random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}),
+      "FERRY_SPIN=0",
+      "FERRY_PHASE_EXACT=on"};
   for (Process& process : cluster.processes)
     ranks_.emplace_back(cluster.agent(cluster.view().layout().home(process.rank)), process, settings, [this, &process] {
       bool is_owed_warning = false;
