@@ -1,11 +1,14 @@
-# Open: alloc refused after pause
+# An allocation was refused after a pause
 
-**How it showed.** A pause of 3 s makes the next ferry_alloc fail with FERRY_ERR_NO_MEMORY, though the node is back, no rank has failed, and
-the same call succeeds without the pause or a few seconds later. A program takes that status for final: the guide says "ask for less".
+**How it showed.** A pause of 3 s made the next `ferry_alloc` fail with `FERRY_ERR_NO_MEMORY`, though the node was back, and the same call
+succeeded a few seconds later. A program takes that status for final.
 
-**Cause.** the paused node's two copies were rebuilt on the others, which hold three each until the moves home have ended. The barrier ends
-as soon as the node wakes, before that. Allocation::admit (lib/collectives/allocation.cpp) and the holders then refuse the new parts.
+**Cause.** The paused node's copies had been rebuilt on the others, which held three each until the moves home had ended.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** Each node counts the shards that are away from where they belong (`View::is_astray`). If any rank saw one during a refused
+allocation, all wait for them and try again (`PassingShortage`). A move may never end, so the wait does once no shard has come home for
+`FERRY_TIMEOUT` and two leases. One last try follows.
 
-**Test.** [`open.alloc_refused_after_pause`](../../tests/open/alloc_refused_after_pause.sh), which is expected to fail.
+**Test.** `Room.AnAllocationThatFitsWaitsForCopiesToGoHome`.
+
+**Cost.** A refusal takes a round more, and while a shard cannot go home it takes that timeout. Not measured.

@@ -1,13 +1,15 @@
-# Open: freed part stays for ever
+# A freed part stayed for ever
 
-**How it showed.** A node falls silent while its rank waits in ferry_free, and turns out to have crashed. The free gives FERRY_OK, but that
-rank's part stays on two nodes for the rest of the job, and no call can free it. An allocation that fits is then refused, or a shard finds
-no room for a mirror.
+**How it showed.** A node fell silent while its rank waited in `ferry_free`, and turned out to have crashed. The free gave `FERRY_OK`, but that
+rank's part stayed on two nodes for the rest of the job. An allocation that fitted was then refused.
 
-**Cause.** in Allocation::destroy (lib/collectives/allocation.cpp) each rank drops its own part after the round, and the first survivor
-drops only those of ranks that are known to have failed by then. A rank that has entered the round and dies before its drop is durable is
-covered by nobody.
+**Cause.** Each rank dropped its own part after the last round, and the first survivor those of the ranks that were known to have failed.
+A rank that died between the round and its drop was covered by nobody.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The ranks fence their drops and meet again, until a round reports no new failure (`Allocation::destroy`). Where a holder
+is stuck and nothing can replace it, that wait ends after `FERRY_TIMEOUT`, and the next fence takes it over.
 
-**Test.** [`open.freed_part_stays_for_ever`](../../tests/open/freed_part_stays_for_ever.sh), which is expected to fail.
+**Test.** `Room.APartIsFreedThoughItsNodeCrashesInTheFree`.
+
+**Cost.** A free takes a fence and a round more, and so does the end of a phase or a pool. It waits for a paused holder, where the next
+fence used to. Not measured.

@@ -1,10 +1,12 @@
-# Open: pool takes room of group
+# A pool took the room that the repair of a group's segment needed
 
-**How it showed.** K11's rest. Three nodes have room to mirror a group's segment again after one crash, but not while a pool is open. The
-memory then has one copy until the pool ends, which may be the whole run.
+**How it showed.** K11's rest. Three nodes had room to mirror a group's segment again after one crash, but not while a pool was open. The
+memory then had one copy until the pool ended.
 
-**Cause.** growth_that_spares_repairs (lib/tasks/ledger.cpp) does not count the segments of groups.
+**Cause.** Each rank worked out the sizes of all shards from the whole job's segments. It cannot know those of groups that it is not in.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The ranks tell each other. Each gives the size of its own shard, and of the copies that its node holds (`Ledger::measure_shards`).
 
-**Test.** [`open.pool_takes_room_of_group`](../../tests/open/pool_takes_room_of_group.sh), which is expected to fail.
+**Test.** `Room.APoolLeavesTheRoomThatTheRepairOfAGroupsSegmentNeeds`.
+
+**Cost.** Two more rounds as a pool begins, one of them with 8 bytes for each rank. Not measured.

@@ -1,10 +1,13 @@
-# Open: refused allocation keeps room
+# A refused allocation kept the part of a rank that died in it
 
-**How it showed.** K49. A rank dies in an allocation that is then refused. Its part takes up room for the rest of the job, so that an
-allocation which would fit is refused.
+**How it showed.** K49. A rank died in an allocation that was then refused. Its part took up room for the rest of the job, so that an
+allocation which would have fitted was refused.
 
-**Cause.** after a refusal in Allocation::create each rank drops only its own part.
+**Cause.** After a refusal each rank dropped only its own part.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A refused allocation is [freed as any segment is](freed_part_stays_for_ever.md). If the ranks' calls differed, they cannot meet
+again, and each drops the parts of all that have failed.
 
-**Test.** [`open.refused_allocation_keeps_room`](../../tests/open/refused_allocation_keeps_room.sh), which is expected to fail.
+**Test.** `Room.ARefusedAllocationKeepsNoPartOfARankThatDiedInIt`.
+
+**Cost.** A refusal takes a fence and a round more. Not measured.

@@ -103,6 +103,30 @@ TEST(Room, APoolLeavesTheRoomThatARepairNeeds) {
   });
 }
 
+// The same, but the memory belongs to groups, so that no rank knows of all of it.
+TEST(Room, APoolLeavesTheRoomThatTheRepairOfAGroupsSegmentNeeds) {
+  Job job({3, 1, {"FERRY_MEMORY=12400KiB", "FERRY_PHASE_NODES=8"}});
+  const ferry_segment output = job.allocate(8);
+  job.on_all([=] {
+    const int me = ferry_rank();
+    ferry_segment own;
+    EXPECT_OK(ferry_alloc_group(&me, 1, 4 * MiB, nullptr, &own));
+    EXPECT_OK(ferry_barrier());
+    ASSERT_EQ(ferry_tasks_begin(1, &output, 1, &pool), FERRY_OK) << ferry_last_error();
+  });
+  job.crash_node(2);
+  job.on(0, [=] {
+    int64_t task;
+    EXPECT_OK(ferry_tasks_next(pool, &task));
+    add_to_all(output);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.on_all([=] {
+    work(output);
+    EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_RANKS_FAILED);
+  });
+}
+
 // Node 1 has 32 KiB left for its two copies, and the threads are on node 0, which has plenty.
 TEST(Room, AThreadIsRefusedIfAnotherNodeHasNoRoomForItsReceipts) {
   constexpr int kTooMany = 32 * KiB / 2 / 56 + 1;

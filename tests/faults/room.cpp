@@ -125,6 +125,55 @@ TEST(Room, GoingHomeCopiesAShardOnce) {
   expect_everywhere(job, segment, 1);
 }
 
+bool fits(Job& job, size_t bytes) {
+  job.start_all([=] {
+    ferry_segment segment;
+    return is_done(patiently([&] { return ferry_alloc(bytes, nullptr, &segment); }));
+  });
+  bool everywhere = true;
+  for (int rank : job.survivors()) everywhere &= job.finish(rank);
+  return everywhere;
+}
+
+TEST(Room, APartIsFreedThoughItsNodeCrashesInTheFree) {
+  Job job(filled_to(60, 3, 1));
+  const ferry_segment segment = job.allocate(kPart);
+  const auto free = [=] { EXPECT_PRED1(is_done, patiently([&] { return ferry_free(segment); })); };
+  const uint64_t before = job.counter(1, &ferry_counters::failovers);
+  job.start(2, free);
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // Nothing shows that it has entered.
+  job.pause_node(2);
+  for (const int rank : {0, 1}) job.start(rank, free);
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  job.crash_node(2);
+  job.finish_all();
+  await("a failover", [&] { return job.counter(1, &ferry_counters::failovers) > before; });
+  job.on_all([] { EXPECT_PRED1(is_done, patiently(ferry_barrier)); });
+  EXPECT_TRUE(fits(job, kPart * 3 / 2));
+}
+
+TEST(Room, ARefusedAllocationKeepsNoPartOfARankThatDiedInIt) {
+  Job job({1, 2, {"FERRY_MEMORY=20MiB"}});
+  static ferry_segment segment;
+  job.start(1, [] { ferry_alloc(2 * MiB, nullptr, &segment); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // Nothing shows that it has entered.
+  job.crash_rank(1);
+  job.on(0, [] { EXPECT_STATUS(ferry_alloc(1024 * MiB, nullptr, &segment), FERRY_ERR_NO_MEMORY); });
+  EXPECT_TRUE(fits(job, 19 * MiB));
+}
+
+// The others hold three copies each until the paused node has taken its two back.
+TEST(Room, AnAllocationThatFitsWaitsForCopiesToGoHome) {
+  Job job(filled_to(40, 3, 1));
+  job.allocate(kPart);
+  job.pause_node(1);
+  await("a failover", [&] { return job.counter(0, &ferry_counters::failovers) > 0; });
+  job.await_mirrors();
+  job.resume(1);
+  EXPECT_TRUE(fits(job, kPart));
+  EXPECT_FALSE(fits(job, kPart));
+}
+
 TEST(Room, BarriersWarnAfterACrashUntilThereIsRoomAgain) {
   Job job(filled_to(95, 4, 1));
   const ferry_segment kept = allocate_and_fill(job, kPart / 4), freed = allocate_and_fill(job, kPart / 4 * 3);

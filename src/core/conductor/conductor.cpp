@@ -192,7 +192,7 @@ void Conductor::publish_view() {
   }
   published_version_ = view_.version();
   header.failures = view_.failures();
-  std::uint64_t at_risk = 0;
+  std::uint64_t at_risk = 0, astray = 0;
   bool any_unprotected = false;
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
@@ -210,12 +210,15 @@ void Conductor::publish_view() {
     entry.awaits_holder.store(shard.holds_writes || (!shard.serves() && shard.state != PlacementState::lost),
                               std::memory_order_relaxed);
     any_unprotected |= unprotected;
+    astray += view_.is_astray(Rank{rank});
     at_risk += shard.is_being_repaired() || shard.holds_writes || shard.state == PlacementState::orphaned;
   }
   for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
     memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;
   header.unprotected = any_unprotected;
   header.shards_at_risk.set(at_risk);
+  header.shards_astray.set(astray);
+  if (astray > 0) header.views_with_strays.set(header.views_with_strays.get() + 1);
   header.failovers.set(view_.failovers());
   failover_.on_view();
   tick_at_ = {};

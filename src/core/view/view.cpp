@@ -275,6 +275,18 @@ bool View::should_swap(Rank rank) const {
          fitness_to_lead(rank, shard.mirror) > fitness_to_lead(rank, shard.primary);
 }
 
+bool View::is_astray(Rank rank) const {
+  const Placement& shard = placements_[raw(rank)];
+  if (shard.state == PlacementState::lost) return false;
+  if (!shard.serves() || shard.invited != kNoNode || shard.giver != kNoNode) return true;
+  if (shard.mirror == kNoNode) return false;
+  const auto awaits = [&](NodeId id) { return is_live(id) && !is_vacating(id) && !shard.needs(id); };
+  const NodeId home = layout().home(rank);
+  const bool awaits_buddy = shard.needs(home) && !is_vacating(home) && awaits(buddy(rank));
+  const NodeId other = shard.primary == home ? shard.mirror : shard.primary;
+  return awaits(home) || (awaits_buddy && (are_apart(buddy(rank), home) || !are_apart(other, home)));
+}
+
 // Once nobody is absent, every shard is placed. All are empty, so their mirrors are whole at once.
 void View::arrived() {
   FERRY_CHECK(absent_ > 0);

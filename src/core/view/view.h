@@ -57,6 +57,8 @@ class View {
   NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.
   // Whether the rank's shard is serving, and its mirror would be the better primary.
   bool should_swap(Rank rank) const;
+  // Whether its copies are about to change nodes, or should. Meanwhile some nodes hold more than their share.
+  bool is_astray(Rank rank) const;
   // Whether some other node, silent or not, has not said for sure that a copy of this size is too large for it.
   bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
   bool is_invited(NodeId id) const;         // To make a third copy of some shard.

@@ -5,6 +5,7 @@
 
 #include "lib/api/collective.h"
 #include "lib/collectives/allocation.h"
+#include "lib/collectives/passing_shortage.h"
 #include "lib/partial_sums/fold.h"
 
 namespace ferry {
@@ -123,10 +124,10 @@ Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
   });
 }
 
-}  // namespace
-
-Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes,
-              Segment*& segment) {
+// `lacks_room` says that the parts were refused, and so that every rank is still in this call.
+Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes,
+                     Segment*& segment, bool& lacks_room) {
+  lacks_room = false;
   SegmentId id{};
   if (const Status status = choose_id(client, team, rounds, id)) return status;
   if (id == SegmentId{}) {
@@ -147,7 +148,20 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
   const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes);
   if (status == FERRY_OK) segment->id = id;
   if (status != FERRY_OK) segment = nullptr;
+  lacks_room = status == FERRY_ERR_NO_MEMORY;
   return status;
+}
+
+}  // namespace
+
+Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes,
+              Segment*& segment) {
+  for (PassingShortage shortage(client.attachment, rounds);;) {
+    bool lacks_room;
+    const Status status = try_to_create(client, team, rounds, kind, bytes, segment, lacks_room);
+    if (!lacks_room) return status;
+    if (const Status verdict = shortage.wait_out()) return verdict;
+  }
 }
 
 ferry_segment expose(Client& client, const Segment& segment) {
@@ -204,9 +218,10 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
                                          PartialPlan(client.attachment, segment, rounds.failures()));
   });
   Segment* scratch;
+  bool lacks_room;
   const Status status =
-      create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kHeadBytes},
-             sums ? sums->plan().bytes : 0, scratch);
+      try_to_create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kHeadBytes},
+                    sums ? sums->plan().bytes : 0, scratch, lacks_room);
   if (status == FERRY_ERR_NO_MEMORY) return FERRY_OK;
   if (status != FERRY_OK) return status;
   sums->keep_in(*scratch);

@@ -70,7 +70,15 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
   SegmentKind kind{.unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored), .sums = FERRY_SUMS_SERIAL};
   kind.has_tallies = !kind.unmirrored && !plan.outputs.empty();
-  plan.cells = Ledger::affordable_cells(client.attachment, client.segments, kind.has_tallies);
+  std::vector<std::uint64_t> shard_bytes(kind.has_tallies ? client.attachment.ranks() : 0);
+  if (const Status status = rounds.run()) return status;  // After it, all ranks agree on `kind`.
+  if (kind.has_tallies) Ledger::measure_shards(client.attachment, client.segments, shard_bytes);
+  for (MutableBytes rest = std::as_writable_bytes(std::span(shard_bytes)); !rest.empty();) {
+    const MutableBytes some = rest.first(std::min(rest.size(), rounds.room()));
+    if (const Status status = rounds.run(Combine::max, some)) return status;
+    rest = rest.subspan(some.size());
+  }
+  plan.cells = Ledger::affordable_cells(client.attachment, shard_bytes);
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&plan.cells, 1)))) return status;
   if (const Status status = create_segment_that_fits(client, rounds, kind, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.

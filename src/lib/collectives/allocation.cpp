@@ -43,9 +43,13 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   }
   if (status == FERRY_OK) segment.sizes.trim();
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
-  rma_.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
-  if (status != FERRY_ERR_ARGUMENT && rounds_.release_sizes(id) == FERRY_ERR_EXPELLED) return FERRY_ERR_EXPELLED;
-  memory.give_back(id);
+  if (status == FERRY_ERR_ARGUMENT) {  // The others may be in another call, so no further round is possible.
+    memory.give_back(id);
+    drop(id, segment, attachment_.rank());
+    drop_parts_of_failed(id, segment);
+  } else if (destroy(id, segment) == FERRY_ERR_EXPELLED) {
+    return FERRY_ERR_EXPELLED;
+  }
   if (const std::uint32_t limits = rounds_.flags & ~kNeedsAdmission; limits != 0 && status == FERRY_ERR_NO_MEMORY) {
     char more[80];
     std::snprintf(more, sizeof more, "a node's memory is bounded by %s", names_of_limits(limits));
@@ -111,23 +115,38 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
   return FERRY_OK;
 }
 
-// Each rank drops its own part, and the first survivor those of the failed. The next fence waits for that.
+// Each rank drops its own part, and the first survivor those of the failed. Every rank that a round does not report as
+// failed has waited for its drops, so one that reports no new failure shows that all parts are gone. Drops that time
+// out are left to the next fence, which unlike this call can say so.
 Status Allocation::destroy(SegmentId id, const Segment& segment) {
   if (const Status status = rounds_.release_sizes(id)) return status;
-  const NodeMemory& memory = attachment_.memory();
-  memory.give_back(id);
-  const auto drop = [&](Rank rank) {
-    rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
-  };
-  drop(attachment_.rank());
-  const auto has_failed = [&](std::uint32_t rank) { return memory.entry(Rank{rank}).failed_at != 0; };
-  for (const RankRun& run : segment.team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count && Rank{rank} < attachment_.rank(); ++rank)
-      if (!has_failed(rank)) return FERRY_OK;
+  attachment_.memory().give_back(id);
+  drop(id, segment, attachment_.rank());
+  std::uint32_t failures;
+  do {
+    failures = rounds_.failures();
+    if (is_first_survivor(segment.team)) drop_parts_of_failed(id, segment);
+    if (rma_.flusher.settle() == FERRY_ERR_EXPELLED) return FERRY_ERR_EXPELLED;
+    if (const Status status = rounds_.run()) return status;
+  } while (failures != rounds_.failures());
+  return FERRY_OK;
+}
+
+bool Allocation::is_first_survivor(const Team& team) const {
+  for (const RankRun& run : team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      if (!attachment_.has_failed(Rank{rank}, rounds_.failures())) return Rank{rank} == attachment_.rank();
+  return false;
+}
+
+void Allocation::drop_parts_of_failed(SegmentId id, const Segment& segment) {
   for (const RankRun& run : segment.team.runs)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (has_failed(rank)) drop(Rank{rank});
-  return FERRY_OK;
+      if (attachment_.has_failed(Rank{rank}, rounds_.failures())) drop(id, segment, Rank{rank});
+}
+
+void Allocation::drop(SegmentId id, const Segment& segment, Rank rank) {
+  rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
 }
 
 }  // namespace ferry

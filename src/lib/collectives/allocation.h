@@ -18,6 +18,9 @@ class Allocation {
 
  private:
   Status admit(const Segment& segment) const;
+  bool is_first_survivor(const Team& team) const;
+  void drop_parts_of_failed(SegmentId id, const Segment& segment);
+  void drop(SegmentId id, const Segment& segment, Rank rank);
 
   const Attachment& attachment_;
   Rma& rma_;

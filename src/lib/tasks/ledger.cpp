@@ -5,36 +5,41 @@
 namespace ferry {
 namespace {
 
-// What each copy may grow by, so that as many more copies of any shard fit into `left` as do now. A crash brings a node
-// no more copies than it has `held`. One share is for the pool's counter and cells.
-std::uint64_t growth_that_spares_repairs(SegmentTable& segments, std::uint32_t ranks, std::uint64_t held,
-                                         std::uint64_t left) {
-  std::uint32_t slots = 0;
-  for (std::uint32_t slot = 0; slot < SegmentTable::kFirstGroupSlot; ++slot)
-    if (segments.is_used(slot)) slots = slot + 1;
-  std::uint64_t growth = left;
-  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
-    std::uint64_t bytes = 0;
-    for (std::uint32_t slot = 0; slot < slots; ++slot)
-      if (segments.is_used(slot) && !segments.entry(slot).unmirrored)
-        bytes += round_up(segments.entry(slot).sizes.of(Rank{rank}), kPageBytes);
-    const std::uint64_t more = bytes == 0 ? 0 : std::min(left / bytes, held);
-    growth = std::min(growth, (left - more * bytes) / (held + more + 1));
-  }
+// What each copy may grow by, so that as many more copies of a shard of that size fit into `left` as do now. A crash
+// brings a node no more copies than it has `held`. One share is for the pool's counter and cells.
+std::uint64_t growth_that_spares_repairs(std::uint64_t bytes, std::uint64_t held, std::uint64_t left) {
+  const std::uint64_t more = bytes == 0 ? 0 : std::min(left / bytes, held);
+  const std::uint64_t growth = (left - more * bytes) / (held + more + 1);
   return growth - growth % kPageBytes;
 }
 
 }  // namespace
 
+// A rank knows its own shard from its segments, whichever groups they belong to. Its node knows the copies that it
+// holds, a moment late, and speaks for the ranks that have failed.
+void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments, std::span<std::uint64_t> bytes) {
+  const NodeMemory& memory = attachment.memory();
+  for (std::uint32_t rank = 0; rank < bytes.size(); ++rank) {
+    const auto holders = attachment.holders_of(shard_of(Rank{rank}, false));
+    const bool is_here = std::ranges::count(holders, memory.shape().node) > 0;
+    bytes[rank] = is_here && Rank{rank} != attachment.rank() ? memory.entry(Rank{rank}).copy_bytes.load() : 0;
+  }
+  for (std::uint32_t slot = 0; slot < kSegmentSlots; ++slot)
+    if (segments.is_used(slot) && !segments.entry(slot).unmirrored)
+      bytes[raw(attachment.rank())] += round_up(segments.entry(slot).sizes.of(attachment.rank()), kPageBytes);
+}
+
 // Tallies get only a sixteenth of what the node has left, and none that a repair would need; but at least two cells for
 // each rank. This is only an offer: the allocation that follows decides whether it fits.
-std::uint64_t Ledger::affordable_cells(const Attachment& attachment, SegmentTable& segments, bool with_tallies) {
+std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
   const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
-  if (!with_tallies) return most;
+  if (shard_bytes.empty()) return most;
   const NodeMemory& memory = attachment.memory();
   const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
   const std::uint64_t held = 2 * memory.shape().local_ranks;
-  const std::uint64_t growth = std::min(left / 16 / held, growth_that_spares_repairs(segments, ranks, held, left));
+  std::uint64_t growth = left / 16 / held;
+  for (const std::uint64_t bytes : shard_bytes)
+    growth = std::min(growth, growth_that_spares_repairs(bytes, held, left));
   const std::uint64_t for_each_copy = std::max(growth, 2 * ranks * kTallyRoom);
   return std::min(most, round_up(for_each_copy, kPageBytes) / kTallyRoom);
 }

@@ -21,8 +21,11 @@ class Ledger {
     std::uint64_t cells = 0;  // That may be in use.
   };
 
+  // What this rank knows of the size of each rank's mirrored shard. The largest that any rank says is the size.
+  static void measure_shards(const Attachment& attachment, SegmentTable& segments, std::span<std::uint64_t> bytes);
   // How many cells this rank's node would let a pool have. The pool takes the least that any rank says.
-  static std::uint64_t affordable_cells(const Attachment& attachment, SegmentTable& segments, bool with_tallies);
+  // One without tallies has no `shard_bytes`.
+  static std::uint64_t affordable_cells(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes);
   Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells);
 
   // How receipts name a task, so that none is taken for one of an earlier pool.

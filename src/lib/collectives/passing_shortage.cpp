@@ -1,0 +1,51 @@
+#include "lib/collectives/passing_shortage.h"
+
+#include <thread>
+
+namespace ferry {
+namespace {
+
+constexpr Duration kTimeToFree = 500ms;  // At most, for the last copies that were given up.
+
+}  // namespace
+
+PassingShortage::PassingShortage(const Attachment& attachment, Rounds& rounds)
+    : attachment_(attachment), rounds_(rounds) {
+  watch();
+}
+
+void PassingShortage::watch() {
+  const NodeHeader& header = attachment_.memory().header();
+  views_with_strays_ = header.views_with_strays.get();
+  had_strays_ = header.shards_astray.get() != 0;
+}
+
+Status PassingShortage::wait_out() {
+  if (has_waited_in_vain_) return FERRY_ERR_NO_MEMORY;
+  rounds_.flags = had_strays_ || views_with_strays_ != attachment_.memory().header().views_with_strays.get();
+  if (const Status status = rounds_.run()) return status;
+  if (rounds_.flags == 0) return FERRY_ERR_NO_MEMORY;
+
+  const Status waited = await_strays();
+  if (waited == FERRY_ERR_EXPELLED) return waited;
+  std::this_thread::sleep_for(std::min(kTimeToFree, attachment_.settings().lease / 2));
+  rounds_.flags = waited != FERRY_OK;
+  const Status status = rounds_.run();
+  has_waited_in_vain_ = rounds_.flags != 0;
+  watch();
+  return status;
+}
+
+// A move may never end, for instance while this rank has an access open. So the strays must keep getting fewer.
+Status PassingShortage::await_strays() {
+  const Counter& strays = attachment_.memory().header().shards_astray;
+  Timeout timeout(attachment_.settings().timeout + 2 * attachment_.settings().lease);
+  for (std::uint64_t fewest = UINT64_MAX; const std::uint64_t now = strays.get();) {
+    if (now < fewest) fewest = now, timeout.restart();
+    if (const Status status = timeout.check(attachment_)) return status;
+    std::this_thread::sleep_for(timeout.slice());
+  }
+  return FERRY_OK;
+}
+
+}  // namespace ferry

@@ -1,0 +1,28 @@
+// After a fault some nodes hold more than their share of the copies, until those have gone back to where they belong.
+// An allocation that is refused meanwhile may fit afterwards, so it waits, and is tried again.
+#pragma once
+
+#include "lib/collectives/rounds.h"
+
+namespace ferry {
+
+class PassingShortage {
+ public:
+  // Before the first try.
+  PassingShortage(const Attachment& attachment, Rounds& rounds);
+
+  // Collective, after a try that lacked room. Gives FERRY_OK if there should be another, and otherwise the verdict.
+  Status wait_out();
+
+ private:
+  void watch();
+  Status await_strays();
+
+  const Attachment& attachment_;
+  Rounds& rounds_;
+  std::uint64_t views_with_strays_;  // When the last try began.
+  bool had_strays_;
+  bool has_waited_in_vain_ = false;  // On any rank. The try that follows is the last.
+};
+
+}  // namespace ferry
