@@ -1,10 +1,16 @@
-# Open: agent memory is not counted
+# An agent's queues ignored the node's limit on memory
 
-**How it showed.** K38's rest. With FERRY_MEMORY=4MiB, eight ranks write to a node whose mirror is paused, and its agent takes several times
-that much of private memory. Where a machine or control group has no more, the kernel kills, and the agent is a likely victim.
+**How it showed.** K38's rest. With `FERRY_MEMORY=4MiB`, eight ranks wrote to a node whose mirror was paused, and its agent took several times
+that much of private memory. Where a machine has no more, the kernel kills, and the agent is a likely victim.
 
-**Cause.** logs, receive buffers, checksums and lent pages are not charged to FERRY_MEMORY.
+**Cause.** Logs and windows shrank under a ulimit, but not with `FERRY_MEMORY`.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** They are sized by that too (`NodeFile::room_for_queues`), so the logs take about an eighth of it, or of the
+[least that an agent needs](tight_limit_stalls_agent.md). They are not charged to the limit itself, which says what segments may take.
 
-**Test.** [`open.agent_memory_is_not_counted`](../../tests/open/agent_memory_is_not_counted.sh), which is expected to fail.
+Without `FERRY_MEMORY`, segments leave a thirty-second of the machine or control group free, and 64 MiB. The queues have their usual bounds
+then. By arithmetic, a pause under load from very many nodes could fill them beyond that slack on a full machine. That was not reproduced.
+
+**Test.** `AnAgent.KeepsItsQueuesSmallInANodeWithLittleMemory`.
+
+**Cost.** Smaller windows where `FERRY_MEMORY` is below 512 MiB for each rank. Not measured.

@@ -1,8 +1,12 @@
-# Open: tight limit stalls agent
+# A tight limit on data stalled the agents after a pause
 
-**How it showed.** K38's rest. Under a ulimit -d of 1 MiB for each rank of a node, a job starts, but does not get going again after one
-pause.
+**How it showed.** K38's rest. Under a `ulimit -d` of 1 MiB for each rank of a node, a job started, but did not get going again after one pause.
 
-**Fix.** None yet. The script says what is known.
+**Cause.** A rank's bounce buffers never shrink below 1 MiB, and the agent copies what a paused peer does not take. Those copies did not fit.
 
-**Test.** [`open.tight_limit_stalls_agent`](../../tests/open/tight_limit_stalls_agent.sh), which is expected to fail.
+**Fix.** The agent refuses to start with less than 12 MiB and 2 MiB for each rank, and names the limit. That leaves some slack: on three
+nodes, 16 ranks each got through the pause with 23 MiB, and 6 ranks with 17 MiB but not with 13. A job of one node copies nothing, and is let be.
+
+**Test.** `AJob.WhoseAgentsCouldNotOutliveAPauseIsRefused`. `AgentsOutlive.APauseAmongManyRanksUnderALimitOnData` runs just above the bound.
+
+**Cost.** Some jobs that would have run without a fault are refused.

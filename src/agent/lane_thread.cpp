@@ -6,7 +6,6 @@
 
 #include "base/sys/time_slice.h"
 #include "base/time/spinner.h"
-#include "memory/pages/process_limits.h"
 
 namespace ferry {
 
@@ -17,7 +16,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       spin_(spin),
       round_trip_(file.memory().header().round_trip),
       lane_(file.memory(), file.heap(), *this, name.channel,
-            LaneLimits::within(working_memory(), file.memory().shape().local_ranks)) {
+            LaneLimits::within(file.room_for_queues(), file.memory().shape().local_ranks)) {
   transport_->on_view(*view);
   lane_.on_view(std::move(view));
   std::promise<void> end;

@@ -70,7 +70,10 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
       view_(config_.node_of),
       farewells_(plan),
       outcome_(plan, farewells_),
-      no_input_(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null")) {}
+      no_input_(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null")) {
+  if (plan.survive && plan.all_nodes() == 1)
+    spdlog::warn("this job has one node, so its memory has one copy; it can outlive ranks, but not that node");
+}
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {

@@ -63,6 +63,17 @@ uint64_t bytes_sent(Job& job, std::initializer_list<int> ranks) {
   return sum;
 }
 
+// For a node that has no rank left to ask.
+uint64_t bytes_sent_by_node(Job& job, int node) {
+  const std::string command = BINARY_DIRECTORY "/ferry metrics " + job.name() +
+                              " | grep '^ferry_sent_bytes_total.*node=\"" + std::to_string(node) + "\"'";
+  const std::unique_ptr<FILE, int (*)(FILE*)> pipe(popen(command.c_str(), "r"), pclose);
+  double bytes = 0;
+  EXPECT_EQ(fscanf(pipe.get(), "%*[^}]} %lf", &bytes), 1);
+  EXPECT_GT(bytes, 0);
+  return bytes;
+}
+
 // The percentage that is full, the nodes, and the ranks on each.
 using TightMemory = testing::TestWithParam<std::tuple<int, int, int>>;
 INSTANTIATE_TEST_SUITE_P(Jobs, TightMemory,
@@ -122,6 +133,7 @@ TEST(Room, GoingHomeCopiesAShardOnce) {
   await("a failover", [&] { return job.counter(1, &ferry_counters::failovers) > 0; });
   await_rest(job);
   EXPECT_LT(bytes_sent(job, {1}) - before, 2 * kPart + MiB) << "one copy of each of the two shards";
+  EXPECT_LT(bytes_sent_by_node(job, 0), MiB) << "nothing of either shard, since its new agent began";
   expect_everywhere(job, segment, 1);
 }
 

@@ -269,6 +269,34 @@ void write_everywhere_during_a_pause() {
   check_marks(segment);
 }
 
+// The mirror of rank 0 stands still, and the ranks of all other nodes write to it.
+void measure_agent_during_a_pause() {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(MiB, nullptr, &segment));
+  std::int64_t mirror = me == 1 ? getpgrp() : 0;
+  OK(ferry_allreduce(&mirror, 1, FERRY_INT64, FERRY_SUM));
+  sleep(1);  // So that the mirror has left the collective.
+  if (me == 0) {
+    const auto private_kib = [] {
+      std::ifstream status("/proc/" + std::to_string(getpgrp()) + "/status");
+      std::size_t kib = 0;
+      for (std::string word; status >> word && word != "RssAnon:";) continue;
+      REQUIRE(status >> kib);
+      return kib;
+    };
+    const std::size_t before = private_kib();
+    kill(mirror, SIGSTOP);
+    sleep(2);
+    const std::size_t during = private_kib();
+    kill(mirror, SIGCONT);
+    REQUIRE(during < before + (8 << 10));
+  }
+  if (me > 1) usleep(300'000);
+  for (char i = 1; me > 1 && i <= 8; ++i)
+    OK(ferry_put({segment, 0, 0}, std::vector<char>(MiB, i).data(), MiB, nullptr));
+}
+
 void look_from_outside() {
   join();
   if (me == 0) REQUIRE(std::system(("$STATUS local-" + std::to_string(getppid())).c_str()) == 0);
@@ -290,6 +318,7 @@ const std::map<std::string, void (*)()> kScenes{{"fit", fit},
                                                 {"tables", fill_with_tables},
                                                 {"pause", [] { write_during_a_pause(false); }},
                                                 {"pause-without-addresses", [] { write_during_a_pause(true); }},
+                                                {"measured-pause", measure_agent_during_a_pause},
                                                 {"status", look_from_outside}};
 
 }  // namespace

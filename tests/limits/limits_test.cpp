@@ -96,6 +96,21 @@ TEST(AgentsOutlive, APauseAmongManyRanksUnderALimitOnData) {
       "--nodes 3 --ranks-per-node 16");
 }
 
+TEST(AJob, WhoseAgentsCouldNotOutliveAPauseIsRefused) {
+  Child job = start("prlimit --data=$((16 << 20))", "refused", "--nodes 2 --ranks-per-node 16");
+  EXPECT_LT(job.wait(), 128);
+  EXPECT_THAT(job.output(), HasSubstr("ulimit -d"));
+  EXPECT_THAT(job.output(), Not(HasSubstr("not so")));
+}
+
+TEST(AJob, OfOneNodeIsToldThatItCannotSurviveIt) {
+  EXPECT_THAT(run("", "fit", "--ranks-per-node 4 --survive"), HasSubstr("its memory has one copy"));
+}
+
+TEST(AnAgent, KeepsItsQueuesSmallInANodeWithLittleMemory) {
+  run(std::string(kPatiently) + "FERRY_MEMORY=4MiB", "measured-pause", "--nodes 10");
+}
+
 // It keeps the log, and takes every node of its machine with it.
 constexpr char kSurviving[] = "--nodes 3 --ranks-per-node 1 --survive";
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # One node of two has crashed. A fence then returns, with the warning FERRY_ERR_UNPROTECTED, though its data has one
-# copy. The same goes for nodes without room for a mirror, and a job of one node does not even warn. Breaks, to the
-# letter, "Before a fence returns, fenced data is mirrored on a buddy node".
+# copy. The same goes for nodes without room for a mirror. Breaks, to the letter,
+# "Before a fence returns, fenced data is mirrored on a buddy node".
 # Cause: there is nowhere to put a second copy.
 # Fix: none but to wait for a new node, or to write to disk. With the argument `control`, there are three nodes.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2

@@ -171,6 +171,29 @@ TEST_P(Room, WritesWaitForASecondTryOfACopyThatFailedDespiteRoom) {
   job->on_placement = [](const Placement&) {};
 }
 
+// As when the memory of a node that has died on the same machine takes a while to come back.
+TEST_P(Room, WritesWaitForAMachineThatIsFullForAWhile) {
+  start_with_pages({4, 4, 4});
+  const std::uint64_t usually = std::exchange(memory_to_spare, 0);
+  job->on_placement = [](const Placement& shard) { EXPECT_FALSE(shard.is_unprotected()); };
+  job->crash(n1, true);
+  await([&] { return job->view().node(n2).too_large != kNeverDeclined; });
+  pass(3 * kLease);
+  memory_to_spare = usually;
+  complete(r0, put);
+  await([&] { return all_are_mirrored(); });
+  job->on_placement = [](const Placement&) {};
+}
+
+TEST_P(Room, WritesDoNotWaitForEverForAMachineThatStaysFull) {
+  start_with_pages({4, 4, 4});
+  const std::uint64_t usually = std::exchange(memory_to_spare, 0);
+  job->crash(n1, true);
+  await([&] { return placement(r0).is_unprotected(); });
+  memory_to_spare = usually;
+  await([&] { return all_are_mirrored(); });
+}
+
 // Only n3 has room for one more copy. A move has taken that, and none can end while the accesses are open.
 TEST_P(Room, AMoveGivesItsRoomToAShardThatHasLostACopy) {
   const NodeId n3{3};

@@ -9,12 +9,13 @@ constexpr int kLeasesToSettle = 5;  // More than the second pause after a copy h
 
 // A copy that failed although there seemed to be room may well fail again, and each attempt holds up its shard. So
 // the pauses grow for as long as that goes on, until they leave the shard time to go on alone, whoever else is tried.
-void RoomOffers::on_own_decline(bool despite_room, Instant now) {
+void RoomOffers::on_own_decline(std::int32_t status, Instant now) {
   offered_ = 0;
   measure_at_ = now;
   declined_at_ = invited_at_ = now;
   has_answered_ = false;
-  if (!despite_room || now < offer_from_) return;
+  machine_was_full_ = status == kMachineIsFull;
+  if (status != kDespiteRoom || now < offer_from_) return;
   const Duration longest = 2 * view_.rules().expel;
   pause_ =
       now < offer_from_ + longest ? std::clamp(2 * pause_, 2 * lease(), std::max(longest, 2 * lease())) : 2 * lease();
@@ -36,9 +37,9 @@ void RoomOffers::poll(Instant now) {
 }
 
 // Writes may be waiting for the answer, so it comes in any case. Half a lease lets a third copy be freed, here or on
-// the node that it has replaced, and lets that node say so.
+// the node that it has replaced, and lets that node say so. Nothing tells when a machine's memory will be back.
 bool RoomOffers::has_settled(Instant now) {
-  if (view_.is_invited(self_)) invited_at_ = now;
+  if (view_.is_invited(self_) || machine_was_full_) invited_at_ = now;
   return now >= std::min(std::max(offer_from_, invited_at_ + lease() / 2), declined_at_ + kLeasesToSettle * lease());
 }
 

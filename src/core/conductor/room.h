@@ -13,7 +13,7 @@ class RoomOffers : ConductorPart {
  public:
   RoomOffers(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {}
 
-  void on_own_decline(bool despite_room, Instant now);  // The view has applied it.
+  void on_own_decline(std::int32_t status, Instant now);  // The view has applied it.
   void poll(Instant now);
 
  private:
@@ -27,6 +27,7 @@ class RoomOffers : ConductorPart {
   Duration pause_{};
   Instant declined_at_, invited_at_;
   bool has_answered_ = false;  // Since the last decline.
+  bool machine_was_full_ = false;
 };
 
 }  // namespace ferry

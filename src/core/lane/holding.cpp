@@ -167,8 +167,11 @@ void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t want
   } else if (step == Mirror::Step::failed) {
     fresh_.reset();
     // Only a refusal at the beginning tells what would fit. After any other failure nothing is known to.
-    const std::uint64_t room = context_.heap.room().least();
-    propose(EventKind::decline, epoch, std::min(wanted_bytes, room + 1), wanted_bytes > room ? 0 : kDespiteRoom);
+    const Room room = context_.heap.room();
+    const std::int32_t why = wanted_bytes > room.allowance ? 0
+                             : wanted_bytes > room.spare   ? kMachineIsFull
+                                                           : kDespiteRoom;
+    propose(EventKind::decline, epoch, std::min(wanted_bytes, room.least() + 1), why);
   } else if (step == Mirror::Step::whole) {
     install_fresh_copy();
     if (as_mirror) propose(EventKind::repaired, epoch);

@@ -75,6 +75,8 @@ inline constexpr std::int32_t kOutOfTouch = 1;
 inline constexpr std::uint32_t kUnlessStarted = 1;
 // Marks a decline that the node's room does not explain.
 inline constexpr std::int32_t kDespiteRoom = 3;
+// Marks one for which the node had room, but not its machine.
+inline constexpr std::int32_t kMachineIsFull = 5;
 // Marks an expel that is void if its subject holds the only copy of a shard by then.
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 // Marks one that may take a last copy, since its subject is known to be dead.

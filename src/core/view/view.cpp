@@ -220,11 +220,13 @@ bool View::move_shard(const Event& event) {
 }
 
 // A move gives its room up for a repair. Copies that have failed give theirs back, but may only fail again.
+// A machine's memory may be held by a neighbour's third copy, by a node that has just died, or by another program.
 void View::note_lack_of_room(const Event& decline) {
   NodeInfo& info = nodes_[raw(decline.author)];
   info.too_large = decline.too_large;
   if (info.may_regain_room) return;
-  const bool tries_again = decline.status == kDespiteRoom && info.second_tries < kMostSecondTries;
+  const bool tries_again =
+      (decline.status == kDespiteRoom || decline.status == kMachineIsFull) && info.second_tries < kMostSecondTries;
   info.second_tries += tries_again;
   info.may_regain_room = tries_again || is_invited(decline.author);
 }

@@ -43,6 +43,9 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   const std::uint32_t tightest = by_addresses < by_file_size ? kAddressSpace : kFileSize;
   const std::uint64_t wanted = settings.memory == Size{} ? installed_memory() : raw(settings.memory);
   const std::uint32_t local_ranks = layout.ranks_on(node).size();
+  if (const std::uint64_t least = least_working_memory(local_ranks); layout.nodes() > 1 && working_memory() < least)
+    throw std::runtime_error("ulimit -d or ulimit -v leaves the agent " + std::to_string(working_memory() / MiB) +
+                             " MiB to work with, and it needs " + std::to_string(least / MiB) + " MiB for its ranks");
 
   // Buffers and the cache only save time, so where room is short each kind gets a sixteenth of it.
   const std::uint64_t share = room / 16;
@@ -67,7 +70,8 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   if (metadata >= shape.heap_bytes) throw too_small(tightest);
   const std::uint64_t limit = std::min(wanted, shape.heap_bytes - metadata);
   if (shape.heap_bytes < 2 * wanted) shape.cramped_by = tightest;
-  return {shape, limit};
+  const std::uint64_t for_queues = std::max(wanted, least_working_memory(local_ranks));
+  return {shape, limit, std::min(working_memory(), settings.memory == Size{} ? kNoLimit : for_queues)};
 }
 
 NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)

@@ -16,6 +16,8 @@ class NodeFile {
   int fd() const { return file_.get(); }
   const NodeMemory& memory() const { return memory_; }
   Heap& heap() { return heap_; }
+  // What the agent's queues must fit into, beside the file: by its ulimits, and in proportion to FERRY_MEMORY.
+  std::uint64_t room_for_queues() const { return plan_.room_for_queues; }
   std::optional<off_t> offset_of(const std::byte* pointer) const {
     const std::uint64_t offset =
         reinterpret_cast<std::uintptr_t>(pointer) - reinterpret_cast<std::uintptr_t>(window_.base());
@@ -26,6 +28,7 @@ class NodeFile {
   struct Plan {
     NodeShape shape;
     std::uint64_t limit;  // On segments and mirrors.
+    std::uint64_t room_for_queues;
   };
   static Plan plan(NodeId node, const Layout& layout, const Settings& settings);
 

@@ -28,6 +28,8 @@ std::uint64_t working_memory() {
   return std::min(addresses == kNoLimit ? kNoLimit : own_share_of(addresses), soft_limit(RLIMIT_DATA));
 }
 
+std::uint64_t least_working_memory(std::uint32_t local_ranks) { return 12 * MiB + 2 * MiB * local_ranks; }
+
 std::uint64_t address_space_in_use() {
   std::uint64_t pages = 0;
   std::ifstream("/proc/self/statm") >> pages;

@@ -18,6 +18,8 @@ std::uint64_t address_space_in_use();
 std::uint64_t own_share_of(std::uint64_t address_limit);
 // What the agent can count on from malloc, under ulimit -v and ulimit -d; or kNoLimit.
 std::uint64_t working_memory();
+// The least of that with which it gets through a pause. It may have to copy 1 MiB of each rank's bounce buffers twice.
+std::uint64_t least_working_memory(std::uint32_t local_ranks);
 
 // "ulimit -v", "ulimit -f", or both.
 const char* names_of_limits(std::uint32_t set);
