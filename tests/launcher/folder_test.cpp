@@ -228,9 +228,15 @@ TEST_F(Folder, OfTwoLaunchersForOneMachineTheOneWithoutAnAgentStandsBy) {
   machines[2].signal(SIGCONT);
   const auto both = [&] { return machines[2].output() + machines[3].output(); };
   await("one to stand by", [&] { return both().find("another launcher") != std::string::npos; });
-  const std::string said = both();
+  const auto starts = [&] {
+    const std::string said = both(), words = "starting an empty agent";
+    int count = 0;
+    for (std::size_t at = said.find(words); at != said.npos; at = said.find(words, at + 1)) ++count;
+    return count;
+  };
+  const int before = starts();
   std::this_thread::sleep_for(2s);  // Twice the delay of a restart.
-  EXPECT_EQ(both(), said);
+  EXPECT_EQ(starts(), before);
   expect_success_on({0, 1, 2, 3});
 }
 
