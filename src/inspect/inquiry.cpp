@@ -14,21 +14,24 @@
 #include "inspect/processes.h"
 #include "inspect/survey.h"
 #include "net/socket.h"
+#include "net/strangers.h"
 
 namespace ferry::inspect {
 namespace {
 
 constexpr Duration kAnswerWithin = 3s;
-constexpr std::size_t kMostCallers = 128;  // Who have yet to ask. One more pushes out the oldest.
+constexpr Duration kAskWithin = 10s;
 constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers";
 
 // It names the launcher, so that whoever listens at the port of a machine that has left cannot pass it on to another.
 struct Question {
   Nonce nonce;
   Endpoint to;
-  std::uint32_t has_order = false;
+  enum class Kind : std::uint32_t { look, order, stay } kind;
   DrainOrder order;
 };
+
+using Kind = Question::Kind;
 
 struct SignedQuestion {
   Question question;
@@ -40,8 +43,8 @@ std::string transcript(const SignedQuestion& asked, std::string_view packed) {
   return std::string(reinterpret_cast<const char*>(&asked), sizeof asked).append(packed);
 }
 
-Secret secret_of(const Contact& contact, bool has_order) {
-  return Secret(has_order ? contact.order_key : contact.key, kPurpose);
+Secret secret_of(const Contact& contact, Kind kind) {
+  return Secret(kind == Kind::look ? contact.key : contact.order_key, kPurpose);
 }
 
 // The launcher's side of one connection. Its socket is readable only once all of the question has come, or never will.
@@ -53,31 +56,35 @@ struct Caller {
   }
   Fd socket;
   const Nonce nonce = random_nonce();
+  const Instant overdue = Clock::now() + kAskWithin;
 };
 
-// Waits for nobody who has not signed.
-void answer(const Caller& caller, const Contact& self) try {
+// Waits for nobody who has not signed. Returns whether the caller may stay.
+bool answer(const Caller& caller, const Contact& self) try {
   const int socket = caller.socket.get();
   SignedQuestion asked;
-  if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return;
+  if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return false;
   const Question& question = asked.question;
-  const Secret secret = secret_of(self, question.has_order);
+  const Secret secret = secret_of(self, question.kind);
   if (question.nonce != caller.nonce || question.to != self.endpoint ||
       !secret.verify(bytes_of(question), asked.signature))
-    return;
+    return false;
+  if (question.kind == Kind::stay) return true;
   const timeval patience{.tv_sec = 1};
   fcntl(socket, F_SETFL, 0);
   setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
   for (const Snapshot& job : survey({.launcher = getpid()}).jobs) {
-    if (question.has_order) deliver(question.order, job);
+    if (question.kind == Kind::order) deliver(question.order, job);
     std::string packed;
     nlohmann::json::to_msgpack(job, packed);
     const Signature signature = secret.sign(std::as_bytes(std::span<const char>(transcript(asked, packed))));
     send(socket, &signature, sizeof signature, MSG_NOSIGNAL);
     send(socket, packed.data(), packed.size(), MSG_NOSIGNAL);
   }
+  return false;
 } catch (const std::exception& error) {
   spdlog::debug("cannot answer an observer: {}", error.what());
+  return false;
 }
 
 // The observer's side of one connection.
@@ -124,7 +131,7 @@ Respondent::Respondent(Endpoint listen, std::uint32_t first_node, std::uint32_t 
     : listener_(listen_tcp(listen)),
       file_(or_throw(memfd_create(kFileName, MFD_CLOEXEC), "memfd_create")),
       contact_{first_node, local_endpoint(listener_.get()), secret.derive(kPurpose), order_key_from(secret)},
-      most_callers_(kMostCallers + 2 * machines),
+      most_callers_(most_strangers(kSharesOfOtherPort) + 2 * machines),
       thread_(std::bind_front(&Respondent::run, this)) {}
 
 void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
@@ -135,22 +142,35 @@ void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
 
 void Respondent::run(std::stop_token stop) {
   const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
-  std::list<Caller> callers;  // Oldest first.
+  std::list<Caller> callers;  // Who have yet to ask, oldest first.
+  std::list<Caller> staying;
   while (!stop.stop_requested()) {
     std::vector<pollfd> sockets;
-    for (const Caller& caller : callers) sockets.push_back({caller.socket.get(), POLLIN});
+    for (const auto* some : {&staying, &callers})
+      for (const Caller& caller : *some) sockets.push_back({caller.socket.get(), POLLIN});
     sockets.push_back({listener_.get(), POLLIN});
-    poll(sockets.data(), sockets.size(), -1);
+    poll(sockets.data(), sockets.size(), callers.empty() ? -1 : 1000);
     auto ready = sockets.begin();
+    staying.remove_if([&](const Caller&) { return ready++->revents != 0; });
     for (auto next = callers.begin(); next != callers.end(); ++ready) {
       const auto caller = next++;
       if (ready->revents == 0) continue;
-      answer(*caller, contact_);
-      callers.erase(caller);
+      if (answer(*caller, contact_))
+        staying.splice(staying.end(), callers, caller);
+      else
+        callers.erase(caller);
     }
     if (Fd accepted = accept_tcp(listener_.get())) callers.emplace_back(std::move(accepted));
-    if (callers.size() > most_callers_) callers.pop_front();
+    while (!callers.empty() && (callers.size() > most_callers_ || Clock::now() > callers.front().overdue))
+      callers.pop_front();
   }
+}
+
+bool ask_to_stay(int socket, const Contact& contact) {
+  SignedQuestion asked{{.to = contact.endpoint, .kind = Kind::stay}};
+  if (recv(socket, &asked.question.nonce, sizeof(Nonce), MSG_PEEK) != sizeof(Nonce)) return false;
+  asked.signature = secret_of(contact, Kind::stay).sign(bytes_of(asked.question));
+  return send(socket, &asked, sizeof asked, MSG_NOSIGNAL) == sizeof asked;
 }
 
 // A later line is of a machine that has rejoined.
@@ -166,12 +186,13 @@ Contacts contacts_known_to(pid_t launcher) {
 }
 
 Snapshot inquire(const Contacts& contacts, Snapshot seen, const std::optional<DrainOrder>& order) try {
+  const Kind kind = order ? Kind::order : Kind::look;
   std::list<Call> calls;
   for (const auto& [node, contact] : contacts)
     if (!is_complete(seen))
       calls.push_back({dial_tcp(contact.endpoint),
-                       secret_of(contact, bool(order)),
-                       {{{}, contact.endpoint, bool(order), order.value_or(DrainOrder{})}}});
+                       secret_of(contact, kind),
+                       {{{}, contact.endpoint, kind, order.value_or(DrainOrder{})}}});
   for (const Instant until = Clock::now() + kAnswerWithin;
        !calls.empty() && !is_complete(seen) && Clock::now() < until;) {
     std::vector<pollfd> sockets;

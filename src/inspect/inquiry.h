@@ -17,7 +17,7 @@ struct Contact {
   std::uint32_t first_node = 0;
   Endpoint endpoint;
   std::string key;
-  std::string order_key;  // Signs a question that has an order.
+  std::string order_key;  // Signs any question that is more than a look.
 
   Contact for_looking() const { return {first_node, endpoint, key}; }
 };
@@ -39,9 +39,12 @@ class Respondent {
 
   const Fd listener_, file_;
   const Contact contact_;
-  const std::size_t most_callers_;  // Each launcher may hold two idle calls.
+  const std::size_t most_callers_;  // Who have proved nothing. Each launcher may be making two calls.
   std::jthread thread_;
 };
+
+// Has a launcher keep an idle call for as long as it lives. Returns false until its greeting has come.
+bool ask_to_stay(int socket, const Contact& contact);
 
 Contacts contacts_known_to(pid_t launcher);  // None if that process is no launcher of a job on several machines.
 

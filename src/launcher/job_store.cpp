@@ -150,7 +150,7 @@ void JobStore::announce(Intent intent) {
 
 void JobStore::tend_etcd(const View& view) {
   if (!own_ || !own_->etcd() || is_given_up_) return;
-  own_->tend_etcd(roster_, view, std::exchange(may_retire_, false));
+  own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
   if (own_->seat() != announced_seat_) announce(intent_);
 }
@@ -167,7 +167,7 @@ void JobStore::tend_tethers(const View& view) {
     wanted[machine] = roster_.endpoint(machine);
     break;
   }
-  tethers_.tend(wanted);
+  tethers_.tend(wanted, respondent_->contact());
 }
 
 bool JobStore::is_tethered_to_others(const View& view) const {

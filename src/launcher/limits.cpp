@@ -66,8 +66,8 @@ void secure_limits(const Plan& plan) {
   const std::uint64_t of_ranks = remote_ranks <= plan.settings.direct_gets ? lanes * remote_ranks : 0;
   const std::uint64_t exit_watches = 2 * std::min<std::uint64_t>(plan.all_nodes(), 4 * plan.settings.mirror_width);
   const std::uint64_t in_agent = exit_watches + 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + of_ranks;
-  // Each machine may hold two calls to a member of etcd, and the launcher passes them on.
-  const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 4 * plan.machines : 0);
+  // Each machine may hold two calls to a launcher, and two that it passes on to its member of etcd.
+  const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines;
   require(with_strangers(std::max(in_agent, in_launcher) + kSlack), "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 

@@ -54,9 +54,9 @@ void Membership::become_spare() try {
 
 Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? Seat::none : seat_; }
 
-void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
+void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
-  if (seat() == Seat::member) strike_out_the_dead(candidates);
+  if (seat() == Seat::member) strike_out_the_dead(candidates, tethers);
   lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates);
   if (step_.valid() || Clock::now() < step_at_) return;
   if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
@@ -102,7 +102,7 @@ void Membership::tend(std::vector<Candidate> candidates, bool may_retire) {
 
 // The log shows a crash only after FERRY_EXPEL. But a launcher whose port is closed has gone, and its member with it.
 // One that is only silent keeps its vote until it is expelled: without it, the next crash could end the job.
-void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
+void Membership::strike_out_the_dead(std::vector<Candidate>& candidates, const LauncherTethers& tethers) {
   if (Clock::now() - probed_at_ >= kCallEvery) {
     probed_at_ = Clock::now();
     std::map<std::uint32_t, Pulse> before = std::exchange(pulses_, {});
@@ -110,15 +110,9 @@ void Membership::strike_out_the_dead(std::vector<Candidate>& candidates) {
       if (one.seat != Seat::member || one.keeper.machine == self_.machine) continue;
       Pulse& pulse = pulses_.try_emplace(one.keeper.machine, Pulse{Probe(one.launcher)}).first->second;
       const auto last = before.find(one.keeper.machine);
-      if (last == before.end()) continue;
-      Pulse& old = last->second;
-      if (old.tether && old.tether->is_held_open()) pulse.tether = std::move(old.tether);
-      if (!old.probe.was_accepted()) {
-        pulse.misses = old.misses + 1;
-        pulse.was_refused = !pulse.tether && old.probe.was_reset();
-      } else if (!pulse.tether) {
-        pulse.tether = std::move(old.probe);
-      }
+      if (last == before.end() || last->second.probe.was_accepted()) continue;
+      pulse.misses = last->second.misses + 1;
+      pulse.was_refused = !tethers.holds(one.keeper.machine) && last->second.probe.was_reset();
     }
   }
   for (Candidate& one : candidates) {

@@ -14,6 +14,7 @@
 #include "base/sys/fd.h"
 #include "launcher/etcd_member.h"
 #include "launcher/roll_call.h"
+#include "launcher/tethers.h"
 #include "net/probe.h"
 
 namespace ferry {
@@ -35,13 +36,13 @@ class Membership {
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
-  void tend(std::vector<Candidate> candidates, bool may_retire);
+  void tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire);
 
  private:
   enum class Next { again, start_learner, sit, end, stay };
   bool is_running() const { return member_ && member_->is_running(); }
   void become_spare();  // Unless its ports are taken.
-  void strike_out_the_dead(std::vector<Candidate>& candidates);
+  void strike_out_the_dead(std::vector<Candidate>& candidates, const LauncherTethers& tethers);
   bool is_slack_gone(const std::vector<Candidate>& candidates) const;
   void take(Next next);
   void start_learner();
@@ -64,8 +65,7 @@ class Membership {
   Instant step_at_, probed_at_;
   struct Pulse {  // Of another member's launcher.
     Probe probe;
-    std::optional<Probe> tether;  // An earlier call. While it is open, a reset may be a firewall's.
-    std::uint32_t misses = 0;     // Calls in a row that it has not accepted.
+    std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
     bool was_refused = false;
   };
   std::map<std::uint32_t, Pulse> pulses_;  // By machine.

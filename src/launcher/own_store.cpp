@@ -259,9 +259,9 @@ std::uint32_t OwnStore::noted_moves() const {
   return moves_ - (note_.valid() && note_.wait_for(0s) != std::future_status::ready);
 }
 
-void OwnStore::tend_etcd(const Roster& roster, const View& view, bool may_retire) {
+void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire) {
   if (!etcd_ || !membership_ || !view.started() || view.over() || are_keepers_leaving(roster, view)) return;
-  membership_->tend(candidates(roster, view), may_retire);
+  membership_->tend(candidates(roster, view), tethers, may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
   is_folder_safer_ &= membership_->lacks_slack();
   if (uses_folder_ && membership_->lacks_slack() && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {

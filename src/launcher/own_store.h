@@ -55,7 +55,7 @@ class OwnStore {
   bool should_move(const Roster& roster, const View& view) const;
   void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
-  void tend_etcd(const Roster& roster, const View& view, bool may_retire);
+  void tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire);
   Seat seat() const { return etcd_ && membership_ ? membership_->seat() : Seat::none; }
   bool is_vote_needed() const { return etcd_ && membership_ && membership_->is_vote_needed(); }
 

@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-Probe::Probe(Endpoint to) : socket_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+Probe::Probe(Endpoint to) : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_IP, IP_RECVERR, &on, sizeof on);
   const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.address)}};

@@ -16,6 +16,7 @@ class Probe {
   bool was_accepted() const;
   // Accepted, and not closed since. A probe sends nothing, so a firewall has nothing to answer with a reset.
   bool is_held_open() const;
+  int socket() const { return socket_.get(); }
 
  private:
   Fd socket_;

@@ -4,6 +4,7 @@
 #   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
 #   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
 #   only_resets    Machine 0 alone keeps the log, and such a firewall stands before it for over twice FERRY_EXPEL.
+#   crowded_resets The same, while a stranger holds more idle calls to its launcher than that keeps.
 set -eu
 if [ $# = 3 ]; then
   command -v etcd && unshare --map-root-user --net nft add table ip cut || exit 77
@@ -16,7 +17,8 @@ cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -p) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_LEASE=2s FERRY_EXPEL=8s
 [ "$3" = in_turn ] || FERRY_EXPEL=25s
-[ "$3" != only_resets ] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
+[ "$3" != crowded_resets ] || ulimit -n 1024
+[[ $3 != only_resets && $3 != crowded_resets ]] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
 
 for machine in 0 1 2; do
   "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
@@ -39,6 +41,19 @@ if [ "$3" = only_resets ]; then
   touch finish
   for pid in "${pids[@]}"; do wait "$pid"; done
   exit
+fi
+if [ "$3" = crowded_resets ]; then
+  sleep 2
+  nft add rule ip cut input ip saddr != 127.0.0.2 tcp dport 7000-7009 reject with tcp reset
+  sleep 12 &
+  timeout 30 python3 -c 'import socket
+for call in [socket.create_connection(("127.0.0.1", 7003), None, ("127.0.0.2", 0)) for _ in range(300)]:
+    while call.recv(99): pass' || stayed=1
+  wait $!
+  nft flush chain ip cut input
+  touch finish
+  for pid in "${pids[@]}"; do wait "$pid"; done
+  exit "${stayed:-0}"
 fi
 if [ "$3" = beside_resets ]; then
   # The third launcher has called the second, whose greeting has come. Half a second later it is acknowledged too.
