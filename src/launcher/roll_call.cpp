@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <thread>
 
 #include "launcher/etcd_member.h"
 
@@ -21,6 +22,13 @@ bool answers(const EtcdAccess& access) try {
   return true;
 } catch (const EtcdError& error) {
   spdlog::debug("{}", error.what());
+  return false;
+}
+
+// During an election every member fails, and the first to answer after it says nothing of the others.
+bool answers_after_all(const EtcdAccess& access) {
+  for (const Instant until = Clock::now() + 1s; Clock::now() < until; std::this_thread::sleep_for(100ms))
+    if (answers(access)) return true;
   return false;
 }
 
@@ -44,12 +52,13 @@ RollCall::RollCall(const EtcdAccess& common, const std::vector<Candidate>& candi
   for (const Candidate& one : candidates) {
     const Member* member = find(one.keeper);
     if (!member) continue;
+    const bool should_answer = one.seat != Seat::none && one.is_live && !one.is_leaving;
     if (member->is_learner)
       learner = *member;
-    else if (call(one.keeper).get())
+    else if (call(one.keeper).get() || (should_answer && answers_after_all(through(common, one.keeper))))
       (one.is_leaving ? leaving : sound).push_back(*member);
     else
-      (one.seat != Seat::none && one.is_live && !one.is_leaving ? silent : gone).push_back(*member);
+      (should_answer ? silent : gone).push_back(*member);
   }
 }
 

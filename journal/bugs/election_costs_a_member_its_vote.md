@@ -1,0 +1,13 @@
+# An election costs a healthy member its vote
+
+**How it showed.** `Leaving.EtcdOutlivesThreeCrashesInTurnOnFiveMachines` failed in 4 of 60 runs on a loaded machine. After the leader's machine had
+crashed, a healthy member of etcd was removed along with the dead one.
+
+**Cause.** RollCall (launcher/roll_call.cpp) calls all members at once. Those that it reached during the election failed, and one that it
+reached just after answered. So etcd seemed sound, and the others seemed silent.
+
+**Fix.** Once one member has answered, a member that should have done so is called again, for a second, before it counts as silent.
+
+**Test.** The same test, which shows it only now and then, since the calls must straddle the end of an election.
+
+**Cost.** A roll call takes about 1.5 s longer for each member that is really silent.
