@@ -155,9 +155,10 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
 /* The same among `count` distinct ranks, the caller included, who all pass the same set. Only they take part in it and
  * in freeing and sealing it, and only they can use it. Groups that share no rank may allocate at the same time.
  * A member whose set is malformed, or who passes a bad handle to a later call of the group, cannot know who the others
- * are. It is refused alone, and they wait until it makes the right call, fails, or enters a collective of the whole
- * job, such as ferry_finalize. The last gives them FERRY_ERR_ARGUMENT. Members whose sets differ are in different
- * groups, and wait likewise. If groups wait for each other, at least one of them gets FERRY_ERR_ARGUMENT. */
+ * are. It is refused at once, and they get FERRY_ERR_ARGUMENT after FERRY_TIMEOUT, unless it has made the right call by
+ * then. Members whose sets differ are in different groups. They wait until the others make the same call, fail, or
+ * enter a collective of the whole job, such as ferry_finalize. The last gives them FERRY_ERR_ARGUMENT. If groups wait
+ * for each other, at least one of them gets FERRY_ERR_ARGUMENT. */
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment);
 /* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the
@@ -406,15 +407,13 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
 /* ---- Mutexes ---- */
 
 /* A mutex is a zeroed, aligned 8-byte word of exposed memory. Unlocking begins with a fence.
- * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held.
+ * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held. So does taking one that was
+ * locked when its segment was saved. Any thread of the holder may unlock it.
  * Locking waits while the mutex changes hands. What the caller must do when either call runs out of time:
  *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT has found the same live
- *    rank holding it. Nothing was taken: call again, or give up.
- *  - ferry_lock gave FERRY_ERR_TIMEOUT. The attempt is still under way, and may take the mutex at any later time; a
- *    flush does not tell. The same thread must call ferry_lock until it gives another status, which says whether the
- *    mutex is held, and unlock it if it is no longer wanted. Otherwise it may stay held until this rank fails.
- *  - ferry_unlock gave either. The mutex may still be held, but must not be relied on: the same thread must call
- *    ferry_unlock until it gives another status. */
+ *    rank holding it, or one has had no answer. Nothing is held, now or later: call again, or give up.
+ *  - ferry_unlock gave that, or FERRY_ERR_TIMEOUT. The mutex may still be held, but must not be relied on: the same
+ *    thread must call ferry_unlock until it gives another status. */
 ferry_status ferry_lock(ferry_address mutex);
 ferry_status ferry_unlock(ferry_address mutex);
 
