@@ -54,12 +54,7 @@ the old mirror on record for longer only shifts this to the event that lets it g
 after a move, or at any other time. If others have the store, and it records that node's failure, they pass that on and the wait ends.
 
 **If that node has crashed unreported while the proposal hung, the move still lands,** and the shard needs a repair. Nobody can take a
-proposal back. But the primary has confirmed nothing without that node. So the data stands as if the move had landed at once and the new
-mirror had then crashed, which no design avoids. What is lost is the chance of doing better. We built neither way of taking it:
-
-- The old mirror could watch that node, and end the invitation. A sick mirror could then veto its own replacement, and that is when it matters.
-- The invited node could propose the move, so that a hanging proposal would mostly die with it. Then the primary could not give up
-  without the store from the moment that it asks, and a proposal that had reached a launcher would still land.
+proposal back. But [the old mirror keeps its copy](bugs/move_lands_just_after_death.md) until the new one has answered.
 
 While a proposal hangs, the primary's own ranks go through the lane, and so are slower. An open write access would hold up the handover
 for as long as its rank liked.

@@ -1,11 +1,19 @@
-# Open: move lands just after death
+# A move that landed just after a death cost the healthy mirror
 
-**How it showed.** K5, what is left. Rank 0's mirror is being drained. The view store begins to hang just as the move's proposal reaches it
-(a preloaded library stops the launcher then). The node with the third copy dies unreported, the move lands, and the healthy mirror drops
-its copy. A second crash then loses fenced data, which without the drain would have survived both.
+**How it showed.** What was left of K5. The view store began to hang just as the proposal of a move reached it. The node with the third
+copy died unreported, the move landed, and the healthy mirror dropped its copy. A second crash then lost fenced data, which without
+the drain would have survived both.
 
-**Cause.** View::move_shard forgets the old mirror at `move`, however old that proposal is.
+**Cause.** The view forgot the old mirror at `move`, however old that proposal was. Any other event could land just as late.
 
-**Fix.** None yet. The script says what was tried or argued.
+**Fix.** No event gives that copy up. The old mirror stays in the view as `retiring`. In the new epoch the primary first waits for an
+answer from the new mirror. It then releases the old one by a direct message, and serves once that is acknowledged. So a retiring mirror
+that has not been released has every confirmed write, and knows it. If both holders fail, it says so (`stand_in`) and takes over. One
+that has been released says that instead (`retire`). If it is silent for a lease, the primary says it. Nothing here waits for the store.
 
-**Test.** [`open.move_lands_just_after_death`](../../tests/open/move_lands_just_after_death.sh), which is expected to fail.
+**Test.** `Moves.NoMirrorIsGivenUpByAProposalThatHasOutlastedTheNewOne`, which used to be expected to fail, and
+`Moves.AnOldMirrorStandsInOnlyIfItHasNotBeenReleased`. `Moves.AShardDoesNotWaitLongForAnOldMirrorThatIsPaused` bounds the new wait.
+The Spin model of the handover does not have the release.
+
+**Cost.** Such a move stops its shard for two more round trips. If the old mirror falls silent just then, the shard waits for a lease and
+for the store, as for any mirror. The log has two new kinds of event. Speed not measured.

@@ -15,9 +15,8 @@ crash just after it: both holders had every confirmed write, so a loss takes two
 **Cost.** Such a move takes up to a quarter of a lease longer. Local ranks go through the lane meanwhile.
 
 **Attack.** A reviewer who did not write it made the store hang just as the proposal reached it, in the simulator and with real
-processes. The shard was lost after the two crashes, so **that case is still open**. `sim.move_lands_after_a_death` shows it, and is
-expected to fail. The reviewer then built the other fix: the old mirror stays on record, and nothing is served, until `handed_over`.
+processes. The shard was lost after the two crashes, in a case that has [since been mended](move_lands_just_after_death.md).
+The reviewer then built the other fix: the old mirror stays on record, and nothing is served, until `handed_over`.
 That mended this case, but lost the shard just the same when the store hung on `handed_over`, on all six seeds. It also stopped the
 shard whenever the new mirror lacked the store, which fails `Moves.AShardServesWhoeverLosesTheStoreAtWhicheverStep`. So it was not
-kept. Any release that goes through the log can land late. Not tried: the old mirror could drop its copy only on the holders' direct
-word after the move has landed, and be asked before the shard counts as lost.
+kept. Any release that goes through the log can land late.

@@ -131,10 +131,11 @@ struct LogEnd {
 };
 
 // The last entry of a log whose sender has moved the shard. The receiver has acknowledged all others, so the two copies
-// are equal, and it may start on `next_epoch`.
+// are equal, and it may start on `next_epoch`. One that `releases` goes to the mirror that was replaced, in a log of
+// its own. It says that writes are about to be confirmed without that copy.
 struct LogHandOver {
   LogPosition at;
-  std::uint32_t next_epoch = 0, unused = 0;
+  std::uint32_t next_epoch = 0, releases = false;
 
   Handling handling() const { return {.in_order_for = at.shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

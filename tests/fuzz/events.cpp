@@ -13,8 +13,9 @@ void check(const View& view) {
   for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
     const Placement shard = view.placement(shard_of(Rank{rank}, false));
     if (shard.state == PlacementState::lost) continue;
-    FERRY_CHECK(shard.state == PlacementState::orphaned ? shard.previous != kNoNode : view.is_live(shard.primary));
-    for (NodeId node : {shard.mirror, shard.previous, shard.invited})
+    FERRY_CHECK(shard.state == PlacementState::orphaned ? shard.previous != kNoNode || shard.retiring != kNoNode
+                                                        : view.is_live(shard.primary));
+    for (NodeId node : {shard.mirror, shard.previous, shard.invited, shard.retiring})
       FERRY_CHECK(node == kNoNode || (view.is_live(node) && node != shard.primary));
   }
 }

@@ -3,7 +3,7 @@
 # is paused. The memory then takes no write until the store is back, though its primary and its mirror are healthy.
 # Breaks model.md: "Healthy memory carries on".
 # Cause: the primary cannot tell whether the move has been recorded, so it confirms nothing without the third copy.
-# Fix: none is known; journal/handover.md says why. With the argument `control`, nothing is drained.
+# Fix: none; journal/bugs has the argument. With the argument `control`, nothing is drained.
 [ -n "$IN_NAMESPACE" ] || { unshare -n true || exit 2; IN_NAMESPACE=1 exec unshare -n "$0" "$@"; }
 ip link set lo up || exit 2
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2

@@ -67,9 +67,6 @@ add_test(NAME sim.scenarios COMMAND ${scenarios})
 add_test(NAME sim.trusted_clock_stands_still
          COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
 set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
-add_test(NAME sim.move_lands_after_a_death
-         COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*Moves.DISABLED_*/0)
-set_tests_properties(sim.move_lands_after_a_death PROPERTIES WILL_FAIL ON)
 
 add_test(NAME sim.seeds_with_packed_sums COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.scenarios_with_packed_sums COMMAND ${scenarios})

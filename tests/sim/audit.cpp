@@ -106,7 +106,7 @@ bool Cluster::is_at_rest(Rank rank) {
   if (shard.state != PlacementState::serving) return false;
   for (std::uint32_t node = 0; node < nodes(); ++node)
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
-  if (shard.giver != kNoNode || shard.holds_writes) return false;
+  if (shard.is_moving() || shard.holds_writes) return false;
   if (is_kept_in_place(rank)) return true;
   if (view().should_swap(rank) || shard.invited != kNoNode) return false;
   if (shard.mirror == kNoNode) return true;

@@ -13,10 +13,11 @@ std::string describe(ShardId shard) {
 
 std::string describe(const Placement& placement) {
   constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost"};
-  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}", placement.epoch,
+  return fmt::format("epoch {} {}, primary {}, mirror {}, previous {}{}{}{}{}", placement.epoch,
                      kStates[raw(placement.state)], describe(placement.primary), describe(placement.mirror),
                      describe(placement.previous), placement.dormant ? " (dormant)" : "",
                      placement.invited == kNoNode ? "" : ", invited " + describe(placement.invited),
+                     placement.retiring == kNoNode ? "" : ", retiring " + describe(placement.retiring),
                      placement.holds_writes ? ", holds writes" : "");
 }
 
@@ -63,7 +64,8 @@ std::string describe(const Event& event) {
   constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
                                     "move",         "invite",    "handed_over", "repaired",  "decline", "offer",
                                     "agent_exited", "node_gone", "abort",       "deserted",  "rejoin",  "turn",
-                                    "vacate",       "reoccupy",  "launcher",    "log_moves", "miss",    "present"};
+                                    "vacate",       "reoccupy",  "launcher",    "log_moves", "miss",    "present",
+                                    "retire",       "stand_in"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

@@ -150,14 +150,52 @@ TEST_P(Moves, NoMirrorIsGivenUpForANodeThatHasDiedWhileTheStoreHung) {
   EXPECT_NE(placement(r0).state, PlacementState::lost);
 }
 
-// This is expected to fail: see journal/bugs/move_lands_on_dead_node.md.
-TEST_P(Moves, DISABLED_NoMirrorIsGivenUpByAProposalThatHasOutlastedTheNewOne) {
+TEST_P(Moves, NoMirrorIsGivenUpByAProposalThatHasOutlastedTheNewOne) {
   leave_proposal_hanging(2 * kLease);
   job->crash(third_, false);
   pass(3 * kLease / 4);
   job->crash(n0, true);
   job->run_until([&] { return !job->view().is_live(third_); }, 1000 * kLease);
   EXPECT_NE(placement(r0).state, PlacementState::lost);
+}
+
+// The same, whichever event the store hangs on. What was sent to it outlasts its sender. Once the primary has confirmed
+// a write without the old mirror, that copy must no longer be used, which the model checks.
+TEST_P(Moves, AnOldMirrorStandsInOnlyIfItHasNotBeenReleased) {
+  for (const EventKind kind : {EventKind::move, EventKind::handed_over, EventKind::retire}) {
+    SCOPED_TRACE(raw(kind));
+    if (job) end_story();
+    steps_ = 0;
+    bool hangs = false;
+    strike_ = [&] {
+      job->store.on_proposal = [&](const Event& event) {
+        if (event.kind != kind || event.rank != r0 || std::exchange(hangs, true)) return;
+        for (const NodeId node : {n0, n1, third_}) job->store.cut_off(node, 3 * kLease / 4);
+        job->world.after(kind == EventKind::retire ? kLease / 2 : 1ns, [this] { job->crash(third_, false); });
+      };
+    };
+    is_prompt_ = true;
+    move_until(n1, 1);
+    await([&] { return hangs; });
+    job->store.on_proposal = [](const Event&) {};
+    for (const Order::What what : {put, fence}) issue(Rank{raw(kOrigin)}, what);
+    pass(kLease / 2);
+    EXPECT_EQ(is_idle(Rank{raw(kOrigin)}), kind == EventKind::retire);
+    pass(kind == EventKind::retire ? kLease / 16 : 3 * kLease / 8);
+    job->crash(n0, true);
+    job->give_up(third_);
+    pass(4 * kLease);
+    EXPECT_EQ(placement(r0).state == PlacementState::lost, kind == EventKind::retire);
+  }
+}
+
+TEST_P(Moves, AShardDoesNotWaitLongForAnOldMirrorThatIsPaused) {
+  strike_ = [this] { job->pause(n1, kLong); };
+  is_prompt_ = true;
+  move_until(n1, 2);
+  for (const Order::What what : {put, fence}) issue(Rank{raw(kOrigin)}, what);
+  pass(2 * kLease);
+  EXPECT_TRUE(is_idle(Rank{raw(kOrigin)}));
 }
 
 TEST_P(Moves, AProposalThatLandsLateFindsEveryFencedWriteInTheThirdCopy) {

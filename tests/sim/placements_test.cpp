@@ -16,7 +16,7 @@ constexpr ShardId kShard = shard_of(Rank{0}, false);
 auto essence_of(const View& view) {
   const Placement shard = view.placement(kShard);
   return std::tuple(shard.state, shard.primary, shard.mirror, shard.previous, shard.invited, shard.giver,
-                    shard.holds_writes, shard.dormant, shard.rejoining, shard.was_alone,
+                    shard.retiring, shard.holds_writes, shard.dormant, shard.rejoining, shard.was_alone,
                     shard.handed_log >= Placement::kTransferBit);
 }
 
@@ -32,11 +32,12 @@ std::vector<Event> possible_events(const View& view) {
   std::vector<Event> events;
   for (const NodeId author : kNodes) {
     events.push_back(join_of(view, author));
-    for (const EventKind kind : {promote, remirror, move, invite, handed_over, repaired, decline, rejoin, turn})
+    for (const EventKind kind :
+         {promote, remirror, move, invite, handed_over, repaired, decline, rejoin, turn, retire, stand_in})
       for (const NodeId subject : {kNodes[0], kNodes[1], kNodes[2], kNodes[3], kNoNode})
         for (const std::uint32_t epoch : std::set{shard.epoch, shard.transfer(), shard.handed_log})
           for (const std::int32_t status : std::set{0, kOutOfTouch, std::int32_t(shard.transfer())}) {
-            if (subject != kNoNode && kind != promote && kind != remirror && kind != invite) continue;
+            if (subject != kNoNode && kind != promote && kind != remirror && kind != invite && kind != retire) continue;
             events.push_back({.kind = kind,
                               .author = author,
                               .incarnation = view.node(author).incarnation,

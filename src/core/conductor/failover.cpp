@@ -47,7 +47,7 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
   for (Rank rank : shards_) {
     const Placement shard = view_.placement(shard_of(rank, false));
     partners.insert({shard.primary, shard.mirror, view_.layout().home(rank)});
-    if (shard.primary == self_) partners.insert(shard.invited);
+    if (shard.primary == self_) partners.insert({shard.invited, shard.retiring});
     if (shard.primary == self_ && view_.layout().home(rank) == self_) partners.insert(view_.buddy(rank));
   }
   const std::uint32_t nodes = view_.layout().nodes();
@@ -126,6 +126,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     return propose(EventKind::remirror, choose_mirror(rank, now));
   if (shard.invited != kNoNode) return moves_.review(rank, shard, now);
   if (!trusted || shard.state != PlacementState::serving) return;
+  if (shard.retiring != kNoNode) return moves_.review_retirement(rank, shard, now);
   if (shard.mirror != kNoNode) return moves_.consider(rank, shard, now);
   // The way home is to become the mirror first. The two change places when that copy is whole.
   const bool goes_home = !shard.dormant && moves_.may_go_home(rank, now);

@@ -11,7 +11,7 @@ void Moves::on_view() {
 }
 
 void Moves::consider(Rank rank, const Placement& shard, Instant now) {
-  if (view_.should_swap(rank) || shard.giver != kNoNode) return;  // The lane sees to those.
+  if (view_.should_swap(rank) || shard.is_moving()) return;  // The lane sees to those.
   const NodeId buddy = view_.buddy(rank);
   NodeId node = kNoNode;
   if (may_go_home(rank, now))
@@ -43,6 +43,13 @@ void Moves::review(Rank rank, const Placement& shard, Instant now) {
     return;
   if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
   outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.transfer(), .status = kOutOfTouch});
+}
+
+// The primary waits for it as it would for a mirror.
+void Moves::review_retirement(Rank rank, const Placement& shard, Instant now) {
+  if (!liveness_.is_silent(shard.retiring, now)) return;
+  if (std::exchange(attempts_[rank].retired, shard.handed_log) == shard.handed_log) return;
+  outbox_.propose({.kind = EventKind::retire, .subject = shard.retiring, .rank = rank, .epoch = shard.handed_log});
 }
 
 // A shard that has grown alone still asks the nodes whose room is kept for it. Their refusal puts its size on record.

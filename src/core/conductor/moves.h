@@ -24,6 +24,7 @@ class Moves : ConductorPart {
   // Both are for a shard that this node serves with a whole mirror: the first without an invitation, the other with.
   void consider(Rank rank, const Placement& shard, Instant now);
   void review(Rank rank, const Placement& shard, Instant now);
+  void review_retirement(Rank rank, const Placement& shard, Instant now);
 
   bool can_take(NodeId node, Rank rank, Instant now) const;
   bool may_go_home(Rank rank, Instant now) const;
@@ -37,7 +38,7 @@ class Moves : ConductorPart {
     NodeId mirror = kNoNode;
     Duration pause{};
     Instant again_at;             // No other invitation follows with that mirror before then.
-    std::uint32_t withdrawn = 0;  // A transfer.
+    std::uint32_t withdrawn = 0, retired = 0;  // Transfers.
   };
 
   bool is_ready(NodeId node, Rank rank, Instant now) const;

@@ -10,7 +10,8 @@ namespace ferry {
 namespace {
 
 bool relies_on(const Placement& placement, NodeId node) {
-  return placement.led_by(node) || placement.successor() == node || placement.previous == node;
+  return placement.led_by(node) || placement.successor() == node || placement.previous == node ||
+         placement.retiring == node;
 }
 
 }  // namespace
@@ -30,7 +31,7 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   const bool new_epoch = old.epoch != placement.epoch || is_in_handover_;
   const bool new_transfer = old.transfer() != placement.transfer() || is_in_handover_;
   // Neither holder can have skipped the epoch before a move, which waits for a round trip between the two.
-  is_in_handover_ = new_epoch && placement.giver != kNoNode && placement.needs(self);
+  is_in_handover_ = new_epoch && (placement.giver == self || placement.taker() == self);
   if (planted(Bug::move_without_draining)) is_in_handover_ = false;
   if (is_in_handover_) {
     FERRY_CHECK(placement.giver == self ? primary_ != nullptr
@@ -62,6 +63,19 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   if (new_transfer && placement.invited == self)
     transferee_ = follow_afresh(placement.transfer(), Mirror::Role::third_copy);
   FERRY_CHECK(!(primary_ && mirror_));
+  follow_retirement();
+}
+
+// Only a primary that is in the job is listened to, so no release can follow once the shard is orphaned.
+void Holding::follow_retirement() {
+  const std::uint32_t move = placement_.handed_log;
+  const bool is_needed = placement_.state == PlacementState::orphaned && placement_.previous == kNoNode;
+  if (placement_.retiring != context_.self || !(released_ == move || is_needed)) return;
+  if (std::exchange(answered_, move) == move) return;
+  context_.outbox.propose({.kind = released_ == move ? EventKind::retire : EventKind::stand_in,
+                           .subject = context_.self,
+                           .rank = owner_of(shard_),
+                           .epoch = move});
 }
 
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
@@ -78,8 +92,12 @@ void Holding::begin_epoch(const std::function<Stream&()>& own) {
 
 // The entry comes again if its acknowledgement is lost, and by then nobody follows that log.
 bool Holding::on_hand_over(NodeId from, const wire::LogHandOver& last) {
-  if (placement_.epoch < last.next_epoch) return false;
+  if (!last.releases && placement_.epoch < last.next_epoch) return false;
   context_.send(from, wire::Logged{.shard = shard_, .epoch = last.at.epoch, .index = last.at.index});
+  if (last.releases) {
+    released_ = std::max(released_, last.at.epoch);
+    return follow_retirement(), true;
+  }
   if (!is_in_handover_ || from != placement_.giver || last.at.epoch != placement_.handed_log) return true;
   propose(EventKind::handed_over, placement_.handed_log);
   end_handover();

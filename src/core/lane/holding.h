@@ -45,6 +45,7 @@ class Holding {
   void begin_epoch(const std::function<Stream&()>& own);
   [[nodiscard]] bool on_hand_over(NodeId from, const wire::LogHandOver& last);
   void end_handover();
+  void follow_retirement();
   std::unique_ptr<Mirror> follow(NodeId sender, std::uint32_t epoch, Mirror::Role role, Replica& replica);
   std::unique_ptr<Mirror> follow_afresh(std::uint32_t epoch, Mirror::Role role);  // Null if it has declined.
   void begin_fresh_copy();  // Leaves `fresh_` null if there is no room.
@@ -69,6 +70,8 @@ class Holding {
   // The view has moved the shard, but the roles above are still those of the epoch before, until its log has ended.
   bool is_in_handover_ = false;
   Stream* own_ = nullptr;  // Set for a handover.
+  // The latest moves, by Placement::handed_log, after which this node was released as the mirror, and said so.
+  std::uint32_t released_ = 0, answered_ = 0;
 };
 
 }  // namespace ferry

@@ -30,6 +30,7 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
 bool Primary::poll() {
   if (state_ == State::starting) start();
   if (state_ == State::waiting && repair_) repair_->advance();
+  if (state_ == State::waiting && placement_.serves()) release_old_mirror();
   if (move_.step == Move::Step::draining) end_log();
   if (state_ != State::serving || is_handing_over()) return false;
 
@@ -79,13 +80,24 @@ void Primary::on_view() {
   FERRY_CHECK(context_.view->placement(shard_).epoch == placement_.epoch);
   placement_ = context_.view->placement(shard_);
   if (placement_.state == PlacementState::serving) repair_.reset();
-  if (state_ == State::waiting && placement_.serves()) serve();
+  if (placement_.retiring == kNoNode) release_.reset();
+  if (state_ == State::waiting && placement_.serves() && placement_.retiring == kNoNode) serve();
   if (state_ == State::serving && !placement_.dormant) tail_.clear();
   if (must_withhold()) gate_.opening = 0;
   if (std::exchange(failures_seen_, context_.view->failures()) != failures_seen_) {
     cut_off_index_ = log_.end();
     gate_.cut_off = log_.durable() >= cut_off_index_;
   }
+}
+
+// The first entry says nothing new, but its answer shows that the new mirror has outlived the move.
+void Primary::release_old_mirror() {
+  if (log_.end() == 0) log_.append(wire::LogCutOff{.failures = replica_.cut_off()});
+  if (log_.durable() == 0) return;
+  if (!release_)
+    release_.emplace(context_, shard_, placement_.handed_log, placement_.retiring)
+        .append(wire::LogHandOver{.next_epoch = placement_.epoch, .releases = true});
+  if (release_->durable() > 0) serve();
 }
 
 // Until the mirror has the mark, either copy could still turn out to be the one that counts. The mark also tells the
@@ -170,7 +182,7 @@ void Primary::drop_third_copy() {
 
 bool Primary::should_move() const {
   if (placement_.state != PlacementState::serving || !is_logged() || replica_.is_damaged()) return false;
-  return placement_.giver == kNoNode && (has_third_copy() || context_.view->should_swap(owner_of(shard_)));
+  return !placement_.is_moving() && (has_third_copy() || context_.view->should_swap(owner_of(shard_)));
 }
 
 // A proposal cannot be taken back, and gives up the mirror whenever it lands. So none goes to a store that hangs
@@ -471,6 +483,8 @@ void Primary::commit(NodeId origin, const wire::Write& write, Result result, Pay
 
 void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (state_ == State::stopped) return;
+  if (release_ && release_->listens_to(from, logged.epoch))
+    return release_->advance(logged.index, {}, [](const ReplicationLog::Entry&, bool) {});
   if (third_copy_ && third_copy_->log.listens_to(from, logged.epoch)) {
     if (!waits_for_third_copy()) return third_copy_->on_logged(logged, listed);
     return third_copy_->log.advance(logged.index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {

@@ -1,6 +1,6 @@
 // The primary of one shard in one epoch: it orders all writes, logs them, and answers only with what is durable.
 //
-//   starting ─► waiting for a repair to end ─► serving ─► stopped (it has handed over, or been deposed)
+//   starting ─► waiting for a repair or a release ─► serving ─► stopped (it has handed over, or been deposed)
 //
 // While it serves, it may be making a third copy (core/replication/repair.h). Local ranks then
 // write through the lane, like remote ones.
@@ -43,6 +43,7 @@ class Primary {
     if (state_ == State::stopped) return;
     visit(log_);
     if (third_copy_) visit(third_copy_->log);
+    if (release_) visit(*release_);
   }
 
   // Local writes and relayed ones share one numbering, so the former pause while any of the latter is under way.
@@ -68,6 +69,7 @@ class Primary {
   };
 
   void start();
+  void release_old_mirror();
   void serve();
   void stop();
   void mark_cut_off();
@@ -127,6 +129,7 @@ class Primary {
   ReplicationLog log_;
   std::optional<Repair> repair_;  // Through log_, until the mirror is whole.
   std::optional<Transfer> third_copy_;
+  std::optional<ReplicationLog> release_;  // To the retiring mirror.
   std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
   Refetch refetch_{context_, shard_, placement_, replica_};
   std::deque<Request> parked_;

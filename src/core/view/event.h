@@ -46,6 +46,9 @@ enum class EventKind : std::uint32_t {
   // Appended by agents for each other, and no part of the view.
   miss,     // The author has long heard nothing of `subject`, but may not expel it.
   present,  // The answer to that.
+  // Appended by agents, with Placement::handed_log as the epoch.
+  retire,    // `subject`, the mirror that a move has replaced, has been released, or is silent. Its copy may go.
+  stand_in,  // The author is that mirror and has not been released, and no other copy is left.
 };
 
 // Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others.

@@ -15,7 +15,8 @@ Placement Placement::seen_by(NodeId node) const {
 void Placement::check() const {
   if (state == PlacementState::lost) return;
   FERRY_CHECK(primary != mirror && primary != previous && primary != invited);
-  FERRY_CHECK(state != PlacementState::orphaned || (previous != kNoNode && mirror == kNoNode));
+  FERRY_CHECK(state != PlacementState::orphaned || ((previous != kNoNode || retiring != kNoNode) && mirror == kNoNode));
+  FERRY_CHECK(retiring == kNoNode || (retiring != primary && retiring != previous && !dormant && invited == kNoNode));
   FERRY_CHECK(!dormant || previous != kNoNode);
   FERRY_CHECK(!holds_writes || (serves() && mirror == kNoNode));
   FERRY_CHECK(!serves() || previous == kNoNode || (dormant && holds_writes));
@@ -64,6 +65,7 @@ void Placement::set_mirror(NodeId node) {
 void Placement::go_on_alone(std::uint64_t copy_bytes, bool may_fit_elsewhere) {
   state = PlacementState::serving;
   lacks_room = copy_bytes;
+  retiring = kNoNode;
   dormant = previous != kNoNode;
   holds_writes = dormant || may_fit_elsewhere;
 }
@@ -75,8 +77,13 @@ bool Placement::lose_holder(NodeId node) {
   if (was_primary) state = PlacementState::orphaned, was_alone = false;
   if (invited == node) invited = kNoNode;
   if (previous == node) previous = kNoNode, dormant = false;
-  if (state == PlacementState::orphaned && previous == kNoNode) *this = {.epoch = epoch + 1};
+  if (retiring == node) retiring = kNoNode;
+  see_if_lost();
   return was_primary || was_mirror;
+}
+
+void Placement::see_if_lost() {
+  if (state == PlacementState::orphaned && previous == kNoNode && retiring == kNoNode) *this = {.epoch = epoch + 1};
 }
 
 }  // namespace ferry

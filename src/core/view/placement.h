@@ -11,6 +11,10 @@
 //
 // A move that nothing forces goes from `serving` to `serving`, and keeps the old primary as one of the two holders.
 // Both have every durable write. They start on the new epoch once the old primary has handed over the rest of its log.
+//
+// Any event may land long after it was proposed, and so after a new mirror has died. The mirror that a move replaces is
+// therefore only `retiring`. The primary releases it by a message of its own, once the new one has answered in the new
+// epoch, and serves nothing before. Only the retiring node can tell whether that has happened.
 #pragma once
 
 #include "base/job/ids.h"
@@ -20,7 +24,7 @@ namespace ferry {
 enum class PlacementState : std::uint8_t {
   serving,    // The mirror is whole, or there is deliberately none.
   repairing,  // The primary is choosing a mirror or copying the shard to it, and serves nothing meanwhile.
-  orphaned,   // The primary has failed, and `previous` is to take over.
+  orphaned,   // The primary has failed, and `previous` is to take over; or else `retiring`, if it still can.
   lost,
 };
 
@@ -46,6 +50,7 @@ struct Placement {
   // This epoch began with a move, and the handover may be unfinished: the old primary, and the name of that log.
   NodeId giver = kNoNode;
   std::uint32_t handed_log = 0;
+  NodeId retiring = kNoNode;
   std::uint32_t transfers = 0;  // How often `invited` has been set.
 
   // The one node whose copy can stand in for the primary's.
@@ -67,10 +72,11 @@ struct Placement {
   }
   bool led_by(NodeId node) const { return primary == node && (serves() || state == PlacementState::repairing); }
   // Whether the shard could be the worse for the loss of that node's copy.
-  bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node; }
+  bool needs(NodeId node) const { return led_by(node) || mirror == node || previous == node || retiring == node; }
   bool involves(NodeId node) const { return needs(node) || invited == node; }
   // Names the copying to `invited`, or is 0. Its messages and events carry this in place of an epoch.
   std::uint32_t transfer() const { return invited != kNoNode ? kTransferBit | transfers : 0; }
+  bool is_moving() const { return giver != kNoNode || retiring != kNoNode; }
   NodeId taker() const { return giver == kNoNode ? kNoNode : giver == primary ? mirror : primary; }
   // Either holder may be answering gets under the other's lease, so each can go on without the other only by a
   // takeover.
@@ -96,6 +102,7 @@ struct Placement {
   void go_on_alone(std::uint64_t copy_bytes, bool may_fit_elsewhere);
   // Returns whether the shard's service was interrupted.
   bool lose_holder(NodeId node);
+  void see_if_lost();
 };
 
 }  // namespace ferry

@@ -64,8 +64,10 @@ bool View::apply(const Event& event) {
     case EventKind::handed_over:
     case EventKind::repaired:
     case EventKind::decline:
+    case EventKind::retire:
+    case EventKind::stand_in:
       if (!authorised || !names_rank || !started()) return false;
-      effective = end_handover(event) || end_transfer(event) || move_shard(event);
+      effective = end_retirement(event) || end_handover(event) || end_transfer(event) || move_shard(event);
       placements_[raw(event.rank)].check();
       break;
     case EventKind::vacate:
@@ -154,8 +156,8 @@ bool View::move_shard(const Event& event) {
   Placement& shard = placements_[raw(event.rank)];
   const NodeId author = event.author, mirror = event.subject;
   if (event.epoch != shard.epoch) return false;
-  const bool may_move = shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode &&
-                        shard.giver == kNoNode;
+  const bool may_move =
+      shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode && !shard.is_moving();
   const auto take_choice = [&] {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
@@ -193,12 +195,13 @@ bool View::move_shard(const Event& event) {
     case EventKind::move: {
       const std::uint32_t transfer = event.status;
       if (!may_move || (transfer != 0 && transfer != shard.transfer())) return false;
-      const NodeId invited = shard.invited;
+      const NodeId invited = shard.invited, old_mirror = shard.mirror;
       ++moves_decided_;
       // A node that is to go has no role yet, and so may be gone already.
       if (transfer != 0 && is_vacating(invited)) return shard.invited = kNoNode, true;
       transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
       if (transfer == 0 && invited == layout_->home(event.rank)) shard.invited = invited, ++shard.transfers;
+      if (transfer != 0) shard.retiring = old_mirror;
       shard.giver = author;
       shard.handed_log = transfer == 0 ? event.epoch : transfer;
       return true;
@@ -206,7 +209,7 @@ bool View::move_shard(const Event& event) {
     case EventKind::repaired:
       if (shard.mirror != author || !shard.is_being_repaired() || shard.rejoining) return false;
       shard.state = PlacementState::serving;
-      shard.previous = kNoNode;
+      shard.previous = shard.retiring = kNoNode;
       shard.dormant = false;
       return true;
     case EventKind::decline:
@@ -228,7 +231,21 @@ void View::note_lack_of_room(const Event& decline) {
   const bool tries_again =
       (decline.status == kDespiteRoom || decline.status == kMachineIsFull) && info.second_tries < kMostSecondTries;
   info.second_tries += tries_again;
-  info.may_regain_room = tries_again || is_invited(decline.author);
+  info.may_regain_room = tries_again || is_invited(decline.author) ||
+                         std::ranges::count(placements_, decline.author, &Placement::retiring) > 0;
+}
+
+bool View::end_retirement(const Event& event) {
+  Placement& shard = placements_[raw(event.rank)];
+  if (shard.retiring == kNoNode || event.epoch != shard.handed_log) return false;
+  const bool stands_in = event.kind == EventKind::stand_in && event.author == shard.retiring &&
+                         shard.state == PlacementState::orphaned && shard.previous == kNoNode;
+  if (!stands_in && (event.kind != EventKind::retire || event.subject != shard.retiring)) return false;
+  if (stands_in) shard.previous = shard.retiring;
+  shard.retiring = kNoNode;
+  shard.see_if_lost();
+  ++moves_decided_;
+  return true;
 }
 
 bool View::end_handover(const Event& event) {
@@ -273,7 +290,7 @@ int View::fitness_to_lead(Rank rank, NodeId id) const {
 
 bool View::should_swap(Rank rank) const {
   const Placement& shard = placements_[raw(rank)];
-  return shard.state == PlacementState::serving && shard.mirror != kNoNode && shard.giver == kNoNode &&
+  return shard.state == PlacementState::serving && shard.mirror != kNoNode && !shard.is_moving() &&
          fitness_to_lead(rank, shard.mirror) > fitness_to_lead(rank, shard.primary);
 }
 
@@ -351,6 +368,7 @@ bool View::serves_alone(NodeId id) const {
 bool View::is_among_last_holders(NodeId id, std::span<const NodeId> nodes) const {
   return std::ranges::any_of(placements_, [&](Placement shard) {
     if (!shard.needs(id)) return false;
+    shard.retiring = kNoNode;  // It may have been released.
     for (const NodeId node : nodes) shard.lose_holder(node);
     return shard.state == PlacementState::lost;
   });

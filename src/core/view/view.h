@@ -88,6 +88,7 @@ class View {
   bool move_shard(const Event& event);
   void note_lack_of_room(const Event& decline);
   bool end_handover(const Event& event);
+  bool end_retirement(const Event& event);
   bool end_transfer(const Event& event);
   bool set_vacancy(const Event& event);
   int fitness_to_lead(Rank rank, NodeId id) const;
