@@ -1,10 +1,14 @@
-# Open: gets wait behind held write
+# Gets waited behind another rank's held write
 
-**How it showed.** K33. One node of two is paused. A rank of the other puts into its own memory, and from then on its neighbour cannot read
-its own, which nobody has written.
+**How it showed.** K33. One node of two was paused. A rank of the other put into its own memory, and from then on its neighbour could not
+read its own, which nobody had written.
 
-**Cause.** the write waits for its second copy, and a node's gets of a shard queue behind its writes to that shard.
+**Cause.** The write waited for its second copy, and a node's gets of a shard followed all of its writes to that shard.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** While a shard holds back writes, a get follows only those of its own rank (`Stream::let_gets_pass`). Nothing promises more, and a
+rank's own socket has always passed its neighbours' writes. A rank's get still waits for its own write to other bytes. If it did not, two
+ranks could each write a flag in one part, and each then read that the other's is not set.
 
-**Test.** [`open.gets_wait_behind_held_write`](../../tests/open/gets_wait_behind_held_write.sh), which is expected to fail.
+**Test.** `Service.AGetPassesTheHeldWritesOfOtherRanks` and `Service.AGetThatCameBeforeTheWritesWereHeldPassesThemToo`.
+
+**Cost.** While writes are held, each new request looks through those that wait. Speed not measured.

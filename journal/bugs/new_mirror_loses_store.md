@@ -1,10 +1,13 @@
-# Open: new mirror loses store
+# A new mirror without the store stopped healthy memory
 
-**How it showed.** K27's rest. Node 2 loses the view store, and before it knows that, it is made the mirror of a healthy node's memory. Gets
-of that memory time out until node 2 counts as cut off, after 67 s, though node 3 could be the mirror.
+**How it showed.** What was left of K27. A node lost the view store, and before it knew that, it was made the mirror of a healthy node's
+memory. Gets of that memory timed out for 67 s, though another node could have been the mirror.
 
-**Cause.** only the new mirror can record the end of a repair, and nobody replaces one that does not.
+**Cause.** Only the new mirror can record the end of a repair, and nobody replaced one that could not.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A primary that has the store replaces a new mirror that has lacked it for a lease, and chooses no such node until it has the
+store again. If no other is left, it answers gets alone, and holds back writes.
 
-**Test.** [`open.new_mirror_loses_store`](../../tests/open/new_mirror_loses_store.sh), which is expected to fail.
+**Test.** `Service.ANewMirrorThatHasLostTheStoreIsReplaced`.
+
+**Cost.** A copy that was nearly made may be begun again elsewhere. Speed not measured.

@@ -1,10 +1,13 @@
-# Open: second silence is not failed over
+# A second silent node was not failed over
 
-**How it showed.** Two nodes of four fall silent, a lease and a half apart. Nobody takes over the second one's memory for FERRY_EXPEL,
-though its mirror is healthy and reaches the view store. Gets time out, and it has one copy that is up.
+**How it showed.** Two nodes of four fell silent, a lease and a half apart. Nobody took over the second one's memory for `FERRY_EXPEL`,
+though its mirror was healthy and reached the view store.
 
-**Cause.** Hearing::length_of_doubt takes two silences within three leases for a fault of the node that notices them.
+**Cause.** A node that misses most of its partners doubts its own hearing, and the first silent node still counted as one of them.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** For a failover, a silent node whose shards have all gone on without it is no witness any more (`Hearing::misses_most_holders`).
+For an expulsion it still is. Two of four that fall silent within one lease still look like a cut, and wait for `FERRY_EXPEL`.
 
-**Test.** [`open.second_silence_is_not_failed_over`](../../tests/open/second_silence_is_not_failed_over.sh), which is expected to fail.
+**Test.** `Service.ASecondSilenceIsFailedOverAsQuicklyAsTheFirst`.
+
+**Cost.** A node that loses its partners one by one may move a shard needlessly, which can be undone. Speed not measured.

@@ -1,11 +1,14 @@
-# Open: slow etcd never fails over
+# With a slow etcd, a crash was never failed over
 
-**How it showed.** If etcd answers every request, but each takes a lease (1.1 s here; with FERRY_LEASE=100ms a tenth of that), a crashed
-machine is never taken over and never expelled. Its memory stays out of reach, the next collective hangs for ever, and nothing is printed.
+**How it showed.** etcd answered every request, but each took a lease. A crashed machine was never taken over and never expelled, and the
+next collective hung for ever.
 
-**Cause.** Conductor::store_is_up measures from when a question was ASKED, so an answer that took a lease never counts, and Failover::poll
-proposes nothing. EtcdLog and JobStore::is_lost count the same answers as a working store, so neither warns or gives up.
+**Cause.** The store counted as up only if it had answered a question that was asked within the last lease. Nothing was proposed otherwise.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The store is up as long as it keeps its own pace: the limit grows with the shorter of its last two answer times
+(`Conductor::store_is_up`). One late answer, as after a pause, changes nothing. Gets that rely on the store still count from the question.
 
-**Test.** [`open.slow_etcd_never_fails_over`](../../tests/open/slow_etcd_never_fails_over.sh), which is expected to fail.
+**Test.** `Service.ASlowStoreOnlyDelaysAFailoverAndAnExpulsion`.
+
+**Cost.** The outage of a slow store is noticed later, so more proposals may land late. Moves still wait for a store that answers
+within a lease. Speed not measured.

@@ -1,9 +1,9 @@
 #!/bin/bash
 # K33. One node of two is paused, and the other serves gets alone. The view store then goes down, and those gets time
-# out, though the memory's node is healthy. They do so too if the paused node is back by then. Breaks model.md: while
+# out, though the memory's node is healthy. Breaks model.md: while
 # the store is down, "Healthy memory carries on".
 # Cause: with its mirror silent, only the store can tell a primary that it has not been deposed (Primary::holds_lease).
-# Fix: none is known that keeps the paused node's copy. With the argument `control`, the store stays up.
+# Fix: none is safe; journal/bugs has the argument. With the argument `control`, the store stays up.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>

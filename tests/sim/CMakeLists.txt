@@ -59,7 +59,7 @@ target_sources(sim_scenarios PRIVATE get_window_test.cpp news_of_failures_test.c
 target_sources(sim_scenarios PRIVATE overload_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp)
-target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp)
+target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp)
 # In eight processes, since TSan makes them twenty times as slow.
 set(scenarios sh -c "seq 0 7 | xargs -P 8 -I % env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
   $<TARGET_FILE:sim_scenarios>)

@@ -38,6 +38,11 @@ void Store::Client::step() {
     const std::size_t end = seen_ < log.size() && world.random.one_in(4) ? seen_ + 1 : log.size();
     received.insert(received.end(), log.begin() + seen_, log.begin() + end);
     seen_ = end;
+    if (seen_ == log.size() && asked_ && store_.answer_delay_ > Duration{})
+      world.after(store_.answer_delay_, [this, asked = std::exchange(asked_, std::nullopt)] {
+        confirmed = asked;
+        owner_->wake_at(store_.world_.now());
+      });
     if (seen_ == log.size() && asked_) confirmed = std::exchange(asked_, std::nullopt);
     owner_->wake_at(world.now());
   }
@@ -62,6 +67,7 @@ void Store::cut_off(NodeId node, Duration duration) {
 
 void Store::heal() {
   duplicating_ = false;
+  answer_delay_ = {};
   std::ranges::fill(cut_until_, Time{});
   for (Client* client : clients_) client->wake_at(world_.now());
 }

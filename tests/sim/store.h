@@ -44,6 +44,7 @@ class Store {
   void cut_off(NodeId node, Duration duration);
   bool is_cut_off(NodeId node) const { return world_.now() < cut_until_[raw(node)]; }
   void set_duplicating(bool duplicating) { duplicating_ = duplicating; }
+  void delay_answers(Duration delay) { answer_delay_ = delay; }  // Those to `confirm`.
   void heal();
 
  private:
@@ -56,6 +57,7 @@ class Store {
   std::vector<Client*> clients_;
   Time cut_until_[kMostNodes] = {};
   bool duplicating_ = false;
+  Duration answer_delay_{};
 };
 
 }  // namespace ferry::sim

@@ -50,6 +50,7 @@ void Conductor::apply(std::span<const Event> events) {
 
 void Conductor::on_confirmed(Instant asked) {
   if (asked > outbox_.now()) return;  // No question of ours, and it would keep this node in the job for too long.
+  if (asked > confirmed_at_) answer_times_ = {outbox_.now() - asked, answer_times_[0]};
   confirmed_at_ = std::max(confirmed_at_, asked);
   // A restarted agent's first join was void: it did not know of its predecessors.
   if (!joined_ && join_.epoch != view_.node(self_).joins) {
@@ -122,6 +123,7 @@ void Conductor::poll(Instant now) {
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
     expulsions_.add_watched(others, now);
+    store_monitor_.add_watched(others);
     liveness_.set_partners(partners, now, others);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
@@ -174,6 +176,13 @@ std::uint64_t Conductor::lanes_version() const {
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     version = std::min(version, memory_.header().inboxes[lane].view_version.load());
   return version;
+}
+
+// A store that is slow is up as long as it keeps its pace. One late answer only shows that it, or this node, was away.
+// The next question may have to wait for an answer, so the newest that has one can be twice that old.
+bool Conductor::store_is_up(Instant now) const {
+  const Duration lease = view_.rules().lease;
+  return now - confirmed_at_ < std::max(lease, lease / 2 + 3 * std::ranges::min(answer_times_));
 }
 
 // A shard that was sent home to a node that does not would serve nothing until it did.

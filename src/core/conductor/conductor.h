@@ -59,7 +59,7 @@ class Conductor {
 
   void apply(std::span<const Event> events);
   std::uint64_t lanes_version() const;
-  bool store_is_up(Instant now) const { return now - confirmed_at_ < view_.rules().lease; }
+  bool store_is_up(Instant now) const;
   bool follows_log() const;
   void watch_progress(Instant now, Duration elapsed);
   void take_orders();
@@ -79,7 +79,7 @@ class Conductor {
   Watchdog watchdog_{part_};
   StoreMonitor store_monitor_{part_, liveness_};
   Hearing hearing_{part_, liveness_, paths_, watchdog_};
-  Failover failover_{part_, liveness_, paths_, hearing_};
+  Failover failover_{part_, liveness_, paths_, hearing_, store_monitor_};
   Expulsions expulsions_{part_, liveness_, hearing_, watchdog_};
   RoomOffers room_offers_{part_, heap_};
   Shedding shedding_{part_, heap_, watchdog_};
@@ -89,6 +89,7 @@ class Conductor {
   std::size_t events_from_store_ = 0;
   bool joined_ = false, done_ = false;
   Instant confirmed_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
+  std::array<Duration, 2> answer_times_{};  // Of the store's last two answers.
   std::uint64_t published_version_ = 0;
   std::uint32_t published_failures_ = 0;
   // Failed nodes whose ranks may still be reading their cache, and until when.

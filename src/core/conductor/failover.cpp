@@ -48,6 +48,7 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
     const Placement shard = view_.placement(shard_of(rank, false));
     partners.insert({shard.primary, shard.mirror, view_.layout().home(rank)});
     if (shard.primary == self_) partners.insert({shard.invited, shard.retiring});
+    if (shard.dormant) partners.insert(shard.previous);  // For its lease.
     if (shard.primary == self_ && view_.layout().home(rank) == self_) partners.insert(view_.buddy(rank));
   }
   const std::uint32_t nodes = view_.layout().nodes();
@@ -121,8 +122,9 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   }
 
   const bool waits_in_vain = shard.holds_writes && !shard.dormant && !view_.may_fit_beside(self_, shard.lacks_room);
+  const bool repairs_in_vain = shard.is_being_repaired() && store_monitor_.has_lost_store(shard.mirror);
   if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing || waits_in_vain
-                              : trusted && liveness_.is_silent(shard.mirror, now))
+                              : trusted && (liveness_.is_silent(shard.mirror, now) || repairs_in_vain))
     return propose(EventKind::remirror, choose_mirror(rank, now));
   if (shard.invited != kNoNode) return moves_.review(rank, shard, now);
   if (!trusted || shard.state != PlacementState::serving) return;
@@ -145,7 +147,9 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   const Placement shard = view_.placement(shard_of(rank, false)).seen_by(self_);
   // A shard that answers gets would stop for a node that cannot record the end of the repair.
-  const auto is_able = [&](NodeId node) { return !shard.serves() || !liveness_.lacks_store(node); };
+  const auto is_able = [&](NodeId node) {
+    return !store_monitor_.has_lost_store(node) && !(shard.serves() && liveness_.lacks_store(node));
+  };
   // A dormant copy is the first choice, and its node gets no other.
   const NodeId old = shard.dormant && shard.previous != self_ ? shard.previous : kNoNode;
   if (old != kNoNode && !liveness_.is_silent(old, now) && is_able(old)) return old;

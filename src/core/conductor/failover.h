@@ -7,13 +7,15 @@
 
 #include "core/conductor/moves.h"
 #include "core/liveness/hearing.h"
+#include "core/liveness/store_monitor.h"
 
 namespace ferry {
 
 class Failover : ConductorPart {
  public:
-  Failover(const ConductorPart& part, Liveness& liveness, const PathMonitor& paths, const Hearing& hearing)
-      : ConductorPart(part), liveness_(liveness), paths_(paths), hearing_(hearing) {}
+  Failover(const ConductorPart& part, Liveness& liveness, const PathMonitor& paths, const Hearing& hearing,
+           const StoreMonitor& store_monitor)
+      : ConductorPart(part), liveness_(liveness), paths_(paths), hearing_(hearing), store_monitor_(store_monitor) {}
 
   void on_view();
   void on_lack_of_room(Rank rank);  // The view has just applied such a decline.
@@ -40,6 +42,7 @@ class Failover : ConductorPart {
   Liveness& liveness_;
   const PathMonitor& paths_;
   const Hearing& hearing_;
+  const StoreMonitor& store_monitor_;
   std::vector<Rank> shards_;             // Those that this node leads or is successor to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.

@@ -1,5 +1,6 @@
 #include "core/lane/stream.h"
 
+#include <set>
 #include <utility>
 
 #include "base/debug/check.h"
@@ -107,9 +108,35 @@ void Stream::release_held() {
   }
 }
 
+// A get must follow only the writes of its own rank. Those that are still gathering come after all its gets.
+void Stream::let_gets_pass() {
+  std::set<std::uint32_t> writers;
+  const auto note_writers = [&](const Request& write) {
+    writers.insert(write.work.local_rank);
+    for (const Work& joined : write.merged) writers.insert(joined.local_rank);
+  };
+  auto write = writes_.begin();
+  for (Request& get : gets_) {
+    for (; write != writes_.end() && write->sequence <= get.sequence; ++write) note_writers(*write);
+    if (!writers.contains(get.work.local_rank)) get.sequence = std::min(get.sequence, acked_);
+  }
+  std::for_each(write, writes_.end(), note_writers);
+  for (auto at = ready_.begin(); at != ready_.end();) {
+    const auto next = at++;
+    if (next->work.action.verb != Verb::get) {
+      note_writers(*next);
+    } else if (!writers.contains(next->work.local_rank)) {
+      next->sequence = next->acked = acked_;
+      gets_.splice(gets_.end(), ready_, next);
+      transmit(*next);
+    }
+  }
+}
+
 void Stream::pump() {
   send_unsent();
   if (is_returning()) return;
+  if (placement_.holds_writes && can_send() && (!ready_.empty() || !gets_.empty())) let_gets_pass();
   ready_.splice(ready_.begin(), returned_);
   while (can_send() && !ready_.empty()) {
     Request& next = ready_.front();

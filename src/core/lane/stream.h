@@ -8,6 +8,7 @@
 //
 // A primary puts off a request for bytes that a stalled rank is writing. That uses up a write's number, and the write
 // is set aside with all later ones of its rank, to be numbered anew. So other ranks of this node pass it.
+// Their gets also pass the writes that a primary holds back for want of a second copy.
 #pragma once
 
 #include <list>
@@ -85,6 +86,7 @@ class Stream {
   bool is_ahead(const Action& action) const;
   void release_held();
   void pump();
+  void let_gets_pass();
   bool must_wait_aside(const Request& request) const;
   void set_next_aside();
   void note_aside(Requests::iterator first);  // It and those after it are new in aside_.

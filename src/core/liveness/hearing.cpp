@@ -11,12 +11,13 @@ void Hearing::poll(Instant now, bool store_is_up) {
   if (witnesses.are_several() && witnesses.most([&](NodeId node) { return liveness_.is_silent(node, now); })) {
     doubt_from_ = store_is_up ? std::min(doubt_from_, now) : now;
     doubt_until_ = now + lease();  // When a cut heals, partners do not all answer at once.
+    if (misses_most_holders(now)) unexplained_until_ = doubt_until_;
     if (now - doubt_from_ < view_.rules().expel + lease()) withhold_for(lease());
   } else if (now >= doubt_until_) {
     doubt_from_ = kNever;
   }
   // If they really are dead, nobody else will say so. If they are not, they have acted by then.
-  const bool hears = doubt_from_ == kNever || now - doubt_from_ >= length_of_doubt(now);
+  const bool hears = doubt_from_ == kNever || now >= unexplained_until_ || now - doubt_from_ >= length_of_doubt(now);
   // The time for which it heard nobody is no part of anybody's silence.
   if (is_deaf(witnesses, now, store_is_up)) withhold_for(std::max(recovery, view_.rules().expel));
   if (!store_is_up) withhold_for(recovery);  // What had cut it off from the store may have cut it off from others.
@@ -26,6 +27,15 @@ void Hearing::poll(Instant now, bool store_is_up) {
       watchdog_.is_ailing() || may_lose_most(witnesses, now, [this](NodeId node) { return paths_.is_stalling(node); });
   if (suspect && witnesses.are_several()) suspect_until_ = now + recovery, withhold_for(recovery);
   trusted_ = store_is_up && hears && !suspect;
+}
+
+// The job has accepted the silence of a node whose shards have all gone on without it. That one is no witness any more.
+bool Hearing::misses_most_holders(Instant now) const {
+  const auto is_silent = [&](NodeId node) { return liveness_.is_silent(node, now); };
+  std::vector<NodeId> nodes = liveness_.partners();
+  std::erase_if(nodes, [&](NodeId node) { return is_silent(node) && !view_.is_primary_or_mirror(node); });
+  const Witnesses witnesses(view_, self_, nodes);
+  return witnesses.are_several() && witnesses.most(is_silent);
 }
 
 // Where a single node or machine is all that could be heard, the store is the second witness.

@@ -20,6 +20,7 @@ class Hearing : ConductorPart {
   bool may_be_going_deaf(Instant now) const;
 
  private:
+  bool misses_most_holders(Instant now) const;
   bool is_deaf(const Witnesses& witnesses, Instant now, bool store_is_up) const;
   Duration length_of_doubt(Instant now) const;
   bool may_lose_most(const Witnesses& witnesses, Instant now, const std::function<bool(NodeId)>& is_fading) const;
@@ -27,7 +28,7 @@ class Hearing : ConductorPart {
   const Liveness& liveness_;
   const PathMonitor& paths_;
   const Watchdog& watchdog_;
-  Instant doubt_from_ = kNever, doubt_until_, suspect_until_, cleared_at_;
+  Instant doubt_from_ = kNever, doubt_until_, unexplained_until_, suspect_until_, cleared_at_;
   bool trusted_ = false;
 };
 

@@ -12,6 +12,12 @@ class StoreMonitor : ConductorPart {
 
   // Returns whether the pong must be ignored. `store_is_up` is this node's own experience.
   bool on_pong(NodeId from, bool lacks_store, bool store_is_up, Instant now);
+  // For so long that it cannot just be hearing of the store's return later than this node.
+  bool has_lost_store(NodeId node) const { return strays_.contains(node) && strays_.at(node).lost_for >= lease(); }
+  // Only its answers can tell that such a node has the store again.
+  void add_watched(std::set<NodeId>& others) const {
+    for (const auto& [node, stray] : strays_) others.insert(node);
+  }
 
  private:
   struct Stray {

@@ -449,10 +449,12 @@ void Primary::ask_followers() {
 }
 
 // A dormant copy serves again only after this node has failed, so membership of the job is then the lease.
+// That copy's node also waits out a lease of its own, which needs no store.
 bool Primary::holds_lease() const {
   if (waits_for_third_copy() && !has_lease_from(third_copy_->log.awaited_node())) return false;
   if (is_logged()) return has_lease_from(placement_.mirror);
-  return !placement_.dormant || context_.is_in_job() || planted(Bug::alone_without_lease);
+  return !placement_.dormant || context_.is_in_job() || has_lease_from(placement_.previous) ||
+         planted(Bug::alone_without_lease);
 }
 
 // ---- Durability ----

@@ -354,6 +354,11 @@ std::uint32_t View::roles_of(NodeId id) const {
   return std::ranges::count_if(placements_, [id](const Placement& shard) { return shard.needs(id); });
 }
 
+bool View::is_primary_or_mirror(NodeId id) const {
+  return std::ranges::any_of(placements_,
+                             [id](const Placement& shard) { return shard.led_by(id) || shard.mirror == id; });
+}
+
 bool View::holds_only_copy(NodeId id) const {
   return std::ranges::any_of(placements_,
                              [id](const Placement& shard) { return shard.led_by(id) && shard.successor() == kNoNode; });

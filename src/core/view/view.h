@@ -63,6 +63,7 @@ class View {
   bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
   bool is_invited(NodeId id) const;         // To make a third copy of some shard.
   std::uint32_t roles_of(NodeId id) const;  // How many mirrored shards need its copy.
+  bool is_primary_or_mirror(NodeId id) const;  // Of some mirrored shard.
   bool holds_only_copy(NodeId id) const;    // Of some mirrored shard, even one that it is copying to a new mirror.
   bool serves_alone(NodeId id) const;       // It holds one, and has gone on without a mirror.
   // Whether it is a holder of some shard that would be lost if all of `nodes` failed.
