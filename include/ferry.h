@@ -170,11 +170,12 @@ ferry_status ferry_free(ferry_segment segment);
 ferry_status ferry_seal(ferry_segment segment);
 ferry_status ferry_unseal(ferry_segment segment); /* First waits for the caller's gets from it. */
 /* Collective, and a barrier: the twin of sealing, for sums that many nodes add to. In between, the segment takes only
- * accumulates, so each node may add up those to hot blocks in mirrored memory of its own. That applies to integer,
- * exact and relaxed sums; no element may be added to as two different types. Flushes make accumulates as safe as ever,
+ * accumulates, so each node may add up those to hot blocks in mirrored memory of its own. That applies to integer and
+ * relaxed sums, and to exact ones with FERRY_PHASE_EXACT=on, which vouches that they stay in range whichever terms are
+ * left out. No element may be added to as two different types. Flushes make accumulates as safe as ever,
  * and the end makes them visible: each exactly once, those of failed ranks included. The end warns of an exact sum that
  * has left its range. If every copy of some partial sums is gone, it gives FERRY_ERR_LOST, and so do the blocks of
- * 64 KiB that they may have been for. */
+ * 64 KiB that they were for. */
 ferry_status ferry_accumulate_begin(ferry_segment segment);
 ferry_status ferry_accumulate_end(ferry_segment segment);
 /* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */

@@ -1,10 +1,12 @@
-# Open: mlockall fills partial sums
+# Locking memory in a phase filled in its partial sums
 
-**How it showed.** K49. A rank calls mlockall after a phase has begun. That fills in the phase's partial sums, which are sparse, and takes
-memory that nothing uses.
+**How it showed.** K49. A rank called `mlockall` after a phase had begun. That filled in the phase's partial sums, which are sparse, and took
+memory that nothing used.
 
-**Cause.** the rank has mapped its node's partial sums whole.
+**Cause.** The rank had mapped its node's partial sums whole.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** It maps only the chunks of 2 MiB that it uses (`Window::borrow_in_pieces`).
 
-**Test.** [`open.mlockall_fills_partial_sums`](../../tests/open/mlockall_fills_partial_sums.sh), which is expected to fail.
+**Test.** `Mlockall.InAPhaseFillsInNoPartialSums`.
+
+**Cost.** Each use of a partial sum takes the window's mutex. Not measured.

@@ -269,6 +269,14 @@ void write_everywhere_during_a_pause() {
   check_marks(segment);
 }
 
+std::size_t kib_in_status(pid_t process, const std::string& field) {
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
+  std::size_t kib = 0;
+  for (std::string word; status >> word && word != field;) continue;
+  REQUIRE(status >> kib);
+  return kib;
+}
+
 // The mirror of rank 0 stands still, and the ranks of all other nodes write to it.
 void measure_agent_during_a_pause() {
   join();
@@ -278,23 +286,33 @@ void measure_agent_during_a_pause() {
   OK(ferry_allreduce(&mirror, 1, FERRY_INT64, FERRY_SUM));
   sleep(1);  // So that the mirror has left the collective.
   if (me == 0) {
-    const auto private_kib = [] {
-      std::ifstream status("/proc/" + std::to_string(getpgrp()) + "/status");
-      std::size_t kib = 0;
-      for (std::string word; status >> word && word != "RssAnon:";) continue;
-      REQUIRE(status >> kib);
-      return kib;
-    };
-    const std::size_t before = private_kib();
+    const std::size_t before = kib_in_status(getpgrp(), "RssAnon:");
     kill(mirror, SIGSTOP);
     sleep(2);
-    const std::size_t during = private_kib();
+    const std::size_t during = kib_in_status(getpgrp(), "RssAnon:");
     kill(mirror, SIGCONT);
     REQUIRE(during < before + (8 << 10));
   }
   if (me > 1) usleep(300'000);
   for (char i = 1; me > 1 && i <= 8; ++i)
     OK(ferry_put({segment, 0, 0}, std::vector<char>(MiB, i).data(), MiB, nullptr));
+}
+
+// Rank 0 has no part. It needs a gate, the keys and one slot, which may each lie across two chunks of 2 MiB. Its node's
+// partial sums would take 16 MiB more.
+void lock_in_a_phase() {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(me == 0 ? 0 : 32 * MiB, nullptr, &segment));
+  if (me == 0) REQUIRE(mlockall(MCL_CURRENT) == 0);
+  const std::size_t before = kib_in_status(getpid(), "RssShmem:");
+  OK(ferry_accumulate_begin(segment));
+  const std::int64_t one = 1;
+  for (int term = 0; me == 0 && term < 64; ++term)
+    OK(ferry_accumulate({segment, 1, 0}, &one, sizeof one, FERRY_INT64, nullptr, nullptr));
+  OK(ferry_fence());
+  if (me == 0) REQUIRE(mlockall(MCL_CURRENT) == 0 && kib_in_status(getpid(), "RssShmem:") <= before + (12 << 10));
+  OK(ferry_accumulate_end(segment));
 }
 
 void look_from_outside() {
@@ -308,6 +326,7 @@ const std::map<std::string, void (*)()> kScenes{{"fit", fit},
                                                 {"lock-before", lock_before_joining},
                                                 {"lock-after", lock_after_joining},
                                                 {"lock-put", lock_and_put},
+                                                {"lock-in-phase", lock_in_a_phase},
                                                 {"give-back", give_addresses_back},
                                                 {"no-addresses", run_out_of_addresses},
                                                 {"outlive", [] { outlive_a_node(); }},

@@ -173,6 +173,7 @@ class Mlockall : public testing::Test {
 TEST_F(Mlockall, BeforeJoining) { run(kSafely, "lock-before"); }
 TEST_F(Mlockall, AfterJoining) { run(kSafely, "lock-after"); }
 TEST_F(Mlockall, ALargePutTakesNoMemoryForACopy) { run(kSafely, "lock-put", "--nodes 2 --ranks-per-node 1"); }
+TEST_F(Mlockall, InAPhaseFillsInNoPartialSums) { run(kSafely, "lock-in-phase", "--nodes 2 --ranks-per-node 1"); }
 TEST_F(Mlockall, InTheAgentToo) { run(std::string(kSafely) + " LD_PRELOAD=" LOCK_EVERYTHING, "lock-before"); }
 
 }  // namespace

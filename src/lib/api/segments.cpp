@@ -224,6 +224,8 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
                     sums ? sums->plan().bytes : 0, scratch, lacks_room);
   if (status == FERRY_ERR_NO_MEMORY) return FERRY_OK;
   if (status != FERRY_OK) return status;
+  static_assert(kBlockBytes <= Window::kPieceBytes);
+  client.attachment.memory().borrow_in_pieces(scratch->id);
   sums->keep_in(*scratch);
   segment.partial_sums = std::move(sums);
   return rounds.confirm();  // Or the survivors could take a part that holds sums for one that was never made.

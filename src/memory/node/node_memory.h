@@ -193,8 +193,12 @@ class NodeMemory {
   [[nodiscard]] bool keep(Place place, std::uint64_t bytes) const {
     return !window_ || window_->keep(raw(place), bytes);
   }
-  [[nodiscard]] bool borrow(Place place, std::uint64_t bytes, SegmentId segment, Rank owner = {}) const {
-    return !window_ || window_->borrow(raw(place), bytes, segment, owner);
+  [[nodiscard]] bool borrow(Place place, std::uint64_t bytes, SegmentId segment, Rank owner = {},
+                            std::uint64_t reach = 0) const {
+    return !window_ || window_->borrow(raw(place), bytes, segment, owner, reach);
+  }
+  void borrow_in_pieces(SegmentId segment) const {
+    if (window_) window_->borrow_in_pieces(segment);
   }
   void give_back(SegmentId segment) const {
     if (window_) window_->give_back(segment);

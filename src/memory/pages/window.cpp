@@ -42,10 +42,15 @@ bool Window::keep_slowly(std::uint64_t offset, std::uint64_t bytes) {
   return true;
 }
 
-bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) try {
+bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner,
+                           std::uint64_t reach) try {
   if (!is_in_file(offset, bytes)) return false;
-  const Borrowed part{chunks_of(offset, bytes), slot_of(segment), owner};
   const std::lock_guard lock(mutex_);
+  if (in_pieces_[slot_of(segment)]) {
+    bytes = std::min(reach, kPieceBytes);
+    offset += reach - bytes;
+  }
+  const Borrowed part{chunks_of(offset, bytes), slot_of(segment), owner};
   std::set<Borrowed>& borrowed = borrowed_[part.slot];
   if (borrowed.insert(part).second && !acquire(part.chunks)) {
     borrowed.erase(part);
@@ -59,8 +64,14 @@ bool Window::borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId 
   return false;
 }
 
+void Window::borrow_in_pieces(SegmentId segment) {
+  const std::lock_guard lock(mutex_);
+  in_pieces_[slot_of(segment)] = true;
+}
+
 void Window::give_back(SegmentId segment) {
   const std::lock_guard lock(mutex_);
+  in_pieces_[slot_of(segment)] = false;
   const auto borrowed = borrowed_.extract(slot_of(segment));
   if (!borrowed) return;
   for (const Borrowed& part : borrowed.mapped()) {

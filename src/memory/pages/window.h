@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <bitset>
 #include <map>
 #include <mutex>
 #include <set>
@@ -20,6 +21,8 @@ namespace ferry {
 
 class Window {
  public:
+  static constexpr std::uint64_t kPieceBytes = 64 * KiB;
+
   Window(int fd, std::uint64_t file_bytes, AddressRange::Access access = AddressRange::Access::write);  // Throws.
   ~Window();
 
@@ -27,18 +30,22 @@ class Window {
 
   // Both fail if the bytes are not all in the file, or cannot be mapped, and then why_mapping_failed explains.
   // `keep` maps them for good. `borrow` maps them until `give_back` is called for the segment; they are
-  // the part of `owner`, which only serves to find them again quickly.
+  // the part of `owner`, which only serves to find them again quickly. The caller will use them up to `reach`.
   [[nodiscard]] bool keep(std::uint64_t offset, std::uint64_t bytes) {
     if (!is_in_file(offset, bytes)) return false;
     if (bytes == 0) return true;
     const bool has_both_ends = is_kept(offset / kHugePageBytes) && is_kept((offset + bytes - 1) / kHugePageBytes);
     return (bytes <= kHugePageBytes && has_both_ends) || keep_slowly(offset, bytes);
   }
-  [[nodiscard]] bool borrow(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner) {
+  [[nodiscard]] bool borrow(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner,
+                            std::uint64_t reach) {
     const Borrowed part{chunks_of(offset, bytes), slot_of(segment), owner};
     return recent_entry(part).load(std::memory_order_acquire) == part.word() ||
-           borrow_slowly(offset, bytes, segment, owner);
+           borrow_slowly(offset, bytes, segment, owner, reach);
   }
+  // For a sparse segment, whose holes mlockall would fill: until `give_back`, only the kPieceBytes before each `reach`
+  // are mapped. No use of it may be longer.
+  void borrow_in_pieces(SegmentId segment);
   // No thread may be using the segment's memory any more.
   void give_back(SegmentId segment);
 
@@ -75,7 +82,8 @@ class Window {
   }
 
   [[gnu::cold]] bool keep_slowly(std::uint64_t offset, std::uint64_t bytes);
-  [[gnu::cold]] bool borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner);
+  [[gnu::cold]] bool borrow_slowly(std::uint64_t offset, std::uint64_t bytes, SegmentId segment, Rank owner,
+                                   std::uint64_t reach);
   bool acquire(Chunks chunks);
   bool map_missing(Chunks chunks);
   void unmap_idle(std::size_t most);
@@ -87,6 +95,7 @@ class Window {
   std::vector<std::atomic<std::uint64_t>> kept_;                   // A bit for each chunk.
   std::array<std::atomic<std::uint64_t>, kRecentParts> recent_{};  // A cache of `borrowed_`, as words.
   std::mutex mutex_;
+  std::bitset<kSegmentSlots> in_pieces_;
   std::map<std::uint32_t, std::set<Borrowed>> borrowed_;  // By the segment's slot.
   std::map<std::uint64_t, std::uint32_t> users_;          // Of each mapped chunk. A call of `keep` is a user for ever.
   std::vector<std::uint64_t> idle_;  // The mapped chunks without users, oldest first. It has room for all of `users_`.

@@ -22,7 +22,7 @@ class LocalPath {
     if (opening_ == 0 || gate_->shard != shard || extent.segment != segment) return;
     const std::uint64_t bytes = extent.bytes;
     const Place start = extent.place;
-    if (bytes < reach || !memory.borrow(start, bytes, segment, owner_of(shard))) return;
+    if (bytes < reach || !memory.borrow(start, bytes, segment, owner_of(shard), reach)) return;
     mirror_ = gate_->mirror;
     logged_ = mirror_ != kNoNode || gate_->unprotected;
     base_ = memory.at(start);
