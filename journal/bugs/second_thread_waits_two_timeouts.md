@@ -1,4 +1,4 @@
-# Open: second thread waits two timeouts
+# A second thread waited for two timeouts
 
 **How it showed.** One pause. A large put to a paused node's unmirrored memory has timed out, so its rest is deferred. Two threads then each
 get a word from that target, half a second apart. The second call returns only after almost twice FERRY_TIMEOUT, though the target was
@@ -8,6 +8,9 @@ silent throughout.
 takes it and waits a whole new timeout in PieceWriter::write. Its clock is also restarted by pieces that are issued for other targets
 (pieces_issued_).
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The wait for the other thread counts towards [the call's one clock](write_waits_two_timeouts.md). Only the piece that a thread waits for
+is progress for it.
 
-**Test.** [`open.second_thread_waits_two_timeouts`](../../tests/open/second_thread_waits_two_timeouts.sh), which is expected to fail.
+**Test.** `OneClock.ForAThreadThatWaitsBehindAnother`.
+
+**Cost.** None is known. Speed was not measured.

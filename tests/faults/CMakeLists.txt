@@ -15,7 +15,7 @@ add_executable(faults_test ${scenarios})
 target_include_directories(faults_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            WITHOUT_DESCRIPTORS="${without_descriptors}" RESETS_LIBRARY="$<TARGET_FILE:resets>")
-target_link_libraries(faults_test PRIVATE ferry GTest::gmock nlohmann_json::nlohmann_json fmt::fmt)
+target_link_libraries(faults_test PRIVATE ferry ferry_memory GTest::gmock nlohmann_json::nlohmann_json fmt::fmt)
 target_compile_definitions(faults_test PRIVATE MISSED_OUTCOMES_LIBRARY="$<TARGET_FILE:missed_outcomes>")
 target_compile_definitions(faults_test PRIVATE FAILING_HEAP_LIBRARY="$<TARGET_FILE:failing_heap>")
 add_dependencies(faults_test failing_heap resets missed_outcomes)

@@ -73,6 +73,7 @@ template <class Body>
 Status guarded(const char* call, Body body) noexcept {
   Status status;
   Meters::enter(call);
+  Silence::begin_call();
   try {
     status = body();
   } catch (const std::bad_alloc&) {

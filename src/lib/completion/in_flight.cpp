@@ -25,15 +25,17 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   // A buffer that has just come back is still in the processor's cache, which is worth a look at a short list.
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
   std::optional<OpSlot> slot = take_slot(shard, bytes, use);
-  for (RecoveryWatch recovery; !slot;) {
+  for (std::uint64_t oldest_before = 0; !slot;) {
     poll();
-    slot = take_slot(shard, bytes, use);
-    if (slot) break;
     // Any op may make room, and the oldest of this shard is the likeliest.
     const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
+    const std::uint64_t oldest = same != tracked_.end() ? (*same)->serial : 0;
+    if (const auto before = std::exchange(oldest_before, oldest); before != 0 && before != oldest)
+      Silence::note_answer(shard);
+    slot = take_slot(shard, bytes, use);
+    if (slot) break;
     const PendingOp& awaited = same != tracked_.end() ? **same : *tracked_.front();
-    if (recovery.has_news(attachment_, awaited.slot.shard)) timeout.restart();
-    const Status status = timeout.check(attachment_);
+    const Status status = timeout.check(attachment_, awaited.slot.shard);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
         return "earlier operations on " + attachment_.describe(shard) +

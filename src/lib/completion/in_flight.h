@@ -90,16 +90,20 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
   ShardClocks clocks(timeout.limit());
   Timeout elapsed = Timeout::never();
   const auto awaits = [&, last = last_serial_](const PendingOp* op) { return op->serial <= last && is_awaited(*op); };
-  for (;;) {
+  for (std::optional<ShardId> slept_on;;) {
     reap();
     const auto newest = std::find_if(tracked_.rbegin(), tracked_.rend(), awaits);
-    if (newest == tracked_.rend()) return FERRY_OK;
+    if (newest == tracked_.rend()) {
+      if (slept_on) Silence::note_answer(*slept_on);
+      return FERRY_OK;
+    }
     if (const Status status = elapsed.check(attachment_)) return status;
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
         if (awaits(pending)) clocks.count(pending->slot.shard);
       if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
     }
+    slept_on = (*newest)->slot.shard;
     sleep_on(lock, **newest, clocks.interval());
   }
 }

@@ -28,12 +28,14 @@ class ShardClocks {
     }
   }
   std::optional<ShardId> silent_shard(const Attachment& attachment, Duration now) {
-    read_at_ = now;
+    const Duration step = now - std::exchange(read_at_, now);
     std::optional<ShardId> silent;
     const auto read = [&](ShardId shard, ShardClock& clock) {
-      if (clock.recovery.has_news(attachment, shard) || clock.counted != clock.ops) clock.since = now;
-      clock.ops = std::exchange(clock.counted, 0);
-      if (!silent && clock.ops > 0 && now - clock.since >= limit_) silent = shard;
+      const std::uint32_t before = std::exchange(clock.ops, std::exchange(clock.counted, 0));
+      if (clock.ops < before) clock.silence.end();
+      if (clock.ops == 0) return;
+      const Duration used = clock.silence.extend(attachment, shard, clock.ops == before ? step : Duration{}, limit_);
+      if (!silent && used >= limit_) silent = shard;
     };
     for (auto& [shard, clock] : clocks_) read(shard, clock);
     read(last_without_clock_, shared_clock_);
@@ -43,8 +45,7 @@ class ShardClocks {
  private:
   struct ShardClock {
     std::uint32_t ops = 0, counted = 0;
-    Duration since{};
-    RecoveryWatch recovery;
+    Silence silence;
   };
 
   const Duration limit_;

@@ -23,7 +23,7 @@ Status Accesses::Turn::await() {
     const Turn* other = earlier_;
     while (other != nullptr && !other->range_.overlaps(range_)) other = other->earlier_;
     if (other == nullptr) return FERRY_OK;
-    const Status status = timeout.check(accesses_.attachment_);
+    const Status status = timeout.check(accesses_.attachment_, range_.shard);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [] { return "another thread's call on those bytes is stuck"; });
     if (status != FERRY_OK) return status;

@@ -43,6 +43,7 @@ DeferredWrites::Reservation::~Reservation() {
   const Spill& copy = entry_.front().copy;
   const std::lock_guard lock(deferred_.mutex_);
   if (copy.size() > 0) {
+    entry_.front().piece = ++deferred_.last_piece_;
     deferred_.entries_.splice(deferred_.entries_.end(), entry_);
     ++deferred_.size_;
   } else if (copy.capacity() == kSpareBytes) {
@@ -85,15 +86,13 @@ Status DeferredWrites::issue_next(Entry& entry) try {
 Status DeferredWrites::issue(std::optional<Rank> target) {
   const auto is_covered = [&](const Entry& entry) { return !target || owner_of(entry.destination) == *target; };
   std::unique_lock lock(mutex_);
-  std::uint64_t seen_issued = pieces_issued_;
   Timeout timeout = Timeout::usual(attachment_);
-  for (RecoveryWatch recovery;;) {
+  for (std::optional<std::uint64_t> awaited;;) {
     const auto entry = std::ranges::find_if(entries_, is_covered);
     if (entry == entries_.end()) return FERRY_OK;
-    if (recovery.has_news(attachment_, entry->destination) || seen_issued != pieces_issued_) timeout.restart();
-    seen_issued = pieces_issued_;
+    if (std::exchange(awaited, entry->piece).value_or(entry->piece) != entry->piece) timeout.restart();
     if (entry->taken) {
-      if (const Status status = timeout.check(attachment_))
+      if (const Status status = timeout.check(attachment_, entry->destination))
         return refuse_if_timed_out(status, attachment_, entry->destination);
       changed_.wait_for(lock, timeout.slice());
       continue;
@@ -105,7 +104,7 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
     entry->taken = false;
     changed_.notify_all();
     if (status != FERRY_OK) return status;
-    ++pieces_issued_;
+    entry->piece = ++last_piece_;
     if (entry->issued == entry->copy.size()) {
       for (auto* hold : entry->holds)
         if (hold != nullptr) *hold = 0;

@@ -55,6 +55,7 @@ class DeferredWrites {
     Spill copy;
     ShardId destination{};
     std::uint64_t issued = 0;  // The position of the next piece.
+    std::uint64_t piece = 0;   // A number that no other piece has had.
     bool taken = false;        // A thread is issuing that piece.
     // Null where unused. There is room for all of the rank's, since a write that is accepted must not fail here.
     std::array<std::atomic<std::uint64_t>*, LocalRank::kHolds> holds{};
@@ -67,7 +68,7 @@ class DeferredWrites {
   std::condition_variable changed_;
   std::list<Entry> entries_;
   std::list<Entry> spares_;  // Reserved and never filled. They spare most writes a system call.
-  std::uint64_t pieces_issued_ = 0;
+  std::uint64_t last_piece_ = 0;
   std::atomic<std::size_t> size_ = 0;
 };
 

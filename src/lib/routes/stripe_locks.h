@@ -31,7 +31,7 @@ inline std::optional<Status> lock_or_wait(const Attachment& attachment, LocalPat
   Timeout timeout = Timeout::usual(attachment);
   for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
     if ((nap >= 2ms || !path.is_open()) && !path.gate().is_announced(range)) return std::nullopt;
-    const Status status = timeout.check(attachment);
+    const Status status = timeout.check(attachment, shard);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)
       return explain_if_possible(FERRY_ERR_UNREACHABLE,

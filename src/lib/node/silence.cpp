@@ -1,0 +1,41 @@
+#include "lib/node/silence.h"
+
+#include <utility>
+
+namespace ferry {
+namespace {
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local int patience = 0;
+
+bool store_may_be_paused(const Attachment& attachment) {
+  const Instant now = Clock::now(), until = attachment.memory().header().in_job_until;
+  return now >= until && now - attachment.settings().expel < until;
+}
+
+}  // namespace
+
+Patience::Patience() { ++patience; }
+Patience::~Patience() { --patience; }
+
+Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration step, Duration limit) {
+  if (limit == Duration::max()) return {};
+  const RankEntry& entry = attachment.memory().entry(owner_of(shard));
+  const std::uint32_t news = is_unmirrored(shard) ? 0 : entry.repair_news.load();
+  if (!news_ && call_.answered_last != shard) earlier_ = call_.longest_silence;
+  length_ += step;
+  const std::uint32_t queue_news = entry.queue_news[is_unmirrored(shard)];
+  if (std::exchange(queue_news_, queue_news).value_or(queue_news) != queue_news) end(), note_answer(shard);
+  if (std::exchange(news_, news).value_or(news) != news) {
+    earlier_ = std::max(earlier_, std::exchange(length_, {}));
+    has_seen_repair_ = true;
+  }
+  if (patience > 0) {
+    if (!is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
+    return length_;
+  }
+  call_.longest_silence = std::max(call_.longest_silence, length_);
+  if (has_seen_repair_ && entry.awaits_holder) return length_;
+  return length_ + std::min(earlier_, limit - limit / 8);
+}
+
+}  // namespace ferry

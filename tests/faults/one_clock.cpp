@@ -1,0 +1,81 @@
+// A call has one timeout, however many things it waits for in turn.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "base/sys/fd.h"
+#include "faults/job.h"
+#include "faults/steps.h"
+#include "memory/node/node_memory.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+void expect_end_within(std::chrono::milliseconds most, auto call) {
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_THAT(call(), testing::AnyOf(FERRY_ERR_TIMEOUT, FERRY_ERR_UNREACHABLE));
+  EXPECT_LT((std::chrono::steady_clock::now() - start) / 1ms, most.count());
+}
+
+TEST(OneClock, ForAThreadThatWaitsBehindAnother) {
+  Job job({2, 1, {"FERRY_TIMEOUT=3s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address memory = {job.allocate(16 * MiB, {.unmirrored = true}), 1, 0};
+  job.pause_node(1);
+  job.on(0, [=] {
+    EXPECT_STATUS(ferry_put(memory, pattern(16 * MiB, 1).data(), 16 * MiB, nullptr), FERRY_ERR_TIMEOUT);
+    const auto get_word = [=] {
+      uint64_t word;
+      expect_end_within(4800ms, [&] { return ferry_get(&word, memory, sizeof word, nullptr); });
+    };
+    const std::jthread first(get_word);
+    std::this_thread::sleep_for(200ms);
+    get_word();
+  });
+  job.resume(1);
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, 16 * MiB, 1)); });
+}
+
+TEST(OneClock, ForAnAtomicBehindAWriteThatAFailoverCompletes) {
+  Job job({3, 1, {"FERRY_TIMEOUT=5s", "FERRY_LEASE=4s", "FERRY_EXPEL=1h"}});
+  const ferry_address mirrored = {job.allocate(8), 1, 0}, unmirrored = {job.allocate(8, {.unmirrored = true}), 1, 0};
+  job.on(0, [=] { put(mirrored, 1), flush(1); });
+  job.pause_node(1);
+  job.on(0, [=] {
+    put(mirrored, 2);
+    expect_end_within(7500ms, [=] { return ferry_fetch_add(unmirrored, FERRY_INT64, 1, nullptr, nullptr); });
+  });
+  job.resume(1);
+}
+
+// Tells the ranks of that agent what it would if a repair had advanced. No real fault ends a repair at a set time.
+void report_repair_step(pid_t agent, Rank owner) {
+  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent))) {
+    std::error_code closed;
+    if (std::filesystem::read_symlink(entry, closed) != "/memfd:ferry (deleted)") continue;
+    const Fd file(open(entry.path().c_str(), O_RDWR));
+    Window window(file.get(), std::filesystem::file_size(entry), AddressRange::Access::write);
+    ++NodeMemory::open(window).entry(owner).repair_news;
+    return;
+  }
+  FAIL() << "the agent has no memory";
+}
+
+TEST(OneClock, ForTheSilenceBeforeARepairAndAfterIt) {
+  Job job({3, 1, {"FERRY_TIMEOUT=5s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address word = {job.allocate(8), 1, 0};
+  job.pause_node(1);
+  job.on(0, [=] { put(word, 1); });
+  job.start(0, [] { expect_end_within(7500ms, ferry_fence); });
+  std::this_thread::sleep_for(4s);
+  report_repair_step(job.agent(0), Rank{1});
+  job.finish(0);
+  job.resume(1);
+}
+
+}  // namespace
+}  // namespace ferry::test
