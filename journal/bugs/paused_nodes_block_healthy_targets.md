@@ -1,4 +1,4 @@
-# Open: paused nodes block healthy targets
+# Paused nodes blocked healthy targets
 
 **How it showed.** Two nodes are paused, as when their machine is. A rank has puts of 132 KiB under way to their unmirrored memory, as many
 as it may. Its gets and puts of 128 KiB to a healthy node then fail with FERRY_ERR_UNREACHABLE, which blames that node, until the paused
@@ -8,6 +8,12 @@ ones are back or expelled.
 buffer of 33 pages spoils a word, so a third of the pool is free and none of it fits. Shares of "what is left" also shrink towards nothing
 with more nodes.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A buffer is rounded up to a power of two of pages, and aligned to that. A quarter of the pool is kept for shards that have nothing under
+way. Half of that, and the last word of pages, is only for nodes that have nothing under way.
 
-**Test.** [`open.paused_nodes_block_healthy_targets`](../../tests/open/paused_nodes_block_healthy_targets.sh), which is expected to fail.
+The pool is still finite. By its arithmetic, the default one is used up if about seven nodes are silent at once, and the rank has pieces of more than
+128 KiB stuck at each. A larger `FERRY_STAGING` raises that.
+
+**Test.** `PausedNodes.LeaveBuffersForAHealthyOne`.
+
+**Cost.** A rank has up to half as many pieces of an odd size under way, and a quarter less when it keeps many nodes busy. Speed was not measured.

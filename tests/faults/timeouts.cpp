@@ -410,5 +410,26 @@ TEST(StoppedAgent, ASmallWriteWithinTheNodeOvertakesNoEarlierOneToItsTarget) {
   job.resume(0);
 }
 
+// A buffer of 33 pages leaves no room for one of 32 beside it. And each node may take half of what the last has left.
+TEST(PausedNodes, LeaveBuffersForAHealthyOne) {
+  for (const auto& [nodes, ranks_per_node] : {std::pair(4, 3), std::pair(7, 2)}) {
+    Job job({nodes, ranks_per_node, {"FERRY_TIMEOUT=200ms", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+    const ferry_segment segment = job.allocate(MiB, {.unmirrored = true});
+    const int healthy = job.ranks() - ranks_per_node;
+    for (int node = 1; node < nodes - 1; ++node) job.pause_node(node);
+    job.on(0, [=, first = ranks_per_node] {
+      std::vector<std::byte> data(MiB);
+      for (int rank = first; rank < healthy; ++rank)
+        while (ferry_put({segment, rank, 0}, data.data(), 132 * KiB, nullptr) == FERRY_OK) continue;
+      ferry_status status = FERRY_ERR_UNREACHABLE;
+      for (int tries = 0; tries < 30 && status != FERRY_OK; ++tries)
+        status = ferry_get(data.data(), {segment, healthy, 0}, 256 * KiB, nullptr);
+      EXPECT_OK(status);
+    });
+    for (int node = 1; node < nodes - 1; ++node) job.resume(node);
+    job.on_all([] { EXPECT_OK(patiently(ferry_barrier)); });
+  }
+}
+
 }  // namespace
 }  // namespace ferry::test

@@ -24,7 +24,8 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
       staging_(memory.at(memory.staging(local_rank))),
       lendable_(memory.local_rank(local_rank).first_staging_page),
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
-      free_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
+      whole_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
+      free_weight_(whole_weight_),
       least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank),
       kept_for_sealed_gets_(free_weight_ / 16),
       by_shard_(memory.shape().ops_per_rank),
@@ -53,15 +54,17 @@ void OpPool::renew_lendable_page() {
 std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) {
   renew_lendable_page();
   consider_huge_page(bytes);
-  OpSlot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::uint32_t(round_up(bytes, kPageBytes) / kPageBytes),
+  OpSlot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::bit_ceil(std::uint32_t((bytes - 1) / kPageBytes + 1)),
               .shard = shard,
               .node = memory_.entry(owner_of(shard)).home,
               .use = use};
   const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
-  const std::size_t need = weight(slot), held = by_node_.of(node_account) + by_shard_.of(shard_account);
+  const std::size_t need = weight(slot), of_node = by_node_.of(node_account), of_shard = by_shard_.of(shard_account);
+  const std::size_t for_the_idle = of_shard > 0 ? whole_weight_ / 4 : of_node > 0 ? whole_weight_ / 8 : 0;
   const std::size_t kept = use == OpUse::sealed_get ? 0 : kept_for_sealed_gets_;
-  const std::size_t slack = use == OpUse::undo ? 0 : held + kept;
-  if (need + slack > free_weight_ || (slot.pages > 0 && !take_pages(slot))) return std::nullopt;
+  const std::size_t slack = use == OpUse::undo ? 0 : std::max(of_node + of_shard, for_the_idle) + kept;
+  if (need + slack > free_weight_) return std::nullopt;
+  if (slot.pages > 0 && !take_pages(slot, free_pages_.size() - (of_node > 0))) return std::nullopt;
   by_node_.add(node_account, need);
   by_shard_.add(shard_account, need);
   slot.index = free_ops_.back();
@@ -70,14 +73,12 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) 
   return slot;
 }
 
-bool OpPool::take_pages(OpSlot& slot) {
-  for (std::size_t word = lendable_.forfeited ? kLendableWords : 0; word < free_pages_.size(); ++word) {
+bool OpPool::take_pages(OpSlot& slot, std::size_t words) {
+  const std::uint64_t aligned = kAllFree / (kAllFree >> (64 - slot.pages));  // Every slot.pages-th bit.
+  for (std::size_t word = lendable_.forfeited ? kLendableWords : 0; word < words; ++word) {
     std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
-    for (std::uint32_t run = 1; run < slot.pages && starts != 0;) {
-      const std::uint32_t step = std::min(run, slot.pages - run);
-      starts &= starts >> step;
-      run += step;
-    }
+    for (std::uint32_t run = 1; run < slot.pages && starts != 0; run *= 2) starts &= starts >> run;
+    starts &= aligned;
     if (starts == 0) continue;
     slot.first_page = word * 64 + std::countr_zero(starts);
     free_pages_[word] &= ~page_bits(slot);

@@ -1,6 +1,8 @@
 // A rank's ops and bounce buffers: one bounded pool for all targets.
 //
-// A target may take only a share of what is left, and so may a node. However many of them stall, the others find room.
+// A target may take only a share of what is left, and so may a node. A quarter is kept for shards with nothing under
+// way, and half of that, with the last word of pages, for such nodes. So others find room while several nodes stall.
+// A buffer has a power of two of pages, and is aligned to that, so that what is left is not in useless scraps.
 // Sealed gets go on while a holder is silent and all else for it is stuck. So their shares are counted apart, and the
 // last sixteenth of the pool is theirs alone. An op that undoes a stuck one cannot wait for that, so it may exceed the
 // share. It counts towards the share, which therefore bounds such ops too.
@@ -42,7 +44,7 @@ class OpPool {
  private:
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const OpSlot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
-  bool take_pages(OpSlot& slot);
+  bool take_pages(OpSlot& slot, std::size_t words);  // From the first so many.
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
 
@@ -53,7 +55,7 @@ class OpPool {
   // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;
-  std::size_t free_weight_, least_weight_, kept_for_sealed_gets_;
+  std::size_t whole_weight_, free_weight_, least_weight_, kept_for_sealed_gets_;
   std::size_t staged_ = 0;
   bool huge_ = false;
   Counts by_shard_, by_node_;  // Weights, by account_of.
