@@ -1,4 +1,4 @@
-# Open: stopped rank blocks other bytes
+# A stopped rank blocked other bytes
 
 **How it showed.** One stopped rank. Rank 1 is stopped inside a put of 4 KiB to unmirrored memory. Rank 2, on another node, gets and puts
 two words 128 KiB before and after those bytes, in one strided call. Both time out, though they touch none of the bytes, and the put then
@@ -7,6 +7,9 @@ holds up its rank's later writes.
 **Cause.** Primary::reason_to_put_off (src/core/replication/primary.cpp), Stream::must_wait_aside and lock_or_wait
 (src/lib/routes/stripe_locks.h) compare the announced bytes with range_of(request), which reaches from the request's first byte to its last.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** All three look at the request's rows (`Run::touches`). The bytes that the stopped rank announces, and those of a write that waits for it,
+still reach from the first to the last, as docs/model.md says.
 
-**Test.** [`open.stopped_rank_blocks_other_bytes`](../../tests/open/stopped_rank_blocks_other_bytes.sh), which is expected to fail.
+**Test.** `StoppedHolder.HoldsUpNoColumnThatPassesOverItsBytes`.
+
+**Cost.** A strided request that is sure to be put off is now sent to find that out. Speed was not measured.

@@ -89,6 +89,10 @@ struct Piece {
     for (const Rows& some : rows) range.begin = std::min(range.begin, some.remote.offset);
     return range;
   }
+  bool touches(SegmentId segment, const ByteRange& range) const {
+    const auto touches = [&](const Rows& some) { return some.remote.touches(range.begin, range.end); };
+    return segment == range.segment && std::ranges::any_of(rows, touches);
+  }
   StripeSet stripes(SegmentId segment) const {
     StripeSet set = 0;
     for (const Rows& some : rows) set |= stripes_of(segment, some.remote.offset, some.remote.span());

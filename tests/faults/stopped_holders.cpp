@@ -128,6 +128,35 @@ TEST(StoppedHolder, WithNoMirrorLeftItsBytesAreServedAndProtectedAgain) {
   job.on_all([=] { EXPECT_TRUE(holds_pattern(memory, kBytes, 3)); });
 }
 
+// Rank 3 has a write waiting, which the column spans too.
+TEST(StoppedHolder, HoldsUpNoColumnThatPassesOverItsBytes) {
+  Job job(ring(2));
+  const ferry_address start = {job.allocate(MiB, {.unmirrored = true}), 0, 0}, held = beyond(start, 128 * KiB);
+  stop_inside_a_write(job, held);
+  static constexpr ferry_shape kColumn{2, {8, 2}, {0, 8}, {0, 256 * KiB}};
+  const auto expect_column = [=](uint64_t value) {
+    uint64_t words[2] = {};
+    EXPECT_OK(patiently([&] { return ferry_get_strided(words, start, &kColumn, nullptr); }));
+    EXPECT_EQ(words[0] + words[1], 2 * value);
+  };
+  job.on(3, [=] {
+    put(held, 7);
+    expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
+    expect_column(0);
+  });
+  for (const int rank : {0, 2})
+    job.on(rank, [=] {
+      const uint64_t words[2] = {rank + 1u, rank + 1u};
+      EXPECT_OK(ferry_put_strided(start, words, &kColumn, nullptr));
+      flush(0);
+      expect_column(rank + 1);
+      uint64_t torn[2];
+      const ferry_shape into_them{2, {8, 2}, {0, 8}, {0, 128 * KiB + kBytes - 8}};
+      expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get_strided(torn, start, &into_them, nullptr); });
+    });
+  wake(job);
+}
+
 TEST(StoppedHolder, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
   Job job(ring(2));
   const ferry_address memory = {job.allocate(8 * MiB, {.unmirrored = true}), 0, 0};

@@ -6,19 +6,20 @@
 
 namespace ferry {
 
-// A write waits for every earlier write of its rank, and a get only for those to the bytes that it reads. A request
-// that spans the whole of a blocked one would be blocked too, and is not sent in vain; unless a write of its rank is
-// under way, which might come back and must then be ahead of it. That saving is worth only a bounded search.
+// A write waits for every earlier write of its rank, and a get only for those to the bytes that it reads. A single
+// row that spans the whole of a blocked one would be blocked too, and is not sent in vain; unless a write of its rank
+// is under way, which might come back and must then be ahead of it. That saving is worth only a bounded search.
 bool Stream::must_wait_aside(const Request& request) const {
   const ByteRange range = range_of(request.work.action, request.work.payload);
   const auto must_follow = [&](const Work& work) {
     const auto earlier = writes_aside_.find(work.local_rank);
     if (earlier == writes_aside_.end()) return false;
-    return work.action.verb != Verb::get ||
-           std::ranges::any_of(earlier->second, [&](const ByteRange& write) { return range.overlaps(write); });
+    return work.action.verb != Verb::get || std::ranges::any_of(earlier->second, [&](const ByteRange& write) {
+             return range.overlaps(write) && touches(request.work.action, request.work.payload, write);
+           });
   };
   if (must_follow(request.work) || std::ranges::any_of(request.merged, must_follow)) return true;
-  return request.merged.empty() && writes_.size() <= kLookBack &&
+  return request.merged.empty() && request.work.action.runs == 0 && writes_.size() <= kLookBack &&
          std::ranges::any_of(blocked_, [&](const ByteRange& blocked) { return range.contains(blocked); }) &&
          std::ranges::none_of(writes_, [&](const Request& sent) { return sent.carries(request.work.local_rank); });
 }

@@ -349,7 +349,8 @@ std::int64_t Primary::reason_to_put_off(NodeId from, std::uint64_t sequence, std
                                         Bytes payload) {
   if (ranks_log_writes()) return FERRY_OK;
   if (sequence > 0 && acked < replica_.filter()[from].put_off) return kBehind;
-  if (barred_ && gate_.is_announced(range_of(action, payload))) return kBlocked;
+  const auto is_wanted = [&](const ByteRange& range) { return touches(action, payload, range); };
+  if (barred_ && gate_.is_announced(stripes_of(action, payload), is_wanted)) return kBlocked;
   return FERRY_OK;
 }
 

@@ -21,7 +21,7 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
   if (try_get(path, segment, piece)) return FERRY_OK;
   // With a log, only the agent knows when the bytes are durable. Without, they need only be found at rest.
   if (path.is_logged()) return std::nullopt;
-  const auto locked = lock_or_wait(attachment_, path, target.shard, piece.stripes(segment.id), piece.range(segment.id));
+  const auto locked = lock_or_wait(attachment_, path, target.shard, segment.id, piece);
   if (locked != FERRY_OK) return locked;
   const bool read = try_get(path, segment, piece);
   path.unlock();
@@ -31,7 +31,7 @@ std::optional<Status> SharedMemoryRoute::get(LocalPath& path, const Target& targ
 
 std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& write, const Piece& piece) const {
   const SegmentId segment = write.model.segment;
-  const auto locked = lock_or_wait(attachment_, path, write.shard, piece.stripes(segment), piece.range(segment));
+  const auto locked = lock_or_wait(attachment_, path, write.shard, segment, piece);
   if (locked != FERRY_OK) return locked;
   if (!path.begin_unlogged_write(piece.range(segment))) return std::nullopt;
   bool in_range = true, applied = true;
@@ -58,7 +58,8 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
 std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, const Action& action,
                                                 AtomicOperands operands, std::int64_t* old) const {
   const ByteRange range = range_of(action, {});
-  const auto locked = lock_or_wait(attachment_, path, shard, stripes_of(action, {}), range);
+  const Rows row{{action.offset, 0, action.bytes, 1}};
+  const auto locked = lock_or_wait(attachment_, path, shard, action.segment, Piece(row));
   if (locked != FERRY_OK) return locked;
   if (!path.begin_unlogged_write(range)) return std::nullopt;
   Result result;

@@ -6,6 +6,7 @@
 #include "base/time/spinner.h"
 #include "lib/node/meters.h"
 #include "lib/node/timeout.h"
+#include "lib/patch.h"
 #include "memory/shard/local_path.h"
 
 namespace ferry {
@@ -23,14 +24,16 @@ inline bool try_lock_briefly(LocalPath& path, StripeSet stripes) {
   return false;
 }
 
-// Until the timeout, if a holder has announced bytes of `range`. After a while even a waiting lane is passed, since it
-// may have been stopped. FERRY_OK means that the stripes are held. If a stalled holder only shares a stripe, this gives
-// no status: the agent can pass it.
+// Until the timeout, if a holder has announced bytes of the piece. After a while even a waiting lane is passed, since
+// it may have been stopped. FERRY_OK means that the stripes are held. If a stalled holder only shares a stripe, this
+// gives no status: the agent can pass it.
 inline std::optional<Status> lock_or_wait(const Attachment& attachment, LocalPath& path, ShardId shard,
-                                          StripeSet stripes, const ByteRange& range) {
+                                          SegmentId segment, const Piece& piece) {
+  const StripeSet stripes = piece.stripes(segment);
+  const auto is_wanted = [&](const ByteRange& range) { return piece.touches(segment, range); };
   Timeout timeout = Timeout::usual(attachment);
   for (Duration nap = 10us; !try_lock_briefly(path, stripes) && !(nap > 500us && path.try_lock(stripes));) {
-    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_announced(range)) return std::nullopt;
+    if ((nap >= 2ms || !path.is_open()) && !path.gate().is_announced(stripes, is_wanted)) return std::nullopt;
     const Status status = timeout.check(attachment, shard);
     if (status == FERRY_ERR_EXPELLED) return status;
     if (status != FERRY_OK)

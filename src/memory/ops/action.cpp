@@ -52,6 +52,13 @@ ByteRange range_of(const Action& action, Bytes payload) {
   return range;
 }
 
+bool touches(const Action& action, Bytes payload, const ByteRange& range) {
+  if (!touches_bytes(action.verb) || action.has(Action::receipts) || action.segment != range.segment) return false;
+  bool some = false;
+  for_each_run(action, payload, [&](const Run& run) { some = some || run.touches(range.begin, range.end); });
+  return some;
+}
+
 StripeSet stripes_of(const Action& action, Bytes payload) {
   if (action.has(Action::receipts)) return ~StripeSet{0};  // A receipt is shown only once its terms are durable.
   StripeSet stripes = 0;

@@ -47,6 +47,12 @@ struct Run {
   std::uint32_t bytes, count;
 
   std::uint64_t span() const { return (count - 1) * stride + bytes; }
+  // Whether one of its rows has any of the bytes from `begin` to `end`.
+  bool touches(std::uint64_t begin, std::uint64_t end) const {
+    if (begin >= end || begin >= offset + span()) return false;
+    const std::uint64_t rows_before = begin < offset + bytes ? 0 : (begin - offset - bytes) / stride + 1;
+    return offset + rows_before * stride < end;
+  }
 };
 
 // A payload holds the runs and then, for a write, the data of all rows, end to end. The scale is already in it.
@@ -145,6 +151,8 @@ struct ByteRange {
 };
 // From the first byte that it touches to the last. Empty if it touches none.
 ByteRange range_of(const Action& action, Bytes payload);
+// Whether it has any of those bytes, and not merely some on either side.
+bool touches(const Action& action, Bytes payload, const ByteRange& range);
 
 // A shard has 64 stripes, so a set of them is a word. Neighbouring 64 KiB blocks lie in different ones.
 using StripeSet = std::uint64_t;

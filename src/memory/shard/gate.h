@@ -120,11 +120,15 @@ struct Gate {
     each(set, [&](Stripe& stripe) { stripe.announced.store(range); });
     std::atomic_thread_fence(std::memory_order_seq_cst);
   }
-  bool is_announced(const ByteRange& range) {
-    bool overlaps = false;
-    each(stripes_of(range.segment, range.begin, range.end - range.begin),
-         [&](Stripe& stripe) { overlaps |= range.overlaps(stripe.announced.load()); });
-    return overlaps;
+  // Whether is_wanted(const ByteRange&) holds for what the holder of any of those stripes has announced.
+  template <class IsWanted>
+  bool is_announced(StripeSet set, IsWanted is_wanted) {
+    bool some = false;
+    each(set, [&](Stripe& stripe) {
+      const ByteRange range = stripe.announced.load();
+      some = some || (range.end != 0 && is_wanted(range));
+    });
+    return some;
   }
 
   // These two bracket a change to locked stripes, for the sake of readers that take no lock.
