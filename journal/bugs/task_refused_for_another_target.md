@@ -1,10 +1,14 @@
-# Open: task refused for another target
+# A task was refused for another target
 
 **How it showed.** A task has added to a node that is paused. Some hundred accumulates later, one into the rank's own memory gives
 FERRY_ERR_UNREACHABLE, though both of its holders are healthy. Errors are for unreachable targets.
 
 **Cause.** Attempt::move_window waits for all of the rank's earlier writes, whatever their targets.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** The task waits for at most half a second of silence. If the window cannot move, further parts go to their homes, without partial sums.
+It tries again when the task has made twice as many.
 
-**Test.** [`open.task_refused_for_another_target`](../../tests/open/task_refused_for_another_target.sh), which is expected to fail.
+**Test.** `TaskBesideAPause.AddsToHealthyNodesWithoutAnError`.
+
+**Cost.** After such a silence a long task does without partial sums for a while. Speed was not measured. In a job of one node a task's
+accumulates still apply in order, so one that waits for a stopped rank holds up the task's later ones.

@@ -133,5 +133,20 @@ TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOut) {
   expect_end(job, sum, 1000 + calls, 0);
 }
 
+// The window of parts that may go to partial sums cannot move while the first write is stuck.
+TEST(TaskBesideAPause, AddsToHealthyNodesWithoutAnError) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=3s", "FERRY_MIRROR_WIDTH=1"}});
+  const ferry_address own = {job.allocate(MiB), 0, 0}, far = {own.segment, 2, 0};
+  begin(job, own.segment);
+  job.on(0, [] { EXPECT_TRUE(next()); });
+  job.pause_node(2);
+  job.on(0, [=] {
+    EXPECT_OK(add(far, 1));
+    for (int term = 0; term < 1000; ++term) ASSERT_OK(add(own, 1));
+  });
+  job.resume(2);
+  expect_end(job, own, 1000, 0);
+}
+
 }  // namespace
 }  // namespace ferry::test

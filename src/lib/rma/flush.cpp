@@ -17,6 +17,12 @@ Status Flusher::settle() {
   return settle(lock, std::nullopt);
 }
 
+bool Flusher::settle_soon() {
+  Lock lock = in_flight_.lock();
+  const Timeout timeout(std::min<Duration>(500ms, attachment_.settings().timeout / 8));
+  return deferred_.is_empty() && in_flight_.wait(lock, timeout, std::mem_fn(&PendingOp::is_write)) == FERRY_OK;
+}
+
 Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
   if (!deferred_.is_empty()) {
     // What is in flight comes first, or time spent on one shard's deferred writes would hide another's silence.

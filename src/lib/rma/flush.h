@@ -21,6 +21,8 @@ class Flusher {
   Status flush_and_check_mirrors(std::optional<Rank> target, bool reports_loss = true);
   // Waits as a fence does, but leaves what the writes met for a flush to report.
   Status settle();
+  // The same, but it gives up once a shard has been silent for a small part of the timeout. Returns whether it is done.
+  bool settle_soon();
   // How many writes have left the range of an exact sum so far, whichever flush has reported them.
   std::uint64_t inexact_sums() const { return in_flight_.write_errors().inexact_sums(); }
   // Keeps a status that the caller could not report for the next flush that covers the shard.

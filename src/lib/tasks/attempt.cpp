@@ -82,8 +82,10 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& p
     // To move the window would erase the bits of parts that a later run has yet to come to. So that run diverts
     // nothing.
     if (!counted_.is_empty()) sums = nullptr;
-    if (in_order_ || (sums != nullptr && reach - last_.window > kWindowParts)) {
-      if (const Status status = move_window()) return status;
+    if (in_order_) {
+      if (const Status status = await_earlier_writes()) return status;
+    } else if (sums != nullptr && reach - last_.window > kWindowParts) {
+      try_to_move_window();
     }
   }
 
@@ -118,7 +120,17 @@ Status Attempt::defer(Write& write, const Patch& patch) try {
   return FERRY_ERR_UNREACHABLE;
 }
 
-Status Attempt::move_window() {
+// Parts beyond the window go to their homes, which costs only speed. So a silent node must not hold the task up here.
+// Tries in vain grow ever rarer.
+void Attempt::try_to_move_window() {
+  if (last_.end() < next_try_) return;
+  if (planted(Bug::window_without_fence) || rma_.flusher.settle_soon())
+    last_.window = last_.end();
+  else
+    next_try_ = 2 * std::uint64_t{last_.end()} + 1;
+}
+
+Status Attempt::await_earlier_writes() {
   const Status status = planted(Bug::window_without_fence) ? FERRY_OK : rma_.flusher.settle();
   if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are still stuck");
   if (status == FERRY_OK) last_.window = last_.end();

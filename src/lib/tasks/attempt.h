@@ -54,7 +54,8 @@ class Attempt {
 
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
-  Status move_window();
+  void try_to_move_window();
+  Status await_earlier_writes();
   Status accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch);
   bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
   bool add(PiecewiseWrite& out, Write write, const Piece& piece) const;
@@ -62,8 +63,9 @@ class Attempt {
   Rma& rma_;
   const bool has_receipts_, in_order_;
   const Counted counted_;
-  Receipt last_;        // Of the latest piece, but with the present window.
-  Calls made_, taken_;  // Since the last rewind, and in all.
+  Receipt last_;                // Of the latest piece, but with the present window.
+  Calls made_, taken_;          // Since the last rewind, and in all.
+  std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
   bool differs_ = false;
 };
 
