@@ -148,6 +148,11 @@ class Patch {
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
   bool rows_may_overlap_locally() const;
+  // Whether it would be cut into other pieces if it were packed.
+  bool is_dense_only_remotely() const {
+    return shape_ != nullptr && shape_->dimensions > 1 && shape_->count[1] > 1 &&
+           shape_->remote_stride[1] == shape_->count[0] && shape_->local_stride[1] != shape_->count[0];
+  }
   // Of where its bytes are, and not of their values. These two also take a patch that has not been checked.
   std::uint64_t hash_of_remote_side() const;
   std::uint64_t hash_of_local_side() const;

@@ -148,5 +148,27 @@ TEST(TaskBesideAPause, AddsToHealthyNodesWithoutAnError) {
   expect_end(job, own, 1000, 0);
 }
 
+TEST(ARepeatedTask, MayAddFromRowsWithAnotherStride) {
+  for (const int nodes : {1, 2})
+    for (const size_t rows : {size_t{2}, size_t{40'000}}) {
+      Job job({nodes, 1});
+      const ferry_address sums = {job.allocate(MiB), 0, 0};
+      begin(job, sums.segment);
+      job.on(0, [=] {
+        const std::vector<int64_t> ones(2 * rows, 1);
+        EXPECT_TRUE(next());
+        const ferry_shape sparse{2, {8, rows}, {0, 16}, {0, 8}};
+        EXPECT_OK(ferry_accumulate_strided(sums, ones.data(), &sparse, FERRY_INT64, nullptr, nullptr));
+        EXPECT_OK(ferry_tasks_give_back(pool));
+      });
+      job.on_all([=] {
+        const std::vector<int64_t> ones(rows, 1);
+        const ferry_shape dense{2, {8, rows}, {0, 8}, {0, 8}};
+        while (next()) EXPECT_OK(ferry_accumulate_strided(sums, ones.data(), &dense, FERRY_INT64, nullptr, nullptr));
+      });
+      expect_end(job, {sums.segment, 0, 8 * (rows - 1)}, 1, 1);
+    }
+}
+
 }  // namespace
 }  // namespace ferry::test

@@ -150,7 +150,9 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
     return client.rma.writer.write(sum, source);
   };
-  return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
+  // A task's pieces must be the same in every run, wherever their bytes come from.
+  const bool packed = target.segment->in_pool && patch.is_dense_only_remotely();
+  return accepted(client, target, client.accesses.with_stable_source(target, patch, write, packed), request);
 }
 
 Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {
