@@ -1,8 +1,10 @@
 // A rank whose every allocation fails must still be told truly what became of its operations.
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 #include <utility>
 
@@ -127,6 +129,26 @@ TEST_F(ARankWithoutMemory, CanGiveUpAGetIntoARegisteredBuffer) {
     ASSERT_OK(ferry_get(buffer, word, MiB, &request));
     EXPECT_EQ(without_heap([&] { return ferry_abandon(&request); }), FERRY_OK);
     std::memset(buffer, 1, MiB);
+  });
+  job.resume(1);
+}
+
+TEST_F(ARankWithoutMemory, AbandonsAGetAtOnceWithoutMappings) {
+  size_t most = 0;
+  std::ifstream("/proc/sys/vm/max_map_count") >> most;
+  if (most > 2'000'000) GTEST_SKIP() << "it would take too long to use them up";
+  job.pause_node(1);
+  job.on(0, [word = word, most] {
+    std::byte* buffer;
+    ferry_request request;
+    ASSERT_OK(ferry_buffer_alloc(3 * MiB, reinterpret_cast<void**>(&buffer)));
+    ASSERT_OK(ferry_get(buffer + MiB, word, MiB, &request));
+    const size_t page = getpagesize(), bytes = 2 * most * page;
+    auto* filler = static_cast<std::byte*>(mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    for (size_t at = page; at < bytes && mprotect(filler + at, page, PROT_READ) == 0;) at += 2 * page;
+    const ferry_status status = ferry_abandon(&request);
+    munmap(filler, bytes);
+    EXPECT_OK(status);
   });
   job.resume(1);
 }

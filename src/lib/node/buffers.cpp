@@ -107,10 +107,17 @@ Place Buffers::place_of(const std::byte* start, std::size_t bytes) const {
   return inside && buffer->second.kind == Buffer::shared ? Place{raw(place_) + offset} : Place{};
 }
 
+// To replace the middle of a mapping makes three of it, and a process may be one over its limit to begin with.
+bool Buffers::prepare_to_withdraw(std::size_t gets) {
+  const std::lock_guard lock(mutex_);
+  return spares_.keep_at_least(2 * gets + 2);
+}
+
 // The new pages are shared like the old ones, if with nobody, since private ones would count against `ulimit -d`.
 bool Buffers::withdraw(std::byte* start, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
-  if (mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != start) return false;
+  while (mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != start)
+    if (!spares_.give_up_one()) return false;
   if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end())
     buffer->second.kind = Buffer::withdrawn;
   return true;

@@ -6,6 +6,7 @@
 
 #include "base/data/range_set.h"
 #include "lib/node/attachment.h"
+#include "lib/node/spare_mappings.h"
 
 namespace ferry {
 
@@ -20,9 +21,11 @@ class Buffers {
 
   // Where the agent sees these bytes, if they are whole pages of a registered buffer. Otherwise nowhere.
   Place place_of(const std::byte* start, std::size_t bytes) const;
+  // Makes sure that so many gets can be withdrawn, however many mappings the program makes meanwhile.
+  [[nodiscard]] bool prepare_to_withdraw(std::size_t gets);
   // Takes such pages back from a get that was given up. Its reply may still come, even from an agent that is stopped
   // in mid-write, so the caller gets other pages at the same address and the agent keeps the old ones.
-  // Gives false if the process may have no more mappings.
+  // Gives false if the process may have no more mappings even so, as when another thread takes each that is freed.
   [[nodiscard]] bool withdraw(std::byte* start, std::size_t bytes);
 
  private:
@@ -43,6 +46,7 @@ class Buffers {
   mutable std::mutex mutex_;
   RangeSet free_;
   Map buffers_;
+  SpareMappings spares_;
 };
 
 }  // namespace ferry

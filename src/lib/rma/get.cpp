@@ -104,11 +104,11 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   // The agent can write straight into whole pages of a registered buffer. Other data lands in the op's own buffer.
   Place registered{};
   if (!line && piece.is_contiguous()) registered = buffers_.place_of(piece.rows[0].local, piece.bytes);
-  const bool in_place = registered != Place{};
+  Lock lock = in_flight_.lock();
+  const bool in_place = registered != Place{} && buffers_.prepare_to_withdraw(in_flight_.gets() + 1);
   const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
 
   const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::ordinary;
-  Lock lock = in_flight_.lock();
   PendingOp* pending;
   if (const Status status = in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending, use))
     return status;
