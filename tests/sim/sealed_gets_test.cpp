@@ -38,6 +38,15 @@ TEST_P(SealedGet, WaitsForNoLeaseWhicheverHolderFallsSilent) {
   }
 }
 
+TEST_P(SealedGet, IsAsPromptAfterAnOutageAsBefore) {
+  start_four();
+  all(seal);
+  for (NodeId holder : {n0, n1}) job->network.back_off(holder, n3, kLease * 3 / 4);
+  EXPECT_GT(time_to_fetch(r3), kLease / 2);
+  job->pause(seed() % 2 == 0 ? n0 : n1, 3 * kLease);
+  for (int i = 0; i < 4; ++i) EXPECT_LT(time_to_fetch(r3), kLease / 5);
+}
+
 // A node has failed, so a copy must know that it has no late write of that node. One that has just moved does too.
 TEST_P(SealedGet, WaitsForNoLeaseIfTheMirrorFallsSilentAsTheShardComesHome) {
   start({.node_of = {0, 1, 2, 3, 4}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});

@@ -126,7 +126,9 @@ void SealedGets::hedge(Fetch& fetch, Instant now) {
   const Duration waited = now - fetch.began;
   if (fetch.second != kNoNode || waited < least_patience()) return;
   const NodeId other = choose_holder(fetch.work.shard, fetch.first, now);
-  if (other == kNoNode || waited < kLateAfter * std::max(expected_wait(other, now), usual_wait_)) return;
+  if (other == kNoNode) return;
+  const bool is_late = waited >= kLateAfter * std::max(expected_wait(other, now), usual_wait_);
+  if (!is_late && (!is_silent(fetch.first, now) || is_silent(other, now))) return;
   context_.inbox.retries += 1;
   ask(fetch, other, now);
 }
@@ -216,10 +218,18 @@ bool SealedGets::take_reply(NodeId from, std::uint64_t tag) {
   Peer& known = peer(from);
   const auto request = std::ranges::find(known.requests, tag, &Request::tag);
   if (request == known.requests.end()) return false;
+  if (is_silent(from, context_.outbox.now())) {
+    known.back_at = context_.outbox.now();
+    known.silences_in_a_row = std::min(known.silences_in_a_row + 1, 2);
+  } else if (request->sent_at >= known.back_at) {
+    known.silences_in_a_row = 0;
+  }
   known.heard_at = context_.outbox.now();
   known.answered = std::max(known.answered, request->sent_at);
-  known.response_time.add(known.heard_at - request->sent_at, known.heard_at);
-  usual_wait_ += (known.heard_at - request->sent_at - usual_wait_) / 32;
+  if (request->sent_at >= known.back_at || known.silences_in_a_row > 1) {
+    known.response_time.add(known.heard_at - request->sent_at, known.heard_at);
+    usual_wait_ += (known.heard_at - request->sent_at - usual_wait_) / 32;
+  }
   known.least_time.add(known.heard_at - request->sent_at, known.heard_at);
   known.requests.erase(request);
   return true;

@@ -68,6 +68,10 @@ class SealedGets {
     std::vector<wire::Repay> owed;  // They go with the next request, and so cost no packet.
     Instant heard_at;
     Instant answered;  // When the newest request that it has answered was sent.
+    // Requests that sit out one silence say nothing about how long the next should take. If that one meets a silence
+    // too, the link is slow.
+    Instant back_at;            // When its last silence ended.
+    int silences_in_a_row = 0;  // Up to 2.
   };
 
   bool share_fetch(const Work& get);
