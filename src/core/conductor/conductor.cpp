@@ -93,6 +93,7 @@ void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   shedding_.on_partner_signs(from, pong.link, now);
   const bool is_astray = store_monitor_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
+  if (view_.is_live(from) && liveness_.is_connected(from, now)) outbox_.watch_for_exit(from);
 }
 
 void Conductor::on_rank_exit(std::uint32_t local_rank) {

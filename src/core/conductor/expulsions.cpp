@@ -54,9 +54,7 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
     return !liveness_.is_silent(entry.first, now) || !view_.is_live(entry.first, entry.second.incarnation);
   });
   for (const NodeId node : liveness_.watched()) {
-    if (!view_.is_live(node)) continue;
-    if (liveness_.is_connected(node, now)) outbox_.watch_for_exit(node);
-    if (liveness_.is_silent(node, now))
+    if (view_.is_live(node) && liveness_.is_silent(node, now))
       absent_.try_emplace(node, Absence{view_.node(node).incarnation, store_is_up ? lease() : Duration{}});
   }
 
