@@ -30,12 +30,12 @@ class Losses(Story):
         self.dead.add(2)
         self.breaks("needless-loss")
 
-    def test_unless_it_was_ten_times_as_long(self):
+    def test_however_long_it_was(self):
         self.fault("hamper", 1, 301, nodes=[2])
         self.dead.add(2)
         self.crash(3, 2)
         self.lose(302)
-        self.breaks()
+        self.breaks("needless-loss")
 
     def test_a_write_that_was_confirmed_after_two_crashes_outlives_a_third(self):
         self.crash(3, 1)

@@ -107,10 +107,11 @@ TEST_P(Expelling, BothHoldersOutlastTheirStuckLanes) {
 TEST_P(Expelling, AStuckHolderStaysWhileTheOtherIsDeadAndUnreported) {
   start_ring(5);
   job->half_fail(n1, Cluster::Half::stuck_lane, 8 * kExpel, {});
-  job->store.cut_off(n1, kExpel);  // So that it takes nothing over.
+  pass(6 * kLease);  // It is about to fall silent, and takes nothing over.
   job->crash(n0, false);
   pass(12 * kExpel);
   EXPECT_FALSE(is_lost(r0));
+  EXPECT_FALSE(has_failed(r1));
 }
 
 TEST_P(Expelling, BothHoldersGoOnTheOperatorsWordOrWhenReplaced) {

@@ -1,6 +1,5 @@
 #include "core/lane/stream.h"
 
-#include <set>
 #include <utility>
 
 #include "base/debug/check.h"
@@ -110,33 +109,34 @@ void Stream::release_held() {
 
 // A get must follow only the writes of its own rank. Those that are still gathering come after all its gets.
 void Stream::let_gets_pass() {
-  std::set<std::uint32_t> writers;
-  const auto note_writers = [&](const Request& write) {
-    writers.insert(write.work.local_rank);
-    for (const Work& joined : write.merged) writers.insert(joined.local_rank);
+  std::map<std::uint32_t, std::uint64_t> first_write;  // By local rank.
+  const auto note = [&](const Request& write, std::uint64_t sequence) {
+    first_write.try_emplace(write.work.local_rank, sequence);
+    for (const Work& joined : write.merged) first_write.try_emplace(joined.local_rank, sequence);
   };
-  auto write = writes_.begin();
-  for (Request& get : gets_) {
-    for (; write != writes_.end() && write->sequence <= get.sequence; ++write) note_writers(*write);
-    if (!writers.contains(get.work.local_rank)) get.sequence = std::min(get.sequence, acked_);
-  }
-  std::for_each(write, writes_.end(), note_writers);
-  for (auto at = ready_.begin(); at != ready_.end();) {
-    const auto next = at++;
-    if (next->work.action.verb != Verb::get) {
-      note_writers(*next);
-    } else if (!writers.contains(next->work.local_rank)) {
-      next->sequence = next->acked = acked_;
-      gets_.splice(gets_.end(), ready_, next);
-      transmit(*next);
+  const auto may_pass = [&](const Request& get, std::uint64_t after) {
+    const auto own = first_write.find(get.work.local_rank);
+    return own == first_write.end() || own->second > after;
+  };
+  for (const Request& write : writes_) note(write, write.sequence);
+  Requests passing;
+  for (Requests* list : {&unsent_gets_, &ready_})
+    for (auto at = list->begin(); at != list->end();) {
+      const auto next = at++;
+      if (next->work.action.verb != Verb::get) {
+        note(*next, numbered_ + 1);
+      } else if (may_pass(*next, list == &ready_ ? numbered_ + 1 : next->sequence)) {
+        next->sequence = next->acked = acked_;
+        passing.splice(passing.end(), *list, next);
+      }
     }
-  }
+  unsent_gets_.splice(unsent_gets_.begin(), passing);
 }
 
 void Stream::pump() {
+  if (placement_.holds_writes && !is_returning() && !(ready_.empty() && unsent_gets_.empty())) let_gets_pass();
   send_unsent();
   if (is_returning()) return;
-  if (placement_.holds_writes && can_send() && (!ready_.empty() || !gets_.empty())) let_gets_pass();
   ready_.splice(ready_.begin(), returned_);
   while (can_send() && !ready_.empty()) {
     Request& next = ready_.front();
