@@ -1,10 +1,14 @@
-# Open: collective hangs on damaged contents
+# A collective hung on damaged contents
 
-**How it showed.** K31. A link damages packets with certain contents, every time. An allreduce of such values never returns: no error, no
-failover and no expulsion, long after FERRY_TIMEOUT and FERRY_EXPEL.
+**How it showed.** K31. A link damaged packets with certain contents, every time. An allreduce of such values never returned: no error, no
+failover and no expulsion, long after `FERRY_TIMEOUT` and `FERRY_EXPEL`.
 
-**Cause.** probes (PathProber) have the size of the message that fails, but not its bytes, so the path passes every trial.
+**Cause.** Every repeat had the same bytes. Probes have the size of the message that fails, but not its contents, so the path passed every trial.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** When a connection between agents ends, both mask their payloads with a new key, for two leases and a second (`wire/mask.h`). So each
+repeat is other contents, and the message arrives. That holds for writes, logs and replies too. To count such a path as half-failed would
+have cost a node, and perhaps the wrong one.
 
-**Test.** [`open.collective_hangs_on_damaged_contents`](../../tests/open/collective_hangs_on_damaged_contents.sh), which is expected to fail.
+**Test.** `faults.Damage.OfCertainContentsEveryTimeIsOnlyADelay`.
+
+**Cost.** The protocol has changed. Masked payloads are copied and not lent, and each end makes one more pass over them. Not measured.

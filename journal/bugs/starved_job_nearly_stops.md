@@ -1,10 +1,14 @@
-# Open: starved job nearly stops
+# A starved job nearly stopped
 
-**How it showed.** Perhaps K40. A job without any fault is so short of cores that a node waits longer than a lease for its turn. It nearly
-stops, though with a long lease it ends in seconds. This was first seen with 64 nodes on one core and a lease of 400 ms.
+**How it showed.** Perhaps K40. A job without any fault was so short of cores that a node waited longer than a lease for its turn: 32 nodes
+on one core, with a lease of 20 ms. It did not end, though with a long lease it takes two seconds.
 
-**Cause.** not known. Needless failovers and repeated requests seem to add to the load that causes them.
+**Cause.** Nobody was silent, and no shard moved. But a lease counts from its ping, so every one had run out by the time that it arrived.
+A primary without a lease refused all gets, and they were repeated for ever.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A primary without a lease reads the bytes, appends an entry to its log, and answers once the mirror has acknowledged that. The
+mirror had not taken over by then, which is all that a write relies on too. `FERRY_TRUST_CLOCK` had brought that path already.
 
-**Test.** [`open.starved_job_nearly_stops`](../../tests/open/starved_job_nearly_stops.sh), which is expected to fail.
+**Test.** `Overload.GetsAreAnsweredWhileEveryLeaseComesTooLate` in `sim.scenarios`.
+
+**Cost.** Such a get takes a round trip to the mirror. Pings still take much of a starved job's time, since their rate is fixed by the lease.

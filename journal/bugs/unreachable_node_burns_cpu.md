@@ -1,11 +1,13 @@
-# Open: unreachable node burns cpu
+# An unreachable node cost the others a core
 
-**How it showed.** A node is cut off, and the network says so at once, with "host unreachable". The other agents then use a fifth of a core
-or more, though the job does nothing.
+**How it showed.** A node was cut off, and the network said so at once, with "host unreachable". The other agents then used a fifth of a core
+or more, though the job did nothing.
 
-**Cause.** epoll keeps reporting EPOLLERR for a connection that is being dialled, while recv gives EAGAIN. Links::on_ready (net/links.cpp)
-takes that for "not yet". Other kernels may not do so.
+**Cause.** epoll kept reporting `EPOLLERR` for a connection that was being dialled, while `recv` gave `EAGAIN`. `Links::on_ready` took that
+for "not yet".
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A connection that has an error before its handshake is over is dropped, and dialled again when something is next sent.
 
-**Test.** [`open.unreachable_node_burns_cpu`](../../tests/open/unreachable_node_burns_cpu.sh), which is expected to fail.
+**Test.** `faults.UnreachableNode.CostsTheOthersNoCore`.
+
+**Cost.** None.

@@ -14,7 +14,8 @@ void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, D
   if (!socket) return deliver({});
   const Hello hello{.from = from, .to = to, .dial = ++dials_, .rank_connection = raw(rank) + 1};
   Call& call = calls_.emplace_back(Call{std::move(socket), Clock::now(), Handshake(hello), std::move(deliver)});
-  call.handler = [this, &call](std::uint32_t) {
+  call.handler = [this, &call](std::uint32_t events) {
+    if ((events & EPOLLERR) != 0) return end(call, false);  // As in Links::on_ready.
     const Handshake::Step step = call.handshake.advance(call.socket.get(), secret_);
     if (step != Handshake::Step::waiting) end(call, step == Handshake::Step::done);
   };

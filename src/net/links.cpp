@@ -20,6 +20,7 @@ constexpr std::size_t kBulkyLookAhead = 1 * KiB;
 constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
+constexpr int kLeasesMasked = 2;       // And a second. What was lost has been sent again by then.
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
@@ -158,6 +159,8 @@ void Links::drop(Connection& connection) {
   FERRY_CHECK(backlog_ >= connection.queue.size());
   backlog_ -= connection.queue.size();
   Peer& peer = peers_[connection.node];
+  peer.mask = 1 + masks_++ % UINT16_MAX;
+  peer.mask_until = Clock::now() + kLeasesMasked * view_->rules().lease + 1s;
   std::unique_ptr<Connection>& owner = connection.dialled ? peer.dialled : peer.accepted;
   FERRY_CHECK(owner.get() == &connection);  // A connection is replaced only after it has been dropped.
   dropped_.push_back(std::move(owner));
@@ -175,7 +178,8 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 
   if (handling.begins_bulk) send_unpaced(connection->socket);
 
-  const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value());
+  if (peer.mask != 0 && Clock::now() >= peer.mask_until) peer.mask = 0;
+  const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value(), peer.mask);
   if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))
     write(*connection, header, payload, lender);
 }
@@ -269,6 +273,8 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
   if (connection.state == State::dropped || (events & ~EPOLLOUT) == 0) return;
   if (connection.state == State::open)
     receive(connection);
+  else if ((events & EPOLLERR) != 0)
+    drop(connection);  // A kernel may go on dialling after "host unreachable", and tell only epoll, without end.
   else
     shake_hands(connection);
 }

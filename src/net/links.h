@@ -50,6 +50,9 @@ class Links {
   struct Connection;
   struct Peer {
     std::unique_ptr<Connection> dialled, accepted;
+    // For a while after a connection has ended, since what it carried may have been the cause.
+    std::uint16_t mask = 0;
+    Instant mask_until;
   };
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
@@ -81,7 +84,7 @@ class Links {
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.
   std::size_t most_backlog_ = 0;                      // Beyond it, each peer gets only a little more.
-  std::uint64_t dials_ = 0;
+  std::uint64_t dials_ = 0, masks_ = 0;
   std::unique_ptr<std::byte[]> scratch_;
 };
 

@@ -67,8 +67,8 @@ class LogClient final : public EventLog {
     }
   }
 
-  // True if the stream has something to read.
-  bool wait(Stream* stream, Instant until) {
+  // The stream's events, which are 0 unless it has something to read.
+  int wait(Stream* stream, Instant until) {
     pollfd fds[] = {{.fd = wakeup_.fd(), .events = POLLIN}, {.fd = stream ? stream->fd() : -1, .events = POLLIN}};
     if (stream && stream->has_unsent()) fds[1].events |= POLLOUT;
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(std::max<Duration>(until - Clock::now(), 0s));
@@ -81,7 +81,8 @@ class LogClient final : public EventLog {
   std::optional<Record> await(Stream& stream, std::stop_token stop) {
     for (const Instant until = Clock::now() + kHandshakeLimit; Clock::now() < until && !stop.stop_requested();) {
       stream.send();
-      if (wait(&stream, until) && !stream.receive()) break;
+      const int events = wait(&stream, until);
+      if ((events & POLLERR) != 0 || (events != 0 && !stream.receive())) break;  // As in Links::on_ready.
       if (auto record = stream.take<Record>()) return record;
     }
     return {};

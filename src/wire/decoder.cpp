@@ -33,7 +33,7 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   const Handling handling = message_.handling();
   if (!is_known(message_.kind) || size > handling.max_payload) return false;
   since_bulk_ = size >= 16 * KiB ? 0 : std::min<std::uint32_t>(since_bulk_ + 1, UINT16_MAX);
-  if (size <= bytes.size()) {
+  if (size <= bytes.size() && (message_.mask == 0 || size == 0)) {
     header_bytes_ = 0;
     const Bytes payload = bytes.first(size);
     bytes = bytes.subspan(size);
@@ -63,8 +63,9 @@ bool Decoder::filled(std::size_t bytes, Sink& sink) {
   FERRY_CHECK(payload_bytes_ <= message_.payload_bytes);  // The caller has kept within the window.
   if (payload_bytes_ < message_.payload_bytes) return true;
   header_bytes_ = 0;
+  const MutableBytes landed = destination(sink);
+  if (message_.mask != 0) toggle_mask(landed, message_.mask);
   if (!lands_in_place_) return deliver(std::exchange(payload_, {}), sink);
-  const Bytes landed = destination(sink);
   return landed.empty() || deliver(Payload(landed), sink);
 }
 

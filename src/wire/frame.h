@@ -6,6 +6,7 @@
 
 #include "base/data/checksum.h"
 #include "base/data/copy.h"
+#include "wire/mask.h"
 #include "wire/message.h"
 
 namespace ferry {
@@ -34,13 +35,17 @@ class Framer {
  public:
   // The frame is valid until the next call. Bytes that changed between their checksum and their sending would look
   // damaged, so a payload that may change is copied first. Only one in shared memory can.
-  Frame frame(const Message& message, Bytes payload, bool is_in_shared_memory) {
-    if (is_in_shared_memory && !payload.empty() && message.handling().payload_may_change) {
-      snapshot_.resize(std::max(snapshot_.size(), payload.size()));
-      copy_bytes(snapshot_.data(), payload.data(), payload.size());
-      payload = Bytes(snapshot_).first(payload.size());
-    }
-    return {header_for(message, payload), payload};
+  Frame frame(const Message& message, Bytes payload, bool is_in_shared_memory, std::uint16_t mask = 0) {
+    const bool may_change = is_in_shared_memory && !payload.empty() && message.handling().payload_may_change;
+    if (payload.empty() || (mask == 0 && !may_change)) return {header_for(message, payload), payload};
+    snapshot_.resize(std::max(snapshot_.size(), payload.size()));
+    const MutableBytes copy(snapshot_.data(), payload.size());
+    copy_bytes(copy.data(), payload.data(), payload.size());
+    Message masked = message;
+    masked.mask = mask;
+    const Message header = header_for(masked, copy);
+    if (mask != 0) toggle_mask(copy, mask);
+    return {header, copy};
   }
 
  private:

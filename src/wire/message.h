@@ -57,13 +57,14 @@ concept IsBody = Bodies::index_of<Body>()
 }  // namespace wire
 
 // A position in Bodies.
-enum class Kind : std::uint32_t {};
+enum class Kind : std::uint16_t {};
 template <wire::IsBody Body>
 inline constexpr Kind kKindOf{wire::Bodies::index_of<Body>()};
 constexpr bool is_known(Kind kind) { return raw(kind) < wire::Bodies::kCount; }
 
 struct Message {
   Kind kind{};
+  std::uint16_t mask = 0;           // Unless 0, the payload travels masked with this key (wire/mask.h).
   std::uint32_t payload_bytes = 0;  // Set by header_for (wire/frame.h), like the checksums.
   std::byte body[wire::Bodies::kLargest] = {};
   std::uint64_t payload_checksum = 0;  // A sender that knows it already may set it, to save a pass over the bytes.

@@ -18,6 +18,7 @@ struct Board {
   std::atomic<uint32_t> reset_one_send_in;  // 0 leaves connections alone. See resets.cpp.
   std::atomic<uint64_t> resets;
   std::atomic<uint32_t> damage_one_send_in, damage_from_bytes;  // Shorter sends are spared.
+  std::atomic<uint64_t> damage_only_word;                       // Unless 0, so are those without this word.
   std::atomic<uint64_t> damaged;
   // These agents miss the outcome of that round of the whole job, until somebody fails. See missed_outcomes.cpp.
   std::atomic<pid_t> deaf_agents[2];

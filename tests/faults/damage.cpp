@@ -71,6 +71,26 @@ TEST(Damage, ALinkThatSpoilsEveryLargeMessageIsNamedAndNotFlooded) {
 }
 
 // A checksum would hide a reused buffer from the program, but not from the count.
+TEST(Damage, OfCertainContentsEveryTimeIsOnlyADelay) {
+  constexpr int64_t kWord = 0x5a5a5a5a5a5a5a5a;
+  for (const size_t words : {4, 8192}) {
+    Job job(with_damage(3, 1));
+    const ferry_address far{job.allocate(words * sizeof kWord), 1, 0};
+    board->damage_only_word = kWord;
+    board->damage_one_send_in = 1;
+    job.on_all([=] {
+      const std::vector<int64_t> wanted(words, kWord);
+      std::vector<int64_t> values = wanted, got(words);
+      EXPECT_OK(ferry_allreduce(values.data(), words, FERRY_INT64, FERRY_MAX));
+      EXPECT_OK(ferry_put(far, values.data(), words * sizeof kWord, nullptr));
+      flush(1);
+      EXPECT_OK(patiently([&] { return ferry_get(got.data(), far, words * sizeof kWord, nullptr); }));
+      EXPECT_TRUE(got == wanted);
+    });
+    EXPECT_GT(board->damaged, 0u);
+  }
+}
+
 TEST(Damage, NoneIsSeenByAPausedPrimaryWhoseOriginHasMovedOn) {
   Job job({3, 1, {"FERRY_LEASE=1s"}});
   const ferry_segment segment = job.allocate(64 * KiB);

@@ -68,6 +68,7 @@ class Network : public testing::Test {
 };
 using BlackHole = Network;
 using SlowLink = Network;
+using UnreachableNode = Network;
 
 TEST_F(BlackHole, TheEndOfAPhaseDoesNotHang) {
   Job job(ring(4, "3s"));
@@ -118,6 +119,23 @@ TEST_F(SlowLink, IsNoHalfFailure) {
   job.on(0, [=] { put_pattern(far, 4 * MiB, 1), flush(2); });
   job.on_all([] { EXPECT_OK(ferry_barrier()); });
   EXPECT_EQ(job.counter(0, &ferry_counters::failovers), 0);
+}
+
+// Its connections have timed out by the failover, and the new ones are refused by the network while they are dialled.
+TEST_F(UnreachableNode, CostsTheOthersNoCore) {
+  Job job(ring(3, "10min"));
+  job.allocate(8);
+  ASSERT_TRUE(
+      succeeds(fmt::format("nft 'table ip ferry {{ chain in {{ type filter hook input priority 0;"
+                           " th dport {0} reject with icmp type host-unreachable; th sport {0} drop; }}; }}'",
+                           job.port(1))));
+  await("a failover", [&] { return job.counter(0, &ferry_counters::failovers) > 0; });
+  job.on(0, [] {
+    const uint64_t before = node_counters().agent_cpu_ns;
+    sleep(6);
+    EXPECT_LT(node_counters().agent_cpu_ns - before, 600'000'000u);
+  });
+  mend();
 }
 
 // Stops one thread of an agent, for as long as this lives.

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <optional>
 #include <random>
 #include <vector>
@@ -37,6 +38,8 @@ std::optional<ssize_t> send_damaged(int socket, size_t bytes, Gather gather) {
     return std::nullopt;
   std::vector<char> copy(bytes);
   gather(copy.data());
+  const uint64_t word = board->damage_only_word;
+  if (word != 0 && memmem(copy.data(), bytes, &word, sizeof word) == nullptr) return std::nullopt;
   copy[random() % bytes] ^= 1 << random() % 8;
   ++board->damaged;
   return sendto(socket, copy.data(), bytes, MSG_NOSIGNAL | MSG_DONTWAIT, nullptr, 0);

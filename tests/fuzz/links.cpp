@@ -247,7 +247,7 @@ class Host : Links::Listener {
       if (input_.below(32) == 31) {
         const std::uint32_t excess = 1 + input_.number() % (1u << 31);
         if (input_.ConsumeBool())
-          message.kind = Kind(wire::Bodies::kCount - 1 + excess);
+          message.kind = Kind(wire::Bodies::kCount + (excess - 1) % (1u << 15));
         else
           message.payload_bytes = message.handling().max_payload + excess;
         message.header_checksum = header_checksum_of(message);
@@ -289,7 +289,10 @@ class Host : Links::Listener {
       FERRY_CHECK(message.handling().is_reply || end.dialled);
       FERRY_CHECK(!is_in_order || label_of(message).serial > last_heard);
       if (rest.size() < sizeof message + message.payload_bytes) break;
-      FERRY_CHECK(node_.is_payload_of(message, rest.subspan(sizeof message, message.payload_bytes)));
+      const Bytes sent = rest.subspan(sizeof message, message.payload_bytes);
+      std::vector<std::byte> payload(sent.begin(), sent.end());
+      if (message.mask != 0) toggle_mask(payload, message.mask);
+      FERRY_CHECK(node_.is_payload_of(message, payload));
       FERRY_CHECK(message.payload_checksum == payload_checksum_of(node_.payload_of(message)));
       FERRY_CHECK(message.header_checksum == header_checksum_of(message));
       if (is_in_order) last_heard = label_of(message).serial;

@@ -74,6 +74,20 @@ TEST_P(Overload, APathIsNotProbedAgainWhileItsQueueMoves) {
   EXPECT_LT(bytes_until_idle(0, {2, 3, 4}), 4 * kProbe);  // One from each.
 }
 
+// As in a job that is starved of cores. The delay grows by steps, so that nobody ever falls silent.
+TEST_P(Overload, GetsAreAnsweredWhileEveryLeaseComesTooLate) {
+  start_five();
+  for (const int sixteenths : {2, 4, 6, 8}) {
+    job->network.slow_down(n0, n1, kLease * sixteenths / 16);
+    job->network.slow_down(n1, n0, kLease * sixteenths / 16);
+    pass(kLease);
+  }
+  pass(kLease);
+  complete(r2, put);
+  for (const Rank reader : {r0, r2}) complete(reader, get);
+  EXPECT_EQ(job->view().failovers(), 0u);
+}
+
 TEST_P(Overload, ACollectiveOnSlowLinksSendsItsValuesOnce) {
   constexpr std::size_t kValues = 256 * KiB;
   start({.node_of = {0, 1, 2, 3}, .staging_per_op = kValues + 4 * KiB});

@@ -421,7 +421,9 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   if (!stable && !lock(stripes)) return false;
 
   // The bytes cannot change while we hold their stripes, so they are those of this instant.
-  if (!holds_lease()) {
+  // Where a lease is lacking or proves nothing, the mirror can vouch for this one answer, as it would for a write.
+  const bool has_lease = holds_lease();
+  if (!has_lease && !(found && is_logged())) {
     context_.send(from, retry_of(get));
   } else if (!found) {
     context_.send(from, reply);
@@ -430,8 +432,8 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     Payload data = replica_.read(action, runs);
     if (from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
-    const bool doubts_lease = is_logged() && context_.memory.header().clock_may_stop;
-    if (stable || (is_durable(stripes) && !doubts_lease)) {
+    const bool doubts_lease = is_logged() && (!has_lease || context_.memory.header().clock_may_stop);
+    if ((stable && has_lease) || (is_durable(stripes) && !doubts_lease)) {
       context_.send(from, reply, std::move(data));
     } else {
       if (doubts_lease) ask_followers();
