@@ -1,10 +1,14 @@
-# Open: slow mirror never sheds
+# A slow mirror never shed
 
-**How it showed.** K50. One machine of four has a link of 30 Mbit/s, a tenth of the others'. Nobody writes to the memory that it serves, but
-it mirrors memory that is written, and holds those writes up. It never sheds.
+**How it showed.** K50. One machine of four had a link of 30 Mbit/s, a tenth of the others'. Nobody wrote to the memory that it served, but
+it mirrored memory that was written, and held those writes up. It never shed.
 
-**Cause.** Shedding::is_suspect goes only by the lag of the node's own mirrors.
+**Cause.** `Shedding::is_suspect` went only by the lag of the node's own mirrors.
 
-**Fix.** None yet. The script says what is known.
+**Fix.** A primary tells each mirror in its pongs how far that one lags, unless its own link may be full.
+A node whose own logs are idle goes by the median of these reports.
+That is only grounds for suspicion: the inquiry decides, as before.
 
-**Test.** [`open.slow_mirror_never_sheds`](../../tests/open/slow_mirror_never_sheds.sh), which is expected to fail.
+**Test.** `Shedding.ASlowNodeThatOnlyMirrorsShedsToo` in `sim.scenarios`.
+
+**Cost.** The protocol has changed. An idle mirror that lags now tests its link too, less often with each test that clears it.

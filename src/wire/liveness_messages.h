@@ -25,6 +25,8 @@ struct LinkSigns {
   Flag is_busy;              // One of its lanes works most of the time, which explains lag to and from it.
   std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
   Flag is_lossy;
+  std::uint32_t your_lag_us = 0;  // How long the receiver has, if it is one of them.
+  std::uint32_t unused = 0;
 };
 
 struct Pong {

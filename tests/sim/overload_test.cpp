@@ -14,7 +14,8 @@ class Overload : public Scenario {
            .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
            .limits = limits,
            .trial_bytes = probe_bytes});
-    job->agent(n0).memory.header().keeps_roles = true;  // Or it would fill its link, to measure it.
+    // Or they would fill their links, to measure them.
+    for (NodeId holder : {n0, n1}) job->agent(holder).memory.header().keeps_roles = true;
   }
   void issue_from_strangers(int times, Order order) {
     for (int i = 0; i < times; ++i)

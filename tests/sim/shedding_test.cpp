@@ -26,7 +26,7 @@ class Shedding : public Scenario {
     int changes = 0;
     for (int step = 0; step < 8 * leases; ++step) {
       for (Process& process : job->processes)
-        if (process.is_idle())
+        if (process.is_idle() && job->view().layout().home(process.rank) != idle_node)
           for (int i = 0; i < 4; ++i) issue(process.rank, put, process.rank);
       pass(kLease / 8);
       if (busy_node) job->agent(*busy_node).memory.header().inboxes[0].busy_ns += kLease / 8 / 1ns;
@@ -43,6 +43,7 @@ class Shedding : public Scenario {
     });
   }
 
+  std::optional<NodeId> idle_node;  // Nobody writes to the memory that it serves.
   std::optional<NodeId> busy_node;  // Its first lane says that it works all the time.
 
  private:
@@ -60,6 +61,14 @@ TEST_P(Shedding, ASlowNodeShedsItsRolesStaysSoWhileIdleAndReturnsOnceMended) {
   EXPECT_EQ(work_for(50), 1);
   EXPECT_EQ(placement(r2).primary, n1);
   EXPECT_EQ(job->view().failovers(), 0u);
+}
+
+TEST_P(Shedding, ASlowNodeThatOnlyMirrorsShedsToo) {
+  start_six();
+  idle_node = n1;
+  set_delays(10 * kDelay);  // Without a bandwidth, the probes of its primaries add to what its link seems to carry.
+  EXPECT_EQ(work_for(12), 1);
+  EXPECT_TRUE(job->view().is_vacating(n1));
 }
 
 TEST_P(Shedding, NothingMovesWhenAllAreEquallySlow) {

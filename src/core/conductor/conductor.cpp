@@ -83,6 +83,7 @@ void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
 void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
   if (!ping.is_repeat) gossip_.help(from, ping.events_known);
   paths_.on_ping(from, ping, outbox_.now());
+  liveness_.set_link_signs(shedding_.signs_for(from, outbox_.now()));
   if (!watchdog_.is_unfit() && paths_.may_answer(from))
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
 }
@@ -119,7 +120,6 @@ void Conductor::poll(Instant now) {
     watch_progress(now, elapsed);
     take_orders();
     shedding_.poll(now);
-    liveness_.set_link_signs(shedding_.signs());
     std::set<NodeId> partners, others = paths_.on_trial();
     failover_.add_partners(partners);
     collectives_.add_partners(partners);

@@ -41,6 +41,25 @@ void Shedding::poll(Instant now) {
 
 // ---- Suspicion ----
 
+// A node whose own link may be full blames no mirror, whose test would only fill it further.
+wire::LinkSigns Shedding::signs_for(NodeId partner, Instant now) const {
+  const auto in_us = [](Duration lag) { return std::uint32_t(std::min<Duration>(lag, 1h) / 1us); };
+  const NodeEntry& entry = memory_.entry(partner);
+  const Duration its_lag = entry.lag;
+  // Samples are a dozen round trips apart.
+  const bool is_recent = now - entry.lag_at.load() < 2 * lease() + 16 * std::min(its_lag, lease());
+  const bool may_be_at_fault = test_.rate() > 0 ? 2 * job_rate_ >= test_.rate() : suspicion_ > 0;
+  return {is_busy_, in_us(lag_), is_lossy(), is_recent && !may_be_at_fault ? in_us(its_lag) : 0};
+}
+
+Duration Shedding::lag(Instant now) const {
+  std::vector<Duration> reported;
+  for (const auto& [node, partner] : partners_)
+    if (partner.signs.your_lag_us > 0 && now < partner.heard_at + 2 * lease() && view_.are_apart(node, self_))
+      reported.push_back(partner.signs.your_lag_us * 1us);
+  return now < logged_at_ + 2 * lease() || reported.empty() ? lag_ : std::max(lag_, median(reported));
+}
+
 void Shedding::take_readings(Instant now) {
   const NodeHeader& header = memory_.header();
   const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
@@ -62,6 +81,7 @@ void Shedding::take_readings(Instant now) {
   }
   const std::uint64_t new_samples = samples - std::exchange(lag_samples_, samples);
   const Duration new_total(total_ns - std::exchange(lag_total_ns_, total_ns));
+  if (new_samples > 0 || unacknowledged > 0) logged_at_ = now;
   if (new_samples > 0)
     lag_ = (lag_ + new_total / std::int64_t(new_samples)) / 2;
   else if (unacknowledged == 0)
@@ -71,9 +91,10 @@ void Shedding::take_readings(Instant now) {
 // A slow node lags toward all its mirrors, and each of its partners only toward that one.
 bool Shedding::is_suspect(Instant now) const {
   const NodeHeader& header = memory_.header();
-  if (header.keeps_roles || lag_ < lease() / 200) return false;
+  const Duration own_lag = lag(now);
+  if (header.keeps_roles || own_lag < lease() / 200) return false;
   // Repairs make healthy nodes lag. But a link can be so slow that it keeps causing them.
-  if (header.shards_at_risk.get() > 0 && lag_ < lease() / 2) return false;
+  if (header.shards_at_risk.get() > 0 && own_lag < lease() / 2) return false;
   if (now < usual_until_ && !is_far_slower(job_rate_) && !keeps_losing_packets()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
@@ -90,7 +111,7 @@ bool Shedding::is_suspect(Instant now) const {
   // here or on one partner, that count goes first.
   const bool is_counting_losses = header.link.lossy_readings > 0 && !keeps_losing_packets();
   if ((is_counting_losses && losses_.readings < kReadingsForLosses) || lossy == 1) return false;
-  return !any_is_busy && lag_ >= 2 * median(lags);
+  return !any_is_busy && own_lag >= 2 * median(lags);
 }
 
 // Several lanes can report one burst of losses at once, so the spell must also have lasted.

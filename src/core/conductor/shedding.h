@@ -13,6 +13,8 @@
 // badly on any link. Neither counts against it, and its partners do not suspect their links meanwhile.
 // Nor does a test count during which the agent was ailing: without descriptors, say, its probes go nowhere.
 //
+// A node that has no writes of its own to mirror goes by what its primaries say of its lag.
+//
 // Lost packets count if they go on, only here, and while the link is far from full.
 //
 // The signs travel in the pongs that partners exchange anyway, and an inquiry involves a fixed number of nodes.
@@ -31,7 +33,7 @@ class Shedding : ConductorPart {
   Shedding(const ConductorPart& part, const Heap& heap, Watchdog& watchdog)
       : ConductorPart(part), heap_(heap), watchdog_(watchdog) {}
 
-  wire::LinkSigns signs() const { return {is_busy_, std::uint32_t(std::min<Duration>(lag_, 1h) / 1us), is_lossy()}; }
+  wire::LinkSigns signs_for(NodeId partner, Instant now) const;
   void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) { partners_[from] = {signs, now}; }
 
   void on_ask_speed(NodeId from, Instant now);
@@ -53,6 +55,7 @@ class Shedding : ConductorPart {
 
   void answer_askers(Instant now);
   void take_readings(Instant now);
+  Duration lag(Instant now) const;
   bool is_suspect(Instant now) const;
   void begin_inquiry(Instant now);
   void begin_test(Instant now);
@@ -82,6 +85,7 @@ class Shedding : ConductorPart {
   std::uint64_t job_rate_ = 0;
   std::uint64_t lag_samples_ = 0, lag_total_ns_ = 0;
   Duration lag_{};
+  Instant logged_at_;  // When its logs last had traffic.
   bool is_busy_ = false;
   std::map<NodeId, Partner> partners_;
   int suspicion_ = 0;

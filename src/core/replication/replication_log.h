@@ -111,7 +111,7 @@ class ReplicationLog {
   Instant resume_at_ = kNever;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;
-  LagMeter lag_{context_};
+  LagMeter lag_{context_, mirror_};
 };
 
 }  // namespace ferry

@@ -100,6 +100,9 @@ struct NodeEntry {
   std::atomic<std::uint32_t> on_trial, moved;
   // Bytes of probes: the least that the conductor wants in the trial that it asks for, and the most in an open trial.
   std::atomic<std::uint32_t> wanted_probe, largest_probe;
+  // How long it last took to acknowledge as a mirror, and when that was.
+  std::atomic<Duration> lag;
+  std::atomic<Instant> lag_at;
 
   // As a mirror, it gets a sealed get unless it would take longer than this. Within a machine the limit is not a link
   // but the processors, and a mirror spares them a copy (core/replication/lender.h). The favour is far too small
