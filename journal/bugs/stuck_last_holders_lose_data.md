@@ -4,12 +4,12 @@
 `FERRY_EXPEL`. Nothing crashed, but both were expelled, and the fenced data was lost.
 
 **Cause.** A node whose lane was stuck expelled itself in the end, even with a last copy. It also counted on the other copy as long
-as that was in the view, even if its node was silent. So one crash and one stuck lane were enough, after three times `FERRY_EXPEL`.
+as that was in the view, even if its node was silent.
 
 **Fix.** A sick node expels itself only if each of its shards has a copy on a node that answers it (`Expulsions::has_last_copies`).
 
-**Test.** `Expelling.BothHoldersOutlastTheirStuckLanes`, `Expelling.AStuckHolderStaysWhileTheOtherIsDeadAndUnreported` and
-`Half.ALoneNodeWithAStuckLaneKeepsItsMemory`. The last replaces a test that demanded that the node give up.
+**Test.** `Expelling.BothHoldersOutlastTheirStuckLanes`, and `Half.ALoneNodeWithAStuckLaneKeepsItsMemory`, which replaces a test that
+demanded that the node give up. `Expelling.AStuckHolderStaysWhileTheOtherIsDeadAndUnreported` passes without the fix too.
 
 **Cost.** Availability. A job whose last holder stays stuck, even a job of one node, waits until the lane runs or the agent is killed.
 `ferry status` names the lane.
