@@ -7,92 +7,36 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 These are the README's [known issues](../../README.md#known-issues).
 
-- [Abandon waits without mappings](abandon_waits_without_mappings.md)
-- [Agent memory is not counted](agent_memory_is_not_counted.md)
-- [Alloc refused after pause](alloc_refused_after_pause.md)
-- [Allreduce floods slow link](allreduce_floods_slow_link.md)
 - [Armci has one copy](armci_has_one_copy.md)
-- [Armci lock calls mpi from any thread](armci_lock_calls_mpi_from_any_thread.md)
-- [Armci negative stride](armci_negative_stride.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
-- [Collective hangs on damaged contents](collective_hangs_on_damaged_contents.md)
-- [Compiled iadd in an operator](compiled_iadd_in_an_operator.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
-- [Forged resets end launchers](forged_resets_end_launchers.md)
-- [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
-- [Freed part stays for ever](freed_part_stays_for_ever.md)
-- [Gets wait behind held write](gets_wait_behind_held_write.md)
-- [Group waits for refused member](group_waits_for_refused_member.md)
 - [Groups grow the agent](groups_grow_the_agent.md)
-- [Hdf5 crashes on full disk](hdf5_crashes_on_full_disk.md)
-- [Hdf5 leaves empty file](hdf5_leaves_empty_file.md)
-- [Hot block floods its link](hot_block_floods_its_link.md)
-- [Idle connections kill etcd](idle_connections_kill_etcd.md)
-- [Init without heap leaves alone](init_without_heap_leaves_alone.md)
-- [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
-- [The last of three machines gave itself up](last_machine_gives_itself_up.md)
-- [Local stranger stalls agent](local_stranger_stalls_agent.md)
-- [Local tiles gives up](local_tiles_gives_up.md)
-- [Lock taken after timeout](lock_taken_after_timeout.md)
-- [Log never returns to etcd](log_never_returns_to_etcd.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [Long cut of last holders](long_cut_of_last_holders.md)
-- [Lost partial sums bar saves](lost_partial_sums_bar_saves.md)
-- [Many readers never finish](many_readers_never_finish.md)
-- [Mlockall fills partial sums](mlockall_fills_partial_sums.md)
-- [Move lands just after death](move_lands_just_after_death.md)
-- [Mutex waiters burn cores](mutex_waiters_burn_cores.md)
-- [New mirror loses store](new_mirror_loses_store.md)
-- [New thread told it holds mutex](new_thread_told_it_holds_mutex.md)
-- [Numpy add at on a read](numpy_add_at_on_a_read.md)
-- [Numpy add at on kept copy](numpy_add_at_on_kept_copy.md)
-- [A pause of the only member of etcd, just after a crash](only_member_is_paused_at_once.md)
 - [Open access refetches whole part](open_access_refetches_whole_part.md)
-- [A partial sum is rounded though its target would have stayed in range (open)](partial_sum_leaves_range_alone.md)
-- [Paused nodes block healthy targets](paused_nodes_block_healthy_targets.md)
-- [Phase keeps later write only](phase_keeps_later_write_only.md)
-- [Pool takes room of group](pool_takes_room_of_group.md)
-- [Python block misses a store](python_block_misses_a_store.md)
-- [Python exception hangs mpi job](python_exception_hangs_mpi_job.md)
-- [Python never times out](python_never_times_out.md)
-- [A Python block's store is sent though the rank's put has replaced it](python_store_outlives_own_put.md)
-- [Refused allocation keeps room](refused_allocation_keeps_room.md)
-- [Repeat with other local stride](repeat_with_other_local_stride.md)
-- [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
-- [Restored mutex of dead rank](restored_mutex_of_dead_rank.md)
-- [Sealed get waits after outage](sealed_get_waits_after_outage.md)
-- [Second init finds port taken](second_init_finds_port_taken.md)
-- [Second silence is not failed over](second_silence_is_not_failed_over.md)
-- [Second thread waits two timeouts](second_thread_waits_two_timeouts.md)
-- [Slow etcd never fails over](slow_etcd_never_fails_over.md)
-- [Slow mirror never sheds](slow_mirror_never_sheds.md)
+- [A Python block misses a write that only a flag has ordered](python_block_misses_write_behind_flag.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
-- [Starved job nearly stops](starved_job_nearly_stops.md)
-- [Stopped rank blocks other bytes](stopped_rank_blocks_other_bytes.md)
-- [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
 - [Stranger on path changes data](stranger_on_path_changes_data.md)
-- [Stranger takes next socket name](stranger_takes_next_socket_name.md)
-- [Stuck last holders lose data](stuck_last_holders_lose_data.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
-- [Task refused for another target](task_refused_for_another_target.md)
-- [Task waits without timeout](task_waits_without_timeout.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
-- [Tight limit stalls agent](tight_limit_stalls_agent.md)
-- [Two launchers depose each other](two_launchers_depose_each_other.md)
-- [Two machines lose their keeper](two_machines_lose_their_keeper.md)
-- [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
-- [Unreachable node burns cpu](unreachable_node_burns_cpu.md)
-- [Write waits two timeouts](write_waits_two_timeouts.md)
+- [Two of three members die together](two_members_die_together.md)
 
 ## Mended, in whole or as far as the page says
 
+- [Ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
+- [An agent's queues ignored the node's limit on memory](agent_memory_is_not_counted.md)
 - [A paused mirror used up the memory of its primary (K38)](agent_without_memory_exits.md)
 - [Every rank was killed, and every launcher exited with 0](all_ranks_killed_exit_0.md)
+- [An allocation was refused after a pause](alloc_refused_after_pause.md)
+- [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
 - [Local memory of middling size ended with `ARMCI_Finalize` (K36)](armci_local_memory_after_finalize.md)
+- [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
+- [Libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
+- [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
+- [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
@@ -100,7 +44,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
+- [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
+- [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
 - [An element was torn between two pieces](element_torn_between_pieces.md)
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
@@ -117,73 +63,111 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
 - [A firewall's reset ended an agent that others needed](forged_reset_ends_agent.md)
+- [Forged resets ended launchers](forged_resets_end_launchers.md)
+- [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
+- [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
+- [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
+- [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
+- [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
 - [A machine with a wrong MTU expelled healthy nodes](half_failed_machine_expels_others.md)
 - [Two calls on a half-failed node outlasted their timeout](half_failed_node_outwaits_timeout.md)
+- [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
+- [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
+- [A hot block flooded its link](hot_block_floods_its_link.md)
+- [Idle callers push out a launcher's tether](idle_callers_push_out_tether.md)
 - [Idle connections to the log's port ended a job](idle_connections_end_mpi_job.md)
+- [Idle connections kill etcd](idle_connections_kill_etcd.md)
 - [An inexact sum under an access was forgotten when its writer died](inexact_sum_under_access_is_forgotten.md)
 - [A rank that ran out of heap in `ferry_init` could never join](init_without_heap_cannot_be_repeated.md)
+- [A rank without heap left ferry_init_mpi alone](init_without_heap_leaves_alone.md)
+- [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
+- [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
+- [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
+- [Local stranger stalls agent](local_stranger_stalls_agent.md)
+- [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
+- [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
+- [The log never returned to etcd](log_never_returns_to_etcd.md)
+- [A long cut of the last holders lost their memory](long_cut_of_last_holders.md)
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
+- [Lost partial sums spoilt blocks that they were not for](lost_partial_sums_bar_saves.md)
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
 - [Half-done work replaced a save, because its refusal had been used up](lost_save_uses_up_refusal.md)
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
+- [Many readers never finished](many_readers_never_finish.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
 - [Both copies stayed on one machine](mirror_stays_on_own_machine.md)
+- [Locking memory in a phase filled in its partial sums](mlockall_fills_partial_sums.md)
+- [A move that landed just after a death cost the healthy mirror](move_lands_just_after_death.md)
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
+- [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
 - [A sum of NaNs had different bits on the two paths](nan_bits_differ_by_path.md)
 - [An outage of the network ended the job](network_outage_ends_the_job.md)
+- [A new mirror without the store stopped healthy memory](new_mirror_loses_store.md)
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
+- [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
+- [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
+- [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
 - [One warning counted as two](one_warning_counts_twice.md)
 - [One crash and a pause of etcd ended the job](only_member_is_paused.md)
+- [A pause of the only member of etcd, just after a crash, ended the job](only_member_is_paused_at_once.md)
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
 - [A rank's own write under its access was kept in place and lost in a copy](own_write_under_access_differs.md)
 - [A partial sum that began as a copy of its block was rounded for what the block no longer held](partial_sum_begins_at_stale_copy.md)
+- [A partial sum was rounded though its target would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
 - [A pause made the README's loop fail](pause_fails_call_of_task.md)
 - [A long pause of the log's keeper ended the job (K3)](pause_of_machine_with_log.md)
 - [A write during a pause gave up the paused node's copy](pause_write_crash.md)
+- [Paused nodes blocked healthy targets](paused_nodes_block_healthy_targets.md)
 - [A phase that one rank began without heap lost sums](phase_begun_without_heap_loses_sums.md)
 - [An inexact sum was forgotten when its writer died](phase_forgets_inexact_sum.md)
+- [A phase kept a later write without an earlier one](phase_keeps_later_write_only.md)
 - [Another user could have `--pid-file` overwrite a file](pid_file_follows_symlink.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
+- [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
+- [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
 - [A buffer that was read after its job crashed the rank](python_buffer_after_session.md)
+- [An exception in one rank hung the job](python_exception_hangs_mpi_job.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
+- [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
+- [A Python block's store was sent though the rank's put had replaced it](python_store_outlives_own_put.md)
 - [Two ranks drew the same ticket under a Python block](python_store_undoes_atomics.md)
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
@@ -191,33 +175,56 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
+- [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
+- [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
 - [A replaced save stayed on the disk](replaced_save_stays_readable.md)
 - [A firewall's resets and one crash ended the job](resets_cost_a_member_its_vote.md)
 - [A launcher kept empty agents running for a job that had vanished](restart_agents_never_ends.md)
 - [Restarted agents made the log leave a healthy etcd](restarted_agents_cost_etcd.md)
+- [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
 - [A restore that fitted was refused when a second rank failed](restore_refused_after_second_failure.md)
 - [A restore was refused for another thread's lost write](restore_takes_another_threads_loss.md)
+- [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
+- [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
+- [Second init finds port taken](second_init_finds_port_taken.md)
+- [A second silent node was not failed over](second_silence_is_not_failed_over.md)
+- [A second thread waited for two timeouts](second_thread_waits_two_timeouts.md)
 - [A handle of an earlier job named a segment of the next](segment_ids_reused_in_next_job.md)
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
+- [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
+- [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
+- [A starved job nearly stopped](starved_job_nearly_stops.md)
+- [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
+- [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
+- [Stranger takes next socket name](stranger_takes_next_socket_name.md)
+- [Stuck last holders lost their memory](stuck_last_holders_lose_data.md)
 - [The surviving holder was expelled by a node that had not noticed the other's crash](survivor_expelled_before_crash_is_noticed.md)
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
+- [A task was refused for another target](task_refused_for_another_target.md)
+- [A task's calls had no timeout](task_waits_without_timeout.md)
+- [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)
 - [Two accesses had one pointer, and the wrong one was ended](two_accesses_one_pointer.md)
+- [Two launchers depose each other](two_launchers_depose_each_other.md)
+- [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
+- [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
+- [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
+- [A write waited for two timeouts](write_waits_two_timeouts.md)
