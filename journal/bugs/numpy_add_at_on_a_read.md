@@ -14,3 +14,6 @@ A program that took `np.add.at` into a variable before it imported ferry has the
 
 **Cost.** Importing ferry changes an attribute of one of NumPy's types. Each `ufunc.at` in the process makes a Python call more, and each
 read notes a weak reference. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran other libraries with and without `import ferry`.
+[The changed method broke some](ufunc_at_breaks_other_libraries.md), which is mended.

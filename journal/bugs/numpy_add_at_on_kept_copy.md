@@ -9,3 +9,6 @@
 **Test.** `test_a_ufunc_cannot_store_into_a_plain_view_of_what_was_read`, in `Bindings.PythonValues`.
 
 **Cost.** None beyond that page's.
+
+**Attack.** A reviewer who did not write it ran other libraries with and without `import ferry`.
+[The changed method broke some](ufunc_at_breaks_other_libraries.md), which is mended.

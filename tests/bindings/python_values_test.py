@@ -270,6 +270,16 @@ class Values(unittest.TestCase):
             np.add.at(own, (0, 0), 1)
             self.assertEqual(own[0, 0], 1)
 
+    def test_to_other_code_ufunc_at_is_numpys_own(self):
+        for method in np.add.at, np.ufunc.at:
+            self.assertNotIn(b"ferry", pickle.dumps(method))
+            self.assertEqual(pickle.loads(pickle.dumps(method)), method)
+        self.assertTrue(inspect.isbuiltin(np.add.at))  # Picklers of code send what is not by value.
+        self.assertIs(np.add.at.__self__, np.add)
+        with self.assertWarns(Warning) as caught:
+            np.add.at(np.ones(1), [0], np.array([1j]))
+        self.assertEqual(caught.filename, __file__)
+
     def test_scipy_may_use_its_copy_for_scratch(self):
         with ferry.array([2.0, 4.0]) as a:
             assert_array_equal(scipy.linalg.solve(2 * np.eye(2), a, overwrite_b=True), [1, 2])

@@ -2,12 +2,14 @@
 
 np.asarray() makes a plain ndarray of any of them, which has no hook. So the check goes into np.ufunc.at itself. It leaves
 every other array to NumPy, and a NumPy that heeds the flag is not touched.
+
+All code in the process gets that method, whether it knows of ferry or not. So it must pass for NumPy's own.
 """
 
 import contextlib
 import ctypes
-import functools
 import gc
+import sys
 import weakref
 
 import numpy as np
@@ -38,18 +40,47 @@ def _flag_is_ignored():
     return bool(probe[0])
 
 
-def _add_check(unchecked):
-    @functools.wraps(unchecked)
-    def at(ufunc, target, /, *arguments, **options):
-        if isinstance(target, np.ndarray) and not target.flags.writeable and id(_root_of(target)) in _guarded:
-            raise ValueError(ADVICE)
-        return unchecked(ufunc, target, *arguments, **options)
+# In place of NumPy's method, bound or not. It has that one's attributes, and is pickled and copied as that one.
+class _Checked:
+    __doc__ = property(lambda self: self.__wrapped__.__doc__)
+    __slots__ = ("__wrapped__", "__weakref__")
+    _CALL = compile("method(*arguments, **options)", "", "eval")
 
+    def __init__(self, method):
+        self.__wrapped__ = method
+
+    def __getattribute__(self, name):
+        method = object.__getattribute__(self, "__wrapped__")
+        return method if name == "__wrapped__" else getattr(method, name)
+
+    def __get__(self, ufunc, kind=None):
+        return self if ufunc is None or hasattr(self, "__self__") else _Checked(self.__wrapped__.__get__(ufunc))
+
+    def __call__(self, /, *arguments, **options):
+        for target in (arguments if hasattr(self, "__self__") else arguments[1:])[:1]:
+            if isinstance(target, np.ndarray) and not target.flags.writeable and id(_root_of(target)) in _guarded:
+                raise ValueError(ADVICE)
+        # Warnings are filtered by the line that they come from, so the call is made as if from the caller's.
+        caller = sys._getframe().f_back or sys._getframe()
+        call = _Checked._CALL.replace(co_filename=caller.f_code.co_filename, co_firstlineno=caller.f_lineno or 1)
+        return eval(call, caller.f_globals, {"method": self.__wrapped__, "arguments": arguments, "options": options})
+
+    def __eq__(self, other):
+        return self.__wrapped__ == (other.__wrapped__ if type(other) is _Checked else other)
+
+    def __hash__(self):
+        return hash(self.__wrapped__)
+
+    def __repr__(self):
+        return repr(self.__wrapped__)
+
+
+def _add_check():
     attributes, = gc.get_referents(np.ufunc.__dict__)  # A built-in type refuses setattr.
-    attributes["at"] = at
+    attributes["at"] = _Checked(np.ufunc.at)
     ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(np.ufunc)
 
 
 FLAG_IS_IGNORED = _flag_is_ignored()
-if FLAG_IS_IGNORED:
-    _add_check(np.ufunc.at)
+if FLAG_IS_IGNORED and sys.implementation.name == "cpython":
+    _add_check()
