@@ -2,7 +2,9 @@
 module ferry_core
   use, intrinsic :: iso_fortran_env, only: error_unit
   use ferry_c_interface
+  use ferry_patience
   implicit none
+  private :: patience, begin_wait, bear
 
   ! ferry_at(segment, rank [, offset]), with the offset in bytes and of either integer kind.
   interface ferry_at
@@ -155,12 +157,14 @@ contains
 
   ! A pool exists to outlive ranks and silent nodes. So without `stat`, these three wait through timeouts, and take
   ! failed ranks for no error. The next save tells of them, since their other work may be half done.
-  logical function must_repeat(status, stat)
+  logical function must_repeat(status, stat, wait)
     integer(c_int), intent(inout) :: status
+    type(patience), intent(inout) :: wait
     integer, optional :: stat
     must_repeat = .false.
     if (present(stat)) return
     must_repeat = status == FERRY_ERR_UNREACHABLE .or. status == FERRY_ERR_TIMEOUT
+    if (must_repeat) call bear(wait, ferry_last_error())
     if (status == FERRY_ERR_RANKS_FAILED) status = c_refuse_next_save()
   end function
 
@@ -170,9 +174,11 @@ contains
     type(ferry_tasks), intent(out) :: pool
     integer, intent(out), optional :: stat
     integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_wait()
     do
       status = c_tasks_begin(count, outputs, size(outputs), pool)
-      if (.not. must_repeat(status, stat)) exit
+      if (.not. must_repeat(status, stat, wait)) exit
     end do
     call report(status, stat)
   end subroutine
@@ -182,9 +188,11 @@ contains
     integer(c_int64_t), intent(out) :: task
     integer, intent(out), optional :: stat
     integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_wait()
     do
       status = c_tasks_next(pool, task)
-      if (.not. must_repeat(status, stat)) exit
+      if (.not. must_repeat(status, stat, wait)) exit
     end do
     call report(status, stat)
   end subroutine
@@ -193,9 +201,11 @@ contains
     type(ferry_tasks), intent(in) :: pool
     integer, intent(out), optional :: stat
     integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_wait()
     do
       status = c_tasks_end(pool)
-      if (.not. must_repeat(status, stat)) exit
+      if (.not. must_repeat(status, stat, wait)) exit
     end do
     call report(status, stat)
   end subroutine
@@ -323,9 +333,12 @@ contains
     type(ferry_address), intent(in) :: mutex
     integer, intent(out), optional :: stat
     integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_wait()
     do
       status = c_lock(mutex)
       if (present(stat) .or. (status /= FERRY_ERR_UNREACHABLE .and. status /= FERRY_ERR_TIMEOUT)) exit
+      call bear(wait, ferry_last_error())
     end do
     call report(status, stat)
   end subroutine
