@@ -121,10 +121,6 @@ ferry_status ferry_init_with(const ferry_bootstrap* bootstrap);
 
 /* Collective, and a barrier. Frees every segment. A rank that exits without it has failed. */
 ferry_status ferry_finalize(void);
-/* For a rank that cannot go on, but whose process does. Its calls give FERRY_ERR_EXPELLED from now on, and so do those
- * that are waiting. Once they have returned, ferry_finalize waits for nobody, and the others find that it has failed.
- */
-void ferry_fail(void);
 int ferry_rank(void);        /* -1 outside a job */
 int ferry_size(void);        /* failed ranks included; 0 outside a job */
 int ferry_node_of(int rank); /* where the rank was started, counted from 0; -1 if there is no such rank */
@@ -392,14 +388,6 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
  *    locking or unlocking of a mutex that lies under a write access. */
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer);
 ferry_status ferry_access_end(void* pointer);
-/* For languages that cannot take a pointer back. The access is always a copy, in ordinary memory of the caller's that
- * is aligned as by malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. It puts back only
- * the elements, of `element` bytes each, that a store has changed. So others may work on the rest meanwhile. */
-ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy);
-/* Such a copy catches up, as by a get, in every element that it has not changed. Call it after a collective or a lock,
- * or a store of the value that the copy still has would not count. It does nothing if the segment has been freed, or
- * takes only accumulates. Other threads may go on using the copy. */
-ferry_status ferry_access_refresh(void* copy);
 
 /* A pointer that lasts until the segment is freed. The segment must be unmirrored, since no mirror would hear of the
  * stores, and the rank must be on the caller's node. Order loads and stores with collectives. */

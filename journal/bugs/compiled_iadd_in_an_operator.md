@@ -14,3 +14,5 @@ that the same instruction has read, among the thread's last 4,096 reads since it
 **Test.** `test_compiled_code_cannot_do_so_as_an_operator_or_a_subscript`, in `Bindings.PythonValues`. It was not run with Cython itself.
 
 **Cost.** A compiled `__getitem__` that does `a[i] = 2 * a[i]` is refused too, and must read with `a.get(i)`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read it for plain Python that it might refuse wrongly, and found none. It ran only the test.

@@ -11,3 +11,6 @@ back when the disk filled up under the index.
 **Test.** `test_hdf5_on_a_full_disk_raises_and_does_no_more`, in `Bindings.PythonSaves`.
 
 **Cost.** Each of HDF5's writes is a call into Python. After an error, one more piece is held in memory. Speed was not measured.
+
+**Attack.** A reviewer who did not write it exported 96 MB, in several pieces, under limits of 1 and 40 MiB on a file's size: plain, in chunks
+and compressed. Each raised `OSError`, and left its draft, as documented. An export without a limit was then right.

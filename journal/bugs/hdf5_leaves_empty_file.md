@@ -12,3 +12,5 @@ the empty file stay there, since such a file system cannot claim a name and fill
 **Test.** `test_an_export_without_links_goes_on_after_a_rank_that_had_claimed_the_name`, in `Bindings.PythonSaves`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read each step at which the claiming rank may die, and found no fault. It ran only the test.

@@ -11,3 +11,6 @@ accepted, and the barrier that follows confirms it.
 **Test.** `test_a_block_of_tiles_waits`, in `Bindings.PythonSilence`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read it, and paused a node inside a block of tiles. Nothing broke. A silence at the block's
+beginning was not tried.

@@ -1,11 +1,19 @@
-# Open: a Python block misses a write that only a flag has ordered
+# A Python block missed a write that only a flag had ordered
 
-**How it showed.** What stays of [python_block_misses_a_store](python_block_misses_a_store.md). Rank 1 assigns 5 to an element of rank 0's
-tile, fences, and raises a flag. Rank 0 sees the flag and stores 0, which its copy still has. The element stays 5.
+**How it showed.** Part of [python_block_misses_a_store](python_block_misses_a_store.md). Rank 1 assigned 5 to an element of rank 0's
+tile, fenced, and raised a flag. Rank 0 saw the flag and stored 0, which its copy still had. The element stayed 5.
 
-**Cause.** A block catches up only at collectives and locks. Those are what the guide and `ferry.h` ask for, but in place a flag did too.
+**Cause.** A block caught up only at collectives and locks.
 
-**Fix.** None. To catch up after every get and atomic would fetch all of the block each time, and would still miss a message of MPI's.
-A block in place loses fenced writes in a pause, as the other page shows, and that needs no element with two writers.
+**Fix.** It also does after every atomic, and every read of up to 4 KiB, whether by a get, an index or another block. For a part on
+the rank's own node that is mostly free: the stripes' versions show that nobody has written since the last time.
 
-**Test.** [`open.python_block_misses_write_behind_flag`](../../tests/open/python_block_misses_write_behind_flag.sh), which is expected to fail.
+A longer read is taken for data. Otherwise a loop over the tiles of a failed rank would fetch all of them once for each.
+That, and an order of which ferry sees nothing, [are still open](python_block_misses_write_behind_message.md).
+
+**Test.** `test_a_block_sees_what_was_written_before_a_flag`, in `Bindings.Python`; `AnOwnCopyCatchesUpAndKeepsItsStores`, in `behaviour`.
+
+**Cost.** Each such read inside a block fetches all of the block again, if its part is on another node or its stripes have been written.
+So many small reads in a large remote block are slow, and they wait while that block's node is silent.
+In one run on a crowded machine, with a block of 8 MiB, reading an element took 0.3 ms outside it, 0.4 ms inside a local one, and 27 ms
+inside a remote one.

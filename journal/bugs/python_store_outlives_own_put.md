@@ -12,3 +12,6 @@ inner block, or the put ahead of an atomic, even one that timed out. The special
 **Test.** `test_a_store_that_the_rank_has_replaced_is_not_sent`, in `Bindings.Python`.
 
 **Cost.** The end of an inner block needs room for one more copy of its range. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read it, and reran the author's random series against a model after changing when blocks
+catch up. Nothing broke.

@@ -1,8 +1,8 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
-               fills.cpp nested_accesses.cpp overlap.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp tearing.cpp
-               transfers.cpp visibility.cpp)
-target_include_directories(behaviour_test PRIVATE ..)
+               fills.cpp nested_accesses.cpp overlap.cpp own_copies.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
+               tearing.cpp transfers.cpp visibility.cpp)
+target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
 
 # Further arguments are the job's settings.
@@ -31,6 +31,6 @@ behaviour_job(above_4GiB 2 1 WithMuchMemory.*)
 set_tests_properties(behaviour.above_4GiB PROPERTIES LABELS unsanitized)
 
 add_executable(lifetime_test lifetime.cpp)
-target_include_directories(lifetime_test PRIVATE ..)
+target_include_directories(lifetime_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(lifetime_test PRIVATE ferry GTest::gtest_main)
 gtest_discover_tests(lifetime_test TEST_PREFIX behaviour. DISCOVERY_MODE PRE_TEST)

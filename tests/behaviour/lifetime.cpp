@@ -2,10 +2,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <thread>
+#include <utility>
 
+#include "lib/api/for_python.h"
 #include "support/expect.h"
 
 namespace {
@@ -55,6 +59,28 @@ TEST(Lifetime, AHandleOfAnEarlierJobNamesNothing) {
   EXPECT_STATUS(ferry_tasks_next(old.pool, &word), FERRY_ERR_ARGUMENT);
   EXPECT_OK(ferry_tasks_end(fresh.pool));
   EXPECT_OK(ferry_finalize());
+}
+
+TEST(Lifetime, ThreadsMayGoOnCallingWhileARankThatHasFailedLeaves) {
+  ferry_fail();  // Outside a job it does nothing.
+  for (int job = 0; job < 5; ++job) {
+    ASSERT_OK(ferry_init());
+    ferry_fail();
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_EXPELLED);
+    EXPECT_EQ(ferry_rank(), 0);
+    std::atomic<int> calling = 0;
+    const auto call = [&] {
+      for (bool first = true; ferry_size() == 1; calling += std::exchange(first, false)) {
+        EXPECT_NE(ferry_fence(), FERRY_OK);
+        EXPECT_LE(ferry_node_of(0), 0);
+        EXPECT_FALSE(ferry_rank_failed(0));
+      }
+    };
+    const std::jthread threads[] = {std::jthread(call), std::jthread(call)};
+    while (calling < 2) std::this_thread::yield();
+    EXPECT_STATUS(ferry_finalize(), FERRY_ERR_EXPELLED);
+    expect_no_job();
+  }
 }
 
 TEST(Lifetime, ABufferOutlastsItsJob) {

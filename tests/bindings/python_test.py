@@ -174,6 +174,46 @@ class Interface(unittest.TestCase):
             ferry.barrier()
             assert_array_equal(count, [4])
 
+    def test_a_block_sees_what_was_written_before_a_flag(self):
+        def in_a_block(flag):
+            with flag.access() as value:
+                return value[()]
+
+        def by_testing(flag):
+            request = flag.get(out := np.zeros((), np.int64), wait=False)
+            while not request.test():
+                pass
+            return out
+
+        for read in lambda flag: flag.fetch_add(0), ferry.RemoteArray.get, in_a_block, by_testing, lambda _: flags[self.me]:
+            for owner, written in (self.me, self.next), (self.next, (self.me + 2) % 4):
+                with ferry.alloc(2, np.int64) as segment, ferry.zeros(4, np.int64) as flags:
+                    flag = flags._part(self.me)[0, 0]
+                    with segment[owner].access(write=True) as array:
+                        ferry.barrier()
+                        while self.me > 0 and not read(flag):  # The ranks take turns, so rank 0's block is written last.
+                            pass
+                        segment[written].put(5)
+                        ferry.fence()
+                        flags[self.next] = 1
+                        while self.me == 0 and not read(flag):
+                            pass
+                        array[0] = 0
+                        array[1] += 1
+                    assert_array_equal(segment[owner], [0, 6])
+
+    def test_a_block_without_memory_to_catch_up_has_no_collective_refused(self):
+        def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh):
+            return statuses.pop() if statuses else refresh(*arguments)
+
+        statuses = [ferry.errors.status_of(ferry.NoMemory())] * (self.me == 0)
+        with ferry.alloc(1, np.int64) as segment, segment[self.me].access() as array:
+            ferry.barrier()
+            segment[self.next].put(5)
+            with mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
+                ferry.barrier()
+            assert_array_equal(array, [5])
+
     def test_a_store_that_the_rank_has_replaced_is_not_sent(self):
         def by_an_inner_block(remote, value):
             with remote.access(write=True) as inner:
@@ -336,6 +376,18 @@ class Silence(unittest.TestCase):
             self.assertEqual(a[1], 2)
         ferry.agree(True)
 
+    def test_a_lock_says_that_it_waits_and_gives_up_in_the_end(self):
+        mutex = survival.collective(ferry.alloc, 1, np.int64)[0]
+        with mutex.locked() if ferry.rank() == 1 else contextlib.nullcontext():
+            ferry.agree(True)
+            if ferry.rank() == 0:
+                with mock.patch.dict(os.environ, FERRY_GIVE_UP="1s"), self.assertLogs("ferry"):
+                    with self.assertRaises(ferry.GaveUp), mutex.locked():
+                        pass
+            ferry.agree(True)
+        with mutex.locked():
+            pass
+
     def test_a_block_of_tiles_waits(self):
         def end_in_silence(pointer, end=ferry._c.lib.ferry_access_end):
             stop_node(self.agent)
@@ -471,6 +523,25 @@ class Communicator(unittest.TestCase):
         with self.assertRaises(ValueError), ferry.session(self):
             kept = np.asarray(ferry.zeros(3))
             inspect.unwrap(np.ufunc.at)(np.add, kept, 0, 1)  # As if taken before the import.
+
+    def test_threads_that_keep_calling_keep_no_failed_rank_in_its_job(self):
+        def keep_calling():
+            while not has_left.is_set():
+                with contextlib.suppress(ferry.Error):
+                    ferry.failed_ranks()
+                    remote.get()
+
+        has_left = threading.Event()
+        self.addCleanup(has_left.set)
+        with self.assertRaises(KeyError), ferry.session(self):
+            remote = ferry.alloc(1)[0]
+            for _ in range(8):
+                threading.Thread(target=keep_calling).start()
+            raise KeyError
+        deadline = time.monotonic() + 60
+        while ferry.rank() >= 0:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
 
     def test_a_job_can_follow_one_that_ended_in_an_exception(self):
         with self.assertRaises(KeyError), ferry.session(self):

@@ -11,6 +11,7 @@
 
 #include "faults/job.h"
 #include "faults/steps.h"
+#include "lib/api/for_python.h"
 
 namespace ferry::test {
 namespace {
@@ -202,6 +203,26 @@ void write_under_an_access() {
   EXPECT_OK(ferry_free(segment));
 }
 
+// Each rank has a copy of the next one's part, which its owner writes meanwhile.
+void catch_up() {
+  const ferry_segment segment = allocate(2 * kBlock);
+  const ferry_address mine = {segment, ferry_rank(), 0}, next = {segment, (ferry_rank() + 1) % ferry_size(), 0};
+  std::vector<uint64_t> copy(2 * kBlock / 8), expected = pattern(2 * kBlock, 1);
+  ALONE(ferry_access_begin_copy(next, 2 * kBlock, 8, FERRY_WRITE, copy.data()));
+  copy[1] = expected[1] = 7;
+  EXPECT_OK(ferry_barrier());
+  put_pattern(mine, 2 * kBlock, 1);
+  EXPECT_OK(ferry_barrier());
+  ALONE(ferry_access_refresh(copy.data(), false));
+  EXPECT_TRUE(copy == expected);
+  copy[0] = expected[0] = 0;
+  const ferry_status ended = once([&] { return ferry_access_end(copy.data()); });
+  EXPECT_OK(ended == FERRY_ERR_UNREACHABLE ? ferry_access_end(copy.data()) : ended);
+  EXPECT_OK(ferry_get(copy.data(), next, 2 * kBlock, nullptr));
+  EXPECT_TRUE(copy == expected);
+  EXPECT_OK(ferry_free(segment));
+}
+
 void meet() {
   std::vector<int64_t> values(65504), sums(values.size());  // Two whole rounds.
   std::iota(values.begin(), values.end(), 0);
@@ -385,6 +406,21 @@ TEST_P(AFailedAllocation, SpoilsNeitherJoiningNorLeaving) {
   EXPECT_EQ(job.await_exit(), 0);
 }
 
+TEST_P(AFailedAllocation, KeepsNoRankFromFailing) {
+  Job job(shape(2));
+  job.start(0, [] {
+    EXPECT_STATUS(ferry_barrier(), FERRY_ERR_RANKS_FAILED);
+    EXPECT_TRUE(ferry_rank_failed(1));
+  });
+  job.on(1, [all = GetParam()] {
+    allocations_left = 0;
+    heap_stays_full = all;
+    EXPECT_STATUS(once([] { return ferry_fail(), ferry_finalize(); }), FERRY_ERR_EXPELLED);
+  });
+  job.finish(0);
+  job.crash_rank(1);
+}
+
 TEST_P(AFailedAllocation, AddsNoBlockToThoseThatAPhaseHasLost) {
   Shape ring = shape(5);
   ring.settings.push_back("FERRY_MIRROR_WIDTH=1");
@@ -413,6 +449,7 @@ TEST_P(AFailedAllocation, AddsNoBlockToThoseThatAPhaseHasLost) {
 TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
 TEST_P(AFailedAllocation, HidesNoWarningOfAnUnlock) { sweep<unlock_after_an_inexact_sum>(); }
 TEST_P(AFailedAllocation, SpoilsNoWriteUnderAnAccess) { sweep<write_under_an_access>(); }
+TEST_P(AFailedAllocation, SpoilsNoOwnCopy) { sweep<catch_up>(); }
 TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
 TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }
 TEST_P(AFailedAllocation, SpoilsNoPool) { sweep<add_in_a_pool>(); }

@@ -149,7 +149,7 @@ _PARAMETERS = {
     "allreduce": [c_void_p, c_size_t, c_int, c_int],
     "rank_failed": [c_int],
     "access_begin_copy": [Address, c_size_t, c_size_t, c_int, c_void_p],
-    "access_refresh": [c_void_p],
+    "access_refresh": [c_void_p, c_int],
     "access_end": [c_void_p],
     "pointer": [Address, _pointer],
     "lock": [Address],

@@ -10,11 +10,10 @@ from .patience import Patience
 
 
 class Attempts:
-    """One call, which may have to be made several times. With `may_give_up`, patience.py says for how long."""
+    """One call, which may have to be made several times. patience.py says for how long."""
 
-    def __init__(self, call, *arguments, may_give_up=False):
+    def __init__(self, call, *arguments):
         self._call, self._arguments, self._statuses = call, arguments, [None]
-        self._may_give_up = may_give_up
         self._patience = None
 
     status = property(lambda self: self._statuses[-1])  # None before the first.
@@ -24,7 +23,7 @@ class Attempts:
         while self.status in statuses:
             if self.status is None:
                 self._patience = Patience()
-            elif self._may_give_up:
+            else:
                 self._patience.bear()
             self._statuses.extend(itertools.starmap(self._call, [self._arguments]))  # No bytecode runs in between.
         return self.status

@@ -4,18 +4,21 @@ Each is a copy, of which only the changed elements are put back. A block in plac
 its node were paused and its memory taken over, its end would undo what other ranks had written since.
 
 A copy must see the other ranks' writes, though: a store of the value that it still had would leave no trace. So it
-catches up wherever ranks order their work, which is in every collective and on taking a mutex.
+catches up wherever ranks order their work, which is in every collective, on taking a mutex, and on reading a flag.
 """
 
 import contextlib
+import time
 
 import numpy as np
 
 from ._c import COLLECTIVES, lib
 from .attempts import Attempts
-from .errors import TIMEOUT, UNREACHABLE, NoMemory, check, class_of, with_message
-from .patience import persist
+from .errors import NO_MEMORY, TIMEOUT, UNREACHABLE, check, with_message
+from .patience import Patience
 from .read_only import read_only
+
+FLAG_BYTES = 4096  # A longer read is taken for data. To catch up after each would fetch a block once for every tile.
 
 _open: dict = {}  # By id: the arrays of open accesses, which the library may still write to.
 
@@ -25,11 +28,12 @@ def block(address, shape, dtype, write, *, patient):
     """A `patient` block waits out a silent node, and leaves it to the next fence to confirm its stores."""
     array = np.empty(shape, dtype)  # A view of it may outlast the block, so NumPy must own the memory.
     beginning = Attempts(lib.ferry_access_begin_copy, address, array.nbytes, array.itemsize or 1, bool(write),
-                         array.ctypes.data, may_give_up=True)
-    ending = Attempts(lib.ferry_access_end, array.ctypes.data, may_give_up=True)
+                         array.ctypes.data)
+    ending = Attempts(lib.ferry_access_end, array.ctypes.data)
     try:
         _open[id(array)] = array
         check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
+        after_read(array)
         yield array if write else read_only(array)
     finally:
         if beginning.is_done:
@@ -40,11 +44,22 @@ def block(address, shape, dtype, write, *, patient):
             check(ending.status)
 
 
-def catch_up():
-    """A block that another thread has just ended needs nothing, and one whose memory is gone keeps what it has."""
-    for array in list(_open.values()):
-        if class_of(status := persist(lib.ferry_access_refresh, array.ctypes.data)) is NoMemory:
-            check(status)
+def after_read(values):
+    """After a get or an atomic has fetched them."""
+    if _open and values.nbytes <= FLAG_BYTES:
+        catch_up(thorough=False, but=values)
+
+
+def catch_up(*, thorough=True, but=None):
+    """A block that another thread has just ended needs nothing, and one whose memory is gone keeps what it has.
+
+    The caller's own work is done by now, so no refusal may be raised in its name: the program would do it again.
+    """
+    for array in [array for array in list(_open.values()) if array is not but]:
+        patience = Patience()
+        while (status := lib.ferry_access_refresh(array.ctypes.data, thorough)) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
+            patience.bear()
+            time.sleep(0.01)
 
 
 def _then_catching_up(collective):

@@ -42,7 +42,8 @@ def leave():
         return False
     with _lock:
         if _failed_in is not None:
-            while _is_in_a_call(threading.get_ident()):
+            earlier = _calls_under_way()  # Later ones are refused at the door, so they need not end.
+            while earlier := earlier & _calls_under_way():
                 time.sleep(0.01)
             _c.open_pools.clear()
             lib.ferry_finalize()
@@ -50,7 +51,8 @@ def leave():
     return True
 
 
-def _is_in_a_call(me):
-    """Whether any other thread may be. Only this package calls the library."""
-    modules = (frame.f_globals.get("__name__", "") for thread, frame in sys._current_frames().items() if thread != me)
-    return any(name.startswith("ferry.") and name != __name__ for name in modules)
+def _calls_under_way():
+    """Where each thread is that may be in the library. Only this package calls it, and weakref on its behalf."""
+    frames = ((frame, frame.f_globals.get("__name__", "")) for frame in sys._current_frames().values())
+    return {(frame, frame.f_lasti) for frame, module in frames
+            if module != __name__ and module.startswith(("ferry.", "weakref"))}

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from . import survival
+from . import blocks, survival
 from .values import NoValue
 
 WINDOW = 256  # Gets under way at a time.
@@ -33,12 +33,15 @@ class Reading(NoValue):
         while self._start_more():
             survival.finished(self._under_way[0])
             self._under_way.popleft()
+        blocks.after_read(self._block)
         return self._selection.result_of(self._block)
 
     def test(self) -> bool:
         """Whether wait() would return at once."""
         while self._start_more() and self._under_way[0].test():
             self._under_way.popleft()
+        if not self._under_way:
+            blocks.after_read(self._block)
         return not self._under_way
 
     def _start_more(self):
@@ -46,5 +49,6 @@ class Reading(NoValue):
         while self._next is not None and len(self._under_way) < WINDOW:
             remote, part = self._next
             self._under_way.append(survival.started(remote._get_into, self._block[part]))
+            self._under_way[-1]._may_be_a_flag = False  # Only the whole may.
             self._next = next(self._pieces, None)
         return bool(self._under_way)

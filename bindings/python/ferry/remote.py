@@ -154,7 +154,8 @@ class RemoteArray(RemoteValues):
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[bool]:
-        """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank."""
+        """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank.
+        It raises GaveUp if it has waited for FERRY_GIVE_UP."""
         locking = Attempts(lib.ferry_lock, self._word(8))
         try:
             taken_over = locking.repeat_while(None, UNREACHABLE) == RANKS_FAILED
@@ -173,8 +174,9 @@ class RemoteArray(RemoteValues):
 
     def access(self, write: bool = False) -> ContextManager[np.ndarray]:
         """Yields this contiguous view as an array. Stores count as writes made at the end of the block. Other ranks'
-        writes show after a collective or a lock, so order them with one if this rank stores to the same elements.
-        After the block the array is a read-only copy, with the values that it had then."""
+        writes show after a collective, a lock, an atomic, or a get of up to 4 KiB. So order them with one of those if
+        this rank stores to the same elements. After the block the array is a read-only copy, with the values that it had
+        then."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
         return blocks.block(self._address, self.shape, self.dtype, write, patient=bool(_c.open_pools))

@@ -5,7 +5,7 @@ from __future__ import annotations
 import ctypes
 from typing import Any
 
-from . import _c, lost_stores
+from . import _c, blocks, lost_stores
 from ._c import lib
 from .errors import TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, check
 from .patience import Patience, persist_in_a_pool
@@ -21,6 +21,7 @@ class Request(NoValue):
         self._handle = _c.Handle()
         self._local = local
         self._returns = returns
+        self._may_be_a_flag = returns  # Until the open blocks have heard of it.
         self._failure = None
 
     def wait(self) -> Any:
@@ -58,6 +59,9 @@ class Request(NoValue):
         except Error as error:
             self._failure = error
             raise
+        if self._may_be_a_flag and not self._handle.id:
+            blocks.after_read(self._local)
+            self._may_be_a_flag = False
 
     def __del__(self, abandon=lib.ferry_abandon):
         if self._handle.id:

@@ -67,6 +67,8 @@ struct Client {
 }
 
 extern Client* the_client;  // Null outside a job.
+// From ferry_fail until the client has gone. No call that finds it set touches the client, which may go at any moment.
+extern std::atomic<bool> is_failing;
 
 // No exception crosses the C interface, and every status but FERRY_OK leaves a message.
 template <class Body>
@@ -92,6 +94,7 @@ Status guarded(const char* call, Body body) noexcept {
 template <class Body>
 Status in_job(const char* call, Body body) noexcept {
   return guarded(call, [&]() -> Status {
+    if (is_failing) return FERRY_ERR_EXPELLED;
     if (the_client == nullptr) return explain(FERRY_ERR_STATE, "ferry is not initialised");
     return the_client->attachment.is_expelled() ? FERRY_ERR_EXPELLED : body(*the_client);
   });

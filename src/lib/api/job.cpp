@@ -7,13 +7,31 @@
 #include "base/sys/programs.h"
 #include "base/sys/standard_streams.h"
 #include "lib/api/collective.h"
+#include "lib/api/for_python.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
 
 Client* the_client = nullptr;
+std::atomic<bool> is_failing = false;
 
 namespace {
+
+std::mutex failing_mutex;  // While is_failing, the client stays for whoever holds this.
+
+// A failing rank may still ask what it was, and which ranks had failed.
+template <class Question>
+int ask(Question question, int outside_a_job) {
+  std::unique_lock lock(failing_mutex, std::defer_lock);
+  if (is_failing) lock.lock();
+  return the_client ? question(*the_client) : outside_a_job;
+}
+
+int ask_of_rank(int rank, auto question, int without_it) {
+  return ask(
+      [&](Client& client) { return std::uint32_t(rank) < client.attachment.ranks() ? question(client) : without_it; },
+      without_it);
+}
 
 Ticket parse_ticket(const std::string& text) {
   std::uint32_t rank;
@@ -69,7 +87,10 @@ Status join(const ferry_bootstrap* bootstrap) {
     throw std::runtime_error(error.what() + limits_in_force());
   }
   // A child shares the rank's ops but not its record of them, so any call of its own would damage them.
-  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { the_client = nullptr; });
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] {
+    the_client = nullptr;
+    is_failing = false;
+  });
   return FERRY_OK;
 }
 
@@ -92,6 +113,12 @@ ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
 }
 
 ferry_status ferry_finalize() {
+  if (is_failing) {
+    const std::lock_guard lock(failing_mutex);
+    delete std::exchange(the_client, nullptr);
+    is_failing = false;
+    return guarded(__func__, [] { return FERRY_ERR_EXPELLED; });
+  }
   const Status status = in_job(__func__, [](Client& client) {
     return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
       rounds.put_inexact_first();
@@ -105,20 +132,27 @@ ferry_status ferry_finalize() {
 }
 
 void ferry_fail() {
-  if (the_client) the_client->attachment.fail();
+  if (is_failing || the_client == nullptr) return;
+  the_client->attachment.fail();
+  is_failing = true;
 }
 
-int ferry_rank() { return the_client ? int(the_client->attachment.rank()) : -1; }
+int ferry_rank() {
+  return ask([](Client& client) { return int(client.attachment.rank()); }, -1);
+}
 
-int ferry_size() { return the_client ? the_client->attachment.ranks() : 0; }
+int ferry_size() {
+  return ask([](Client& client) { return int(client.attachment.ranks()); }, 0);
+}
 
 int ferry_node_of(int rank) {
-  return rank >= 0 && rank < ferry_size() ? int(the_client->attachment.memory().entry(Rank(rank)).home) : -1;
+  return ask_of_rank(
+      rank, [=](Client& client) { return int(client.attachment.memory().entry(Rank(rank)).home); }, -1);
 }
 
 int ferry_rank_failed(int rank) {
-  return rank >= 0 && rank < ferry_size() &&
-         the_client->attachment.has_failed(Rank(rank), the_client->history.failures);
+  return ask_of_rank(
+      rank, [=](Client& client) { return client.attachment.has_failed(Rank(rank), client.history.failures); }, 0);
 }
 
 ferry_status ferry_node_counters(ferry_counters* counters) {

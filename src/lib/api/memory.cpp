@@ -1,5 +1,6 @@
 // The C interface: the sizes of segments, local buffers, and in-place access.
 #include "lib/api/client.h"
+#include "lib/api/for_python.h"
 
 using namespace ferry;
 
@@ -49,8 +50,8 @@ ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t elem
   });
 }
 
-ferry_status ferry_access_refresh(void* copy) {
-  return in_job(__func__, [&](Client& client) { return client.accesses.refresh(copy); });
+ferry_status ferry_access_refresh(void* copy, int thorough) {
+  return in_job(__func__, [&](Client& client) { return client.accesses.refresh(copy, thorough); });
 }
 
 ferry_status ferry_access_end(void* pointer) {

@@ -45,6 +45,8 @@ struct Access {
   // changed since the rank last put them. Were one of those sent again, it would undo other ranks' later writes.
   std::size_t element = 0;
   std::vector<bool> changed{};
+  // A read of the range that began before the copy last caught up. While it could still end well, nobody has written.
+  std::optional<LocalPath> unwritten{};
 
   bool writes() const { return mode == FERRY_WRITE; }
   bool holds_for_writing() const { return hold != nullptr && writes(); }

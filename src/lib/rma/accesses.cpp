@@ -128,7 +128,7 @@ Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, std::lis
 
 // ---- Catching up ----
 
-Status Accesses::refresh(void* room) {
+Status Accesses::refresh(void* room, bool thorough) {
   constexpr std::size_t kStepBytes = 4 << 20;
   std::optional<Turn> turn;
   std::list<Access>::iterator access;
@@ -140,16 +140,26 @@ Status Accesses::refresh(void* room) {
   if (segment->lost.meet(owner_of(range.shard), range.begin, range.size()))
     return explain(FERRY_ERR_LOST, "partial sums for those bytes");
 
+  std::optional<LocalPath> read = rma_.reader.path_for_access(access->target, range.end);
+  std::optional<LocalPath>& earlier = access->unwritten;
+  if (!thorough && read && earlier && earlier->is_open() && earlier->end_read() && earlier->may_trust(Clock::now))
+    return FERRY_OK;
+  if (read && !read->begin_read(stripes_of(range.segment, range.begin, range.size()), segment->sealing != 0))
+    read.reset();
+
+  earlier.reset();
   std::vector<std::byte> latest(std::min(range.size(), (kStepBytes / access->element + 1) * access->element));
   for (std::uint64_t next = range.begin; next < range.end; next += latest.size()) {
     const PartRange some = range.within(next, next + latest.size());
     const Patch patch(latest.data(), some.begin, some.size());
     if (const Status status = rma_.reader.get(access->target, patch, nullptr)) return status;
     const std::lock_guard lock(mutex_);
+    if (std::memcmp(access->settled_at(some.begin), latest.data(), some.size()) == 0) continue;
     share_stores(open_, some);
     show_stores(some, patch);
     access->catch_up(some, latest.data());
   }
+  if (read) earlier.emplace(*read);
   return FERRY_OK;
 }
 

@@ -1,0 +1,27 @@
+// Calls that the Python package needs. They are no part of the public interface, and may change with that package.
+#pragma once
+
+#include "ferry.h"
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+// For a rank that cannot go on, but whose process does. Its calls give FERRY_ERR_EXPELLED from now on, and so do those
+// that are waiting. Once the calls that began earlier have returned, ferry_finalize waits for nobody, and the others
+// find that the rank has failed. Its threads may go on making calls all the while.
+void ferry_fail();
+
+// As ferry_access_begin, but the access is always a copy, in ordinary memory of the caller's that is aligned as by
+// malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. It puts back only the elements, of
+// `element` bytes each, that a store has changed. So others may work on the rest meanwhile.
+ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy);
+
+// Such a copy catches up, as by a get, in every element that it has not changed. Call it wherever ranks order their
+// work, or a store of the value that the copy still has would not count. It does nothing if the segment has been freed,
+// or takes only accumulates. Other threads may go on using the copy.
+//
+// Unless it is `thorough`, it fetches nothing from a part on this node that no call has written since the last time.
+// So it may miss stores that were made in place in unmirrored memory.
+ferry_status ferry_access_refresh(void* copy, int thorough);
+}
+#pragma GCC visibility pop
