@@ -49,6 +49,10 @@ def _usual(*script: str, **changes) -> dict:
     return {"script": [*script], "changes": PLAIN | {"restart_agents": True} | changes}
 
 
+def _flat(machines: int, ranks: int) -> dict:
+    return {"machines": machines, "nodes_per_launcher": 1, "ranks_per_node": ranks}
+
+
 KNOWN_RUNS = [
     _large(2, 3, "pause_machine", "isolate_machine", "pause_machine"),
     _large(2, 4, "pause_machine", "cut_from_peers"),
@@ -63,6 +67,16 @@ KNOWN_RUNS = [
     _usual(*2 * ["crash_source_of_repair"], machines=6, nodes_per_launcher=1, ranks_per_node=1, bulk_mib=256),
     _usual(*6 * ["pause_agent"], "pause_node", "drain_and_undo", "kill_node", nested_accesses=True),
     _usual("pause_after_warning", "kill_rank", "trouble_in_save", ignores_warnings=True),
+    _usual(*6 * ["hold_up_failover"], **_flat(5, 2), timeout=1.5),
+    _usual(*3 * ["kill_two_in_phase"], **_flat(8, 1), phase_nodes=2, mirror_width=1, exact_partial_sums=False),
+    _usual("cut_off_both_holders", "black_out_for_long", **_flat(4, 2), expel=6),
+    _usual("reject_machine", "reject_both_holders", "reject_everything", **_flat(4, 2)),
+    _usual("reject_everything", "kill_machine", "kill_machine", **_flat(4, 2), own_log=True),
+    _usual(*8 * ["lose_store_in_drain"], **_flat(6, 1)),
+    _usual(*4 * ["trouble_with_slow_store"], **_flat(6, 1)),
+    _usual(*2 * ["fill_all_links"], **_flat(12, 1), lanes=1, pace_us=20_000),
+    _usual(*2 * ["write_in_still_pause"], "pause_node", **_flat(2, 3)),
+    _large(2, 2, "pause_machine", "reject_machine", own_log=True),
 ]
 
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
@@ -91,6 +105,8 @@ def summarise(verdicts: list[job.Verdict]) -> Counter:
     )
     print(f"{injected.total()} faults: {tally(injected)}")
     print(f"{statuses.total():,} calls: {tally(statuses)}")
+    if known := sum((verdict.known for verdict in verdicts), Counter()):
+        print(f"known issues: {tally(known)}")
     print(f"violations: {tally(broken)}", flush=True)
     return broken
 
@@ -181,7 +197,7 @@ def parse_arguments():
 
     long = command("long", long_run, "jobs with faults drawn from their seeds")
     short = command("short", short_run, "a fixed choice of faults, in about a minute")
-    known = command("known", known_run, "the requests and faults behind known bugs, in about ten minutes")
+    known = command("known", known_run, "the requests and faults behind known bugs, in about a quarter of an hour")
     planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
     known.set_defaults(mode="machines")
     known.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run only these of its jobs")

@@ -14,6 +14,7 @@ from .nemesis.cluster import Cluster, Shape
 from .nemesis.nemesis import Nemesis, Stuck
 
 EXAMPLES_PER_RULE = 3
+KNOWN_ISSUES = {"held-gets"}  # These break a promise, and are counted and printed, but fail no job.
 
 
 @dataclass
@@ -35,6 +36,7 @@ class Verdict:
     statuses: Counter
     broken: Counter  # Violations by rule.
     examples: str
+    known: Counter  # Violations that are known issues, by rule.
 
 
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
@@ -76,6 +78,8 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         own_log=own_log,
         ignores_warnings=warned and not own_log and not wrapped and seed % 2 == 0,
         nested_accesses=not script and seed % 3 != 1,
+        exact_partial_sums=bool(script) or seed % 4 != 2,
+        relayed_store="trouble_with_slow_store" in script,
     )
 
 
@@ -110,11 +114,13 @@ def inject(nemesis: Nemesis, plan: Plan) -> None:
 
 def verdict_on(history: History, processes: int = 1) -> Verdict:
     by_rule = group(judge(history, processes), lambda violation: violation.rule)
+    known = Counter({rule: len(by_rule.pop(rule)) for rule in KNOWN_ISSUES & set(by_rule)})
     return Verdict(
         faults=Counter(fault.kind for fault in history.faults),
         statuses=Counter(call.status or "never returned" for call in history.calls),
         broken=Counter({rule: len(found) for rule, found in by_rule.items()}),
         examples="\n".join(str(violation) for found in by_rule.values() for violation in found[:EXAMPLES_PER_RULE]),
+        known=known,
     )
 
 

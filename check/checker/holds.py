@@ -51,13 +51,9 @@ class KeptMutexes:
             yield start, end
 
     def _asked_at(self, rank, mutex, by) -> float:
-        """When the rank began the last lock that may have taken the mutex. One that timed out goes on in the next."""
-        *earlier, last = [lock for lock in self.locks[mutex, rank] if lock.start <= by] or [None]
-        if last is None or last.status == "UNREACHABLE":
-            return by
-        while earlier and earlier[-1].status == "TIMEOUT":
-            last = earlier.pop()
-        return last.start
+        """When the rank began the last lock that may have taken the mutex."""
+        *_, last = [lock for lock in self.locks[mutex, rank] if lock.start <= by] or [None]
+        return by if last is None or last.status == "UNREACHABLE" else last.start
 
     def _let_go_at(self, section) -> float:
         """The earliest end of a hold that has none in the record."""

@@ -43,8 +43,8 @@ def takes_copies(history: History, fault: Fault) -> bool:
         return False
     if fault.effect == "destroy":
         return True
-    calls = history.of("flush", "fence", "collective")
-    return any(call.status == "UNPROTECTED" and fault.start + history.grace(fault) < call.end for call in calls)
+    warnings = (call for call in history.of("flush", "fence", "collective") if call.status == "UNPROTECTED")
+    return any(fault.start + history.grace(fault) < w.end and w.start < history.expelled_by(fault) for w in warnings)
 
 
 def _held_nothing(history, crash: Fault) -> bool:

@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from .history import DONE, NEVER, Call, History, Violation, group
+from .history import DONE, NEVER, TIMED_OUT, Call, History, Violation, group
 
 THREADS = 2  # The most that call ferry_tasks_next in one rank.
 TRIES = 3  # So often may a task be begun in vain.
@@ -28,10 +28,23 @@ class Pool:
         dismissed = {call.rank for call in self.dismissals}
         self.reports = [note for note in notes if note["note"] == "pool_report" and note["rank"] in dismissed]
         threads = group((call for call in calls if call.op != "stop"), lambda call: (call.rank, call.thread))
-        self.runs = [run for thread in threads.values() for run in self._runs(thread)]
+        self.restarts: list[tuple[Call, Call]] = []  # A get that spoilt a run, and the thread's next answer.
+        self.runs = [run for thread in threads.values() for run in self._runs([*self._without_restarts(thread)])]
+
+    def _without_restarts(self, calls: list[Call]):
+        """A spoilt run and its repeat count as one, so the repeat uses up none of the task's tries."""
+        lapse = None
+        for call in sorted(calls, key=lambda call: call.start):
+            if call.op == "task_get":
+                lapse = call if call.status in TIMED_OUT else lapse
+            elif lapse and call.op == "tasks_next" and call.status == "OK":
+                self.restarts.append((lapse, call))
+                lapse = None
+            else:
+                lapse = None if call.op == "give_back" else lapse
+                yield call
 
     def _runs(self, calls: list[Call]):
-        calls.sort(key=lambda call: call.start)
         for i, claim in enumerate(calls):
             if claim.op == "tasks_next" and claim.status == "OK" and claim.task >= 0:
                 outcome = next((c for c in calls[i + 1 :] if c.op == "give_back" or c.status == "OK"), None)
@@ -54,7 +67,7 @@ class Pool:
 
 def check(history: History):
     collectives = group((c for c in history.of("collective") if c.pool), lambda call: (call.name, call.pool))
-    calls = group(history.of("tasks_next", "give_back", "stop"), lambda call: call.pool)
+    calls = group(history.of("tasks_next", "give_back", "stop", "task_get"), lambda call: call.pool)
     notes = group(history.notes["left"] + history.notes["pool_report"], lambda note: note["pool"])
     reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
     for number in calls:
@@ -74,6 +87,9 @@ def check(history: History):
 
 
 def _check_answers(pool: Pool):
+    for lapse, answer in pool.restarts:
+        if answer.task != lapse.task:
+            yield Violation("task-handout", "a spoilt run was not begun again at once", (lapse, answer))
     dismissed = {}
     for call in sorted(pool.dismissals, key=lambda call: call.end):
         dismissed.setdefault(call.rank, call)
@@ -136,7 +152,7 @@ def _check_dismissals(history: History, pool: Pool):
 def _check_reports(history: History, pool: Pool):
     if len({(report["claimed"], report["repeated"]) for report in pool.reports}) > 1:
         yield Violation("task-report", "the ranks' reports differ", tuple(pool.reports))
-    most = sum(run.quit for run in pool.runs) + THREADS * len(pool.failed) + len(pool.left)
+    most = sum(run.quit for run in pool.runs) + THREADS * len(pool.failed) + len(pool.left) + len(pool.restarts)
     for report in pool.reports[:1]:
         if report["claimed"] != pool.claimed:
             yield Violation("task-report", "not every task was claimed", (pool.begin, report))

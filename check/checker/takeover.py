@@ -26,13 +26,15 @@ def check(history: History):
         struck = set() if fault.effect == "drain" else history.nodes_of(fault)
         spared = (rank for rank in history.ranks if history.node_of[rank] not in struck)
         others = {rank for rank in spared if not history.doomed(rank, fault.healed)}
-        for target in history.ranks if others and not _has_held_writes(history, fault) else ():
+        held = _held_writes(history, fault)
+        rule = "held-gets" if _may_hold_up_gets(history, fault, held, others) else "carry-on"
+        for target in history.ranks if others else ():
             served = [get for get in gets[target] if get.rank in others and fault.struck < get.end < fault.healed]
             what = _unread(history, fault, target, served)
-            if not what and proofs is not None and not any(get.status == "LOST" for get in served):
+            if not what and not held and proofs is not None and not any(get.status == "LOST" for get in served):
                 what = _unwritten(history, fault, target, others, proofs)
             if what and not _may_silence_only_copy(history, fault, target, gets[target]):
-                yield Violation("carry-on", f"nobody else could {what} rank {target}'s mirrored memory", (fault,))
+                yield Violation(rule, f"nobody else could {what} rank {target}'s mirrored memory", (fault,))
 
 
 def check_expulsions(history: History):
@@ -46,13 +48,19 @@ def check_expulsions(history: History):
                 yield Violation("carry-on", "its ranks were not reported in time", (fault,))
 
 
-def _has_held_writes(history, fault) -> bool:
-    """Where no other machine has room for a mirror, writes wait for the silent one, and ranks and gets with them."""
+def _held_writes(history, fault) -> list:
+    """Where no other machine has room for a mirror, writes wait for the silent one."""
     room = has_room(history, history.down_at(fault.start) | set(fault.nodes))
     if fault.effect not in UNHEARD or (room and not history.leaves_one_machine(fault)):
-        return False
+        return []
     writes = (w for target in history.ranks for w in mirrored_writes(history, target, fault.start - SLACK))
-    return any(write.start < fault.healed for write in writes)
+    return [write for write in writes if write.start < fault.healed]
+
+
+def _may_hold_up_gets(history, fault, held, readers) -> bool:
+    """A known issue: a get waits for its own rank's held write, and for all that were under way at the silence."""
+    noticed = fault.struck + _delay(history, fault) + history.settings.lease
+    return any(write.start < noticed for write in held) or readers <= {write.rank for write in held}
 
 
 def _unread(history, fault, target, gets) -> str | None:

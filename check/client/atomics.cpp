@@ -22,14 +22,15 @@ namespace {
 Json describe(const Segment& segment, int target) { return {{"segment", segment.name}, {"target", target}}; }
 
 // Increments a word with a plain get and put. It is on another rank than its mutex, and only unlocking fences it.
+// Returns false if it gave up on the lock.
 template <class Linger>
-void increment(Worker& worker, const Segment& segment, int target, std::chrono::nanoseconds keep, Linger linger) {
+bool increment(Worker& worker, const Segment& segment, int target, std::chrono::nanoseconds keep, Linger linger) {
   const ferry_address mutex = Memory::at(segment, target, Slot::mutex);
   const ferry_address guarded = Memory::at(segment, opposite(target), Slot::guarded);
   ferry_status locked;
   do locked = recorded("lock", describe(segment, target), [&] { return ferry_lock(mutex); });
-  while (locked == FERRY_ERR_TIMEOUT || (locked == FERRY_ERR_UNREACHABLE && worker.one_in(2)));
-  if (!done(locked)) return;
+  while (timed_out(locked) && worker.one_in(2));
+  if (!done(locked)) return !timed_out(locked);
 
   const Call section("section", {{"mutex", target},
                                  {"locked", locked == FERRY_ERR_RANKS_FAILED ? "taken over" : "free"},
@@ -49,6 +50,7 @@ void increment(Worker& worker, const Segment& segment, int target, std::chrono::
   const std::int64_t left = now_ns();
   const ferry_status unlocked = insist("unlock", Json::object(), [&] { return ferry_unlock(mutex); });
   section.returned(unlocked, {{"found", wrote ? Json(found) : Json()}, {"left", left}});
+  return true;
 }
 
 }  // namespace
@@ -95,7 +97,17 @@ void use_swap(Worker& worker, const Segment& segment, Word& serial) {
 }
 
 void use_mutex(Worker& worker, const Segment& segment) {
-  increment(worker, segment, worker.one_in(2) ? 0 : ferry_size() - 1, {}, [&] { worker.nap(2000); });
+  const auto step = [&] {
+    increment(worker, segment, worker.one_in(2) ? 0 : ferry_size() - 1, {}, [&] { worker.nap(2000); });
+  };
+  // A thread that gives up and exits cannot clear up in its next lock.
+  worker.one_in(2) ? step() : std::jthread(step).join();
+}
+
+// It never returns if a lock that gave up has left one of them held.
+void prove_mutexes_free(Worker& worker, const Segment& segment) {
+  for (const int target : {0, ferry_size() - 1, std::min(1, ferry_size() - 1)})
+    while (!increment(worker, segment, target, {}, [] {})) continue;
 }
 
 // A third mutex is kept for so long that the others' locks must give up.

@@ -78,13 +78,27 @@ void Pools::add_and_take_back(std::int64_t task) const {
       if (task % sum.every == sum.from && sum.name != "two-pieces") add(sum, task, turn < kTurns ? 1 : -kTurns);
 }
 
-void Pools::run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const {
+// False if the get timed out. It is not made again, which spoils the run.
+bool Pools::get_input(Worker& worker, int thread, std::int64_t task) const {
+  const int target = worker.any_rank();
+  const Json arguments = {
+      {"segment", input_.name}, {"target", target}, {"pool", pool_}, {"thread", thread}, {"task", task}};
+  Word word;
+  return !timed_out(recorded("task_get", arguments, [&] {
+    return ferry_get(&word, Memory::at(input_, target, Slot::swapped), sizeof word, nullptr);
+  }));
+}
+
+// A run that has missed its input goes on with wrong terms, as a program would that looks at no status.
+void Pools::run_task(Worker& worker, int thread, std::int64_t task, std::size_t steps, std::size_t pace_us) const {
   if (plot_ == Plot::long_task && task < kColumns && task % 2 == 0) add_and_take_back(task);
+  Word error = 0;
   for (const Sum& sum : std::span(sums_).first(steps)) {
     if (task % sum.every != sum.from) continue;
+    if (error == 0 && worker.one_in(3) && !get_input(worker, thread, task)) error = 1;
     // Terms that follow each other at once are likely to merge. No set of these adds up to nothing.
     for (const Word term : sum.name == "cold" ? std::vector<Word>{4, -2, -1} : std::vector<Word>{1})
-      add(sum, task, term);
+      add(sum, task, term + error);
     worker.nap(pace_us / 8);
   }
 }
@@ -105,7 +119,7 @@ std::optional<Call> Pools::work(ferry_tasks pool, int thread, int life, bool lea
 
     const bool quits = leaves && worker.one_in(2);
     const bool unfinished = quits || worker.one_in(40) || (plot_ == Plot::hopeless && task == 0);
-    run_task(worker, task, unfinished ? worker.below(sums_.size() + 1) : sums_.size(), pace_us);
+    run_task(worker, thread, task, unfinished ? worker.below(sums_.size() + 1) : sums_.size(), pace_us);
     if (quits) {
       note("left", who);
       return {};

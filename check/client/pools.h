@@ -11,7 +11,8 @@ namespace check {
 
 class Pools {
  public:
-  Pools(std::uint64_t seed, Collective collective) : seed_(seed), collective_(std::move(collective)) {}
+  Pools(std::uint64_t seed, const Segment& input, Collective collective)
+      : seed_(seed), input_(input), collective_(std::move(collective)) {}
   // Begins, runs tasks on two threads, ends, and reads what was gained.
   void run_one(std::size_t pace_us);
 
@@ -36,13 +37,15 @@ class Pools {
   // The second thread may return with a task, and then exits. That counts as a call to give it back, which this begins.
   std::optional<Call> work(ferry_tasks pool, int thread, int life, bool leaves, std::size_t pace_us) const;
   void work_in_new_threads(ferry_tasks pool, std::size_t pace_us) const;
-  void run_task(Worker& worker, std::int64_t task, std::size_t steps, std::size_t pace_us) const;
+  void run_task(Worker& worker, int thread, std::int64_t task, std::size_t steps, std::size_t pace_us) const;
+  bool get_input(Worker& worker, int thread, std::int64_t task) const;
   void add_and_take_back(std::int64_t task) const;
   void add(const Sum& sum, std::int64_t task, Word term) const;
   void read(Sum& sum);
   Json describe(const Sum& sum) const;
 
   const std::uint64_t seed_;  // The same on every rank.
+  const Segment& input_;
   Collective collective_;
   ferry_segment outputs_[2]{};  // Of exact sums, and of serial ones.
   std::vector<Sum> sums_;

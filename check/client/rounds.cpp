@@ -20,7 +20,7 @@ Rounds::Rounds(Memory& memory, const Options& options)
       options_(options),
       worker_(mix(options.seed) - ferry_rank()),
       phases_(worker_, std::bind_front(&Rounds::collective, this)),
-      pools_(options.seed, std::bind_front(&Rounds::collective, this)),
+      pools_(options.seed, memory.mirrored, std::bind_front(&Rounds::collective, this)),
       saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)) {}
 
 ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {
@@ -227,6 +227,7 @@ void Rounds::finish() {
     read_counter(memory_.mirrored, target);
     if (options_.unmirrored) read_counter(memory_.unmirrored, target);
   }
+  prove_mutexes_free(worker_, memory_.mirrored);
   collective("finalize", [](Json&) { return ferry_finalize(); });
 }
 

@@ -45,6 +45,8 @@ class Shape:
     ignores_warnings: bool = False  # Ranks work on after SIGTERM.
     large_machines: bool = False  # Each has several nodes, and the job ends on one of them.
     nested_accesses: bool = False
+    exact_partial_sums: bool = True
+    relayed_store: bool = False  # So that it can be slowed.
 
     @property
     def launchers(self) -> int:
@@ -73,7 +75,7 @@ class Cluster(ExitStack):
         if self.shape.own_log:
             (self.directory / "meeting").mkdir()
         elif self.shape.machines:
-            self.etcd = Etcd(self.network.hub, self.directory)
+            self.etcd = Etcd(self.network.hub, self.directory, self.shape.relayed_store)
             self.callback(self.etcd.close)
             if not wait_until(self.etcd.healthy, 60):
                 raise RuntimeError(f"etcd did not start: see {self.directory}")
@@ -104,7 +106,7 @@ class Cluster(ExitStack):
             command += ["--job", self._name, "--machine", machine, "--machines", shape.machines]
             command += ["--interface", INTERFACE] + ["--meet-in", self.directory / "meeting"] * shape.own_log
         if self.etcd:
-            command += ["--secret-file", self.directory / "secret", "--etcd", ",".join(self.etcd.urls)]
+            command += self._etcd_options()
         command += ["--", *WRAPPER * shape.wrapped, *DEAFENER * shape.ignores_warnings]
         command += [self.build / "bin/ferry-check-client", self.directory]
         command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
@@ -116,7 +118,7 @@ class Cluster(ExitStack):
         }
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
-        settings |= {"FERRY_PHASE_EXACT": "on"}
+        settings |= {"FERRY_PHASE_EXACT": "on"} if shape.exact_partial_sums else {}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
         settings |= {"FERRY_PACK": shape.pack}
         if not shape.fullness:
@@ -127,6 +129,9 @@ class Cluster(ExitStack):
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
         )
+
+    def _etcd_options(self) -> list:
+        return ["--secret-file", self.directory / "secret", "--etcd", ",".join(self.etcd.urls)]
 
     def _pid_file(self, machine: int) -> Path:
         return self.directory / f"pids-{machine}.json"
@@ -170,7 +175,7 @@ class Cluster(ExitStack):
         if self.network:
             command = [*self.network.hub.enter, *command]
         if self.etcd and verb == "drain":
-            command += ["--etcd", ",".join(self.etcd.urls)]
+            command += self._etcd_options()
         return subprocess.run(["timeout", str(LONGEST_COMMAND), *command], capture_output=True)
 
     def status(self) -> dict | None:

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import tempfile
 from collections import Counter
 from contextlib import contextmanager
@@ -63,15 +64,18 @@ class Network:
     def address(machine: int) -> str:
         return f"10.214.0.{machine + 1}"
 
-    def cut(self, name: str, links: set[tuple], only: tuple[str, ...] = ("",)) -> None:
+    def cut(self, name: str, links: set[tuple], only: tuple[str, ...] = ("",), resets: bool = False) -> None:
         """Silently drops what each link's first end sends to its second. An end is a machine, or "store".
 
         That is every packet, of any protocol, unless `only` narrows it to those that match one of its nftables tests.
+        With `resets`, TCP is answered as by a port on which nobody listens.
         """
+        reject = "meta l4proto tcp reject with tcp reset; " * resets
+        spare = "tcp flags & rst == rst accept; " * resets
         for end in {to for _, to in links}:
             sources = ", ".join(STORE_ADDRESS if a == "store" else self.address(a) for a, to in links if to == end)
             rules = "".join(f"ip saddr {{ {sources} }} {test} goto lose; " for test in only)
-            lose = "chain lose { meta l4proto tcp counter; meta l4proto udp counter; drop; }"
+            lose = f"chain lose {{ meta l4proto tcp counter; meta l4proto udp counter; {spare}{reject}drop; }}"
             chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
             self._at(end).run("nft", "-f", "-", script=f"table ip {name} {{ {lose}; {chain}; }}\n")
 
@@ -120,11 +124,16 @@ class Network:
 class Etcd:
     MEMBERS = range(3)
 
-    def __init__(self, hub: Namespace, logs: Path):
-        self._hub, self._logs = hub, logs
+    def __init__(self, hub: Namespace, logs: Path, relayed: bool = False):
+        self._hub, self._logs, self._relay = hub, logs, None
         # In memory, since other jobs' records keep the disk busy. Only processes are killed here, never the machine.
         self._data = tempfile.TemporaryDirectory(prefix="ferry-check-", dir="/dev/shm")
-        self.urls = [f"http://{STORE_ADDRESS}:{2379 + 10 * i}" for i in self.MEMBERS]
+        ports = [2379 + 10 * i for i in self.MEMBERS]
+        self.urls = self._listens = [f"http://{STORE_ADDRESS}:{port}" for port in ports]
+        if relayed:
+            self._listens = [f"http://127.0.0.1:{port}" for port in ports]
+            relay = [sys.executable, "-P", Path(__file__).with_name("relay.py"), logs / "lag", STORE_ADDRESS, *ports]
+            self._relay = spawn([*hub.enter, *relay], logs / "relay.log")
         self._peers = [f"http://127.0.0.1:{2380 + 10 * i}" for i in self.MEMBERS]
         self.members = {}
         for i in self.MEMBERS:
@@ -134,7 +143,7 @@ class Etcd:
         flags = {
             "name": f"member{i}",
             "data-dir": f"{self._data.name}/{i}",
-            "listen-client-urls": self.urls[i],
+            "listen-client-urls": self._listens[i],
             "advertise-client-urls": self.urls[i],
             "listen-peer-urls": self._peers[i],
             "initial-advertise-peer-urls": self._peers[i],
@@ -144,6 +153,13 @@ class Etcd:
         self.members[i] = spawn(
             command, self._logs / f"etcd-{i}.log", env={"PATH": os.environ["PATH"], "GOMAXPROCS": "2"}
         )
+
+    @contextmanager
+    def slowed(self, seconds: float):
+        """Each answer takes so long, if this etcd is relayed."""
+        (self._logs / "lag").write_text(str(seconds))
+        yield
+        (self._logs / "lag").unlink()
 
     def healthy(self) -> bool:
         return self._etcdctl("endpoint", "health").returncode == 0
@@ -155,7 +171,7 @@ class Etcd:
         return self._hub.run("etcdctl", "--endpoints", ",".join(self.urls), *command, check=False)
 
     def close(self):
-        for member in self.members.values():
-            member.kill()
-            member.wait()
+        for process in filter(None, [*self.members.values(), self._relay]):
+            process.kill()
+            process.wait()
         self._data.cleanup()

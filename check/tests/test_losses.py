@@ -37,6 +37,15 @@ class Losses(Story):
         self.lose(302)
         self.breaks("needless-loss")
 
+    def test_nor_if_the_job_runs_out_of_room_much_later(self):
+        self.faults[0]["little_memory"] = True
+        self.fault("hamper", 1, 41, nodes=[2])
+        self.dead.add(2)
+        self.crash(3, 2)
+        self.lose(42)
+        self.call(0, "fence", 200, 201, "UNPROTECTED")
+        self.breaks("needless-loss")
+
     def test_a_write_that_was_confirmed_after_two_crashes_outlives_a_third(self):
         self.crash(3, 1)
         self.crash(2, 2)

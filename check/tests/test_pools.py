@@ -29,6 +29,21 @@ class Pools(Story):
         self.end(most="21")
         self.breaks("task-once")
 
+    def test_a_spoilt_run_is_begun_again(self):
+        self.fault("hamper", 2, 4, nodes=[3])
+        self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0)
+        self.next(0, 5, 0)
+        self.end()
+        self.breaks()
+        self.records[0][6]["status"] = "OK"
+        self.breaks("task-handout")
+
+    def test_and_must_be(self):
+        self.fault("hamper", 2, 4, nodes=[3])
+        self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0)
+        self.end()
+        self.breaks("task-handout")
+
     def test_nothing_else_is_added(self):
         self.end(invalid=1)
         self.breaks("task-once")

@@ -41,6 +41,26 @@ class Takeover(Story):
         self.fault("silence", 40, 50, nodes=[3])
         self.breaks("carry-on")
 
+    def test_its_gets_pass_the_held_writes_of_other_ranks(self):
+        self.faults[0]["little_memory"] = True
+        self.fault("silence", 10, 22, nodes=[3])
+        self.write(1, 15, version=1)
+        self.keep_reading(10, 15)
+        self.breaks("carry-on")
+        self.keep_reading(15, 22)
+        self.breaks()
+
+    def test_gets_behind_a_write_that_was_under_way_have_a_name_of_their_own(self):
+        self.faults[0]["little_memory"] = True
+        self.fault("silence", 10, 22, nodes=[3])
+        self.write(1, 10, version=1)
+        self.breaks("held-gets")
+
+    def test_a_lock_never_stays_under_way(self):
+        self.fault("hamper", 1, 12, nodes=[3])
+        self.call(0, "lock", 1, 11, "TIMEOUT", target=3)
+        self.breaks("status")
+
     def test_a_get_of_mirrored_memory_does_not_time_out_on_one_crash(self):
         self.crash(3, 1)
         self.call(0, "fence", 1, 11, "TIMEOUT")

@@ -2,7 +2,7 @@
 
 from ..cluster import Shape
 from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
-from . import blackouts, machines, outages, tight
+from . import blackouts, lasting, machines, outages, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -79,6 +79,11 @@ ON_MACHINES = {
     machines.part_machines: 0.5,
     machines.expel_machine_by_pause: 0.3,
     machines.crash_in_long_pause: 0.5,
+    aimed.hold_up_failover: 4,
+    lasting.reject_machine: 2,
+    lasting.reject_both_holders: 0.4,
+    lasting.reject_everything: 0.3,
+    half.fill_all_links: 0.5,
 }
 # With several nodes on each machine, most faults strike a whole one.
 ON_LARGE_MACHINES = {
@@ -126,12 +131,15 @@ WITH_LITTLE_MEMORY = {
     tight.crash_after_tight_pause: 2,
     tight.crash_in_tight_pause: 5,
     leaving.warn_without_room: 1,
+    tight.write_in_still_pause: 3,
 }
+# These take minutes, or need a job of their own.
+NEVER_DRAWN = [lasting.cut_off_both_holders, lasting.black_out_for_long, outages.trouble_with_slow_store]
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)
     for fault in faults
-}
+} | {fault.__name__: fault for fault in NEVER_DRAWN}
 
 
 def weights_for(shape: Shape) -> dict:

@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 from ..nemesis import Nemesis
 from ..processes import wait_until
 from .deaths import await_end_of, crash, kill_rank, outlast_expel, spare_nodes
-from .passing import any_length, any_node, paused, reset_connections
+from .passing import any_length, any_node, paused, reset_connections, store_down
 from .repairing import SecondFault, pause_and_crash_other_holder, pause_and_return
 
 LONGEST_AIM = 10  # Seconds. After that the fault strikes anyway.
@@ -57,7 +57,7 @@ def kill_in_phase(n: Nemesis, count: int = 1):
 
 
 def kill_two_in_phase(n: Nemesis):
-    """If they hold the two copies of some partial sums, the whole segment is lost."""
+    """If they hold the two copies of some partial sums, the blocks that those were for are lost."""
     kill_in_phase(n, 2)
 
 
@@ -121,6 +121,22 @@ def trouble_in_pool(n: Nemesis):
 
 def deaths_in_pool(n: Nemesis):
     _trouble_in(n, "in_pool", "tasks_begin", 0.002, crashes=2)
+
+
+def hold_up_failover(n: Nemesis):
+    """A node with a mutex stops in a pool while the store is down. Locks and tasks time out, and then it fails over."""
+    with_mutex = {rank // n.shape.ranks_per_node for rank in (0, 1, len(n.cluster.ranks) - 1)} & set(n.nodes_up)
+    node, second = n.random.choice(sorted(with_mutex or n.nodes_up)), SecondFault(n)
+    with ExitStack() as pause:
+        with store_down(n, "lose_etcd", range(3)):
+            _await_all_in(n, "tasks_begin")
+            _await_accumulate(n, n.random.choice(n.survivors))
+            pause.enter_context(paused(n, "hold_up_failover", "hamper", second.old[node], nodes=[node]))
+            time.sleep(min(1.5 * n.shape.timeout, 0.25 * n.shape.expel))
+        time.sleep(n.random.uniform(0, 1.5) * n.shape.lease)
+        if n.random.random() < 0.3:
+            second.crash("crash_after_held_failover", node)
+    second.await_end()
 
 
 def moves_under_task(n: Nemesis):

@@ -1,7 +1,7 @@
 """Nodes that answer pings and move no data, and their opposite: a healthy node on a link that is full."""
 
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
@@ -99,3 +99,14 @@ def fill_link(n: Nemesis):
             if may_shed and serves:  # It is tested only if the mirrors of what it serves lag.
                 did = wait_until(lambda: n.note_shards() is not None and machine in n.slow, n.shape.expel)
                 n.log(note="should_shed", node=machine, mbit=mbit, did=did)
+
+
+def fill_all_links(n: Nemesis):
+    """Every node sends to the same few targets, and every link is full. The job must go on meanwhile."""
+    mbit = n.random.choice([50, 200])
+    with n.fault("fill_all_links", "slow", nodes=n.nodes_up, mbit=mbit) as struck, ExitStack() as links:
+        for machine in range(n.shape.machines):
+            links.enter_context(n.cluster.network.throttled(machine, mbit))
+        struck()
+        time.sleep(1.3 * n.shape.expel)
+        n.await_rounds("the job to go on over full links")

@@ -6,8 +6,9 @@ from contextlib import contextmanager
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
 from ..processes import wait_until
+from .deaths import kill_machine, kill_node
 from .drains import drained
-from .passing import any_node, between, paused, shuffled_machines, store_down
+from .passing import any_node, between, pause_node, paused, shuffled_machines, store_down
 from .repairing import SecondFault
 
 
@@ -55,3 +56,12 @@ def lose_store_in_return(n: Nemesis):
         wait_until(lambda: all(shard["state"] in ("moved", "lost") for shard in n.note_shards() or ()), 2)
     _lose_store(n, "outage_in_return", node, second, nodes=[node])
     second.await_end()
+
+
+def trouble_with_slow_store(n: Nemesis):
+    """Every answer takes a lease or more. The job must get over a crash or a pause while that lasts."""
+    with n.fault("slow_store", "store") as struck, n.cluster.etcd.slowed(n.random.uniform(1, 1.5) * n.shape.lease):
+        struck()
+        time.sleep(4 * n.shape.lease)
+        n.random.choice([kill_machine, kill_node, pause_node])(n)
+        n.await_rounds("the job to go on with a slow store")

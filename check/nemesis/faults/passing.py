@@ -120,7 +120,7 @@ def cut_off(n: Nemesis, kind: str, effect: str, machines: list[int], links: set[
     nodes = [node for machine in machines for node in n.cluster.nodes_on(machine)]
     with n.fault(kind, effect, nodes=nodes, links=sorted(links, key=str), only=only, **facts) as struck:
         name = f"cut{n.count}"
-        n.cluster.network.cut(name, links, only)
+        n.cluster.network.cut(name, links, only, facts.get("resets", False))
         struck()
         yield
         if effect == "silence":

@@ -3,7 +3,7 @@
 import time
 from contextlib import ExitStack, contextmanager
 
-from ...checker.history import SECOND
+from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
 from ..processes import wait_until
 from .deaths import await_end_of, crash, kill_rank
@@ -120,6 +120,21 @@ def crash_with_copies_in_doubt(n: Nemesis):
         for permit in permits:
             permit.unlink()
     second.await_end()
+
+
+def write_in_still_pause(n: Nemesis):
+    """Once the pause has been noticed, one rank begins to write. Its writes may be held, but nobody else's gets."""
+    node = any_node(n)
+    if not (writers := [rank for rank in n.survivors if rank not in n.cluster.ranks_on([node])]):
+        return
+    permit = n.cluster.directory / f"rank-{n.random.choice(writers)}.writes"
+    with _still(n):
+        time.sleep(SLACK / SECOND)
+        with paused(n, "write_in_still_pause", "silence", n.cluster.processes_on([node]), nodes=[node]):
+            time.sleep(2 * n.shape.lease + 0.5)
+            permit.touch()
+            time.sleep(1.3 * SLACK / SECOND)
+        permit.unlink()
 
 
 def end_without_room(n: Nemesis):
