@@ -11,5 +11,9 @@ as that was in the view, even if its node was silent.
 **Test.** `Expelling.BothHoldersOutlastTheirStuckLanes`, and `Half.ALoneNodeWithAStuckLaneKeepsItsMemory`, which replaces a test that
 demanded that the node give up. `Expelling.AStuckHolderStaysWhileTheOtherIsDeadAndUnreported` passes without the fix too.
 
+Seeds 1033 and 1517 of `sim.pools` then failed. They demanded that a job of one node come to an end with a lane stuck for good, which it
+can do only by throwing its memory away. For that one fault the simulator now demands that the agent stay and name the lane, and that
+every rank finish with right sums once the lane runs. Seeds, faults and limits are the same.
+
 **Cost.** Availability. A job whose last holder stays stuck, even a job of one node, waits until the lane runs or the agent is killed.
 `ferry status` names the lane.

@@ -184,12 +184,20 @@ void add_up(Cluster& cluster, Coverage& total) {
     }
 }
 
-// The job must get to its end even if the fault never does.
+// The job must get to its end even if the fault never does. One whose only node is stuck could end only by throwing its
+// memory away. It must instead say what it waits for, and finish with all its ranks once the lane runs.
 void run_with_half_failure(Cluster& cluster, Duration length) {
   const HalfFailure fault = schedule_half_failure(cluster, length);
   cluster.world.run_for(length);
-  cluster.require_no_hang();
+  if (fault.stops_only_node) {
+    cluster.world.run_for(4 * cluster.config.rules.expel + 100 * kLease);
+    cluster.world.require(cluster.agent(fault.node).memory.header().agent.ailment == Ailment::stuck_lane,
+                          "the agent does not say that its lane is stuck");
+  } else {
+    cluster.require_no_hang();
+  }
   cluster.finish();
+  cluster.world.require(!fault.stops_only_node || cluster.view().failures() == 0, "the only node was given up");
   require_contained(cluster, fault.node, fault.peer);
 }
 

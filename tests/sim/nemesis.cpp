@@ -26,7 +26,8 @@ HalfFailure schedule_half_failure(Cluster& cluster, Duration length) {
   const Duration duration = random.one_in(2) ? Cluster::kForGood : random.up_to(20 * kLease);
   cluster.world.after(kLease / 2 + random.up_to(length / 2),
                       [=, &cluster] { cluster.half_fail(node, how, duration, reach); });
-  return {node, how <= Cluster::Half::damages_large ? reach.peer : kNoNode};
+  return {node, how <= Cluster::Half::damages_large ? reach.peer : kNoNode,
+          cluster.nodes() == 1 && how == Cluster::Half::stuck_lane && duration == Cluster::kForGood};
 }
 
 NodeId schedule_single_fault(Cluster& cluster, Duration length) {

@@ -12,6 +12,7 @@ NodeId schedule_single_fault(Cluster& cluster, Duration length);
 // The same for a half-failure, which may never heal. The node is sick toward all its peers, or toward `peer` alone.
 struct HalfFailure {
   NodeId node, peer;
+  bool stops_only_node;  // For good, with the only copy of everything.
 };
 HalfFailure schedule_half_failure(Cluster& cluster, Duration length);
 
