@@ -8,6 +8,6 @@ reached just after answered. So etcd seemed sound, and the others seemed silent.
 
 **Fix.** Once one member has answered, a member that should have done so is called again, for a second, before it counts as silent.
 
-**Test.** The same test, which shows it only now and then, since the calls must straddle the end of an election.
+**Test.** `StandIn.AMemberThatFailsDuringAnElectionIsNotSilent`, in which the test plays the members. The test above shows it only now and then.
 
 **Cost.** A roll call takes about 1.5 s longer for each member that is really silent.

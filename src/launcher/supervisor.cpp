@@ -76,9 +76,9 @@ void Supervisor::step() {
   check_arrivals();
   check_deserters();
   restart_agents();
-  // Empty agents would be started for ever.
-  if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() && !nodes_.empty() &&
-      std::ranges::none_of(nodes_, &Node::has_ranks))
+  // Empty agents would be started for ever, or those of another launcher waited for.
+  if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() &&
+      !(nodes_.empty() && restarts_.empty()) && std::ranges::none_of(nodes_, &Node::has_ranks))
     look_for_others();
   store_.offer_to_keep(view_);
   leave_if_unneeded();

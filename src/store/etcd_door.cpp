@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <deque>
 #include <list>
 #include <thread>
 
@@ -18,6 +19,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kHandshakeLimit = 10s, kRetryDelay = 50ms;
+constexpr int kStepsPerTurn = 8;  // Of handshakes. A turn takes one new caller, and an honest one needs three.
 constexpr std::uint32_t kAnyChange = EPOLLIN | EPOLLOUT | EPOLLET;
 
 using Context = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
@@ -33,6 +35,7 @@ Context make_context(const EtcdAccess& access) {
     throw std::runtime_error("OpenSSL cannot use the key for the job's etcd");
   SSL_CTX_set_verify(tls, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_min_proto_version(tls, TLS1_2_VERSION);
+  SSL_CTX_set1_groups_list(tls, "X25519:P-256");  // A stranger would choose the one that takes longest.
   SSL_CTX_set_session_cache_mode(tls, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(tls, SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(tls, 0);
@@ -54,6 +57,7 @@ struct Call {
   Fd outer, inner;  // The first is empty once the call has ended, and the second until the caller has shown the key.
   Session tls;
   Instant overdue = Clock::now() + kHandshakeLimit;
+  bool is_waiting = false;  // For the next step of its handshake.
   std::string inwards, outwards;
   Poller::Handler handler;
 
@@ -108,7 +112,8 @@ class EtcdDoor::Loop {
     poller_.add(listener_.get(), on_listener, EPOLLIN | EPOLLET);
     while (!stop.stop_requested()) {
       const Instant until = std::min(accept_at_, strangers_.empty() ? kNever : strangers_.front().overdue);
-      poller_.wait(until - Clock::now(), [] {});
+      poller_.wait(waiting_.empty() ? until - Clock::now() : 0s, [] {});
+      for (int steps = 0; steps < kStepsPerTurn && !waiting_.empty(); ++steps) shake_hands_with_next();
       if (Clock::now() >= accept_at_) accept_one();
       const std::size_t most = most_strangers(kSharesOfOtherPort);
       while (!strangers_.empty() && (strangers_.size() > most || Clock::now() >= strangers_.front().overdue))
@@ -134,19 +139,29 @@ class EtcdDoor::Loop {
   }
 
   void serve(Calls::iterator call) {
-    if (!call->outer) return;
-    ERR_clear_error();
-    if (!call->inner) {
-      const int result = SSL_accept(call->tls.get());
-      if (result != 1 && call->must_wait(result)) return;
-      if (result != 1 || !(call->inner = call_member(members_socket_))) return end(strangers_, call);
-      admitted_.splice(admitted_.end(), strangers_, call);
-      poller_.add(call->inner.get(), call->handler, kAnyChange);
+    if (call->inner) {
+      ERR_clear_error();
+      if (!call->pass_outwards() || !call->pass_inwards()) end(admitted_, call);
+    } else if (call->outer && !std::exchange(call->is_waiting, true)) {
+      waiting_.push_back(call);
     }
-    if (!call->pass_outwards() || !call->pass_inwards()) end(admitted_, call);
+  }
+
+  void shake_hands_with_next() {
+    const Calls::iterator call = waiting_.front();
+    waiting_.pop_front();
+    call->is_waiting = false;
+    ERR_clear_error();
+    const int result = SSL_accept(call->tls.get());
+    if (result != 1 && call->must_wait(result)) return;
+    if (result != 1 || !(call->inner = call_member(members_socket_))) return end(strangers_, call);
+    admitted_.splice(admitted_.end(), strangers_, call);
+    poller_.add(call->inner.get(), call->handler, kAnyChange);
+    serve(call);
   }
 
   void end(Calls& from, Calls::iterator call) {
+    if (call->is_waiting) std::erase(waiting_, call);
     poller_.close(call->outer);
     poller_.close(call->inner);
     ended_.splice(ended_.end(), from, call);
@@ -159,6 +174,8 @@ class EtcdDoor::Loop {
   Poller poller_;
   Calls strangers_, admitted_;  // Oldest first.
   Calls ended_;                 // The poller may still call their handlers.
+  // Handshakes take time, so they take turns. Those who have been admitted wait only for a few.
+  std::deque<Calls::iterator> waiting_;
   Instant accept_at_ = kNever;
   std::jthread thread_{[this](std::stop_token stop) { run(stop); }};
 };

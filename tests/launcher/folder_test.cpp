@@ -240,6 +240,22 @@ TEST_F(Folder, OfTwoLaunchersForOneMachineTheOneWithoutAnAgentStandsBy) {
   expect_success_on({0, 1, 2, 3});
 }
 
+// The log, which outlives the others in the folder, has their nodes alive for ever.
+TEST_F(Folder, ALauncherThatStandsByDoesNotOutliveTheJob) {
+  count = 2, has_etcd = true;
+  const std::string options = "--survive --restart-agents";
+  start_all(options, kQuick);
+  start(1, options + " --rejoin", kQuick);
+  const auto stands_by = [&](int index) {
+    return machines[index].output().find("another launcher") != std::string::npos;
+  };
+  await("one to stand by", [&] { return stands_by(1) || stands_by(2); });
+  const int idle = stands_by(1) ? 1 : 2;
+  await("its node to go", [&] { return machines[idle].processes() <= 2; });
+  for (int other : {0, 3 - idle}) machines[other].signal(SIGKILL);
+  machines[idle].expect_end(1, "what became of the job is not known");
+}
+
 TEST_F(Folder, MachinesThatDisagreeSaySo) {
   start(0);
   start(1, "--survive --ranks-per-node 2");
