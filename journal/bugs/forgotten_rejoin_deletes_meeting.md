@@ -15,3 +15,6 @@ gives the hint about `--rejoin`.
 `EtcdMeeting.AMeetingThatFailsLeavesTheRunningJobToBeRejoined`.
 
 **Cost.** One more key in etcd. What a killed job has left stays until another of its name has started.
+
+**Attack.** A reviewer who did not write it read both places of meeting, for a mistaken start on another machine than 0 and for one that is killed
+while it waits, and found no harm to the running job. Only the existing tests were run.

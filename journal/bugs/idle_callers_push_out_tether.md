@@ -13,3 +13,6 @@ Membership no longer has idle calls of its own, and goes by the launcher's.
 
 **Cost.** One more kind of question between launchers. A flood that is there before the call, and never stops, can still push it out in the
 100 ms before it has signed. It is then made again each second.
+
+**Attack.** A reviewer who did not write it read who else calls that port, for an idle call that the new limit of 10 s would end, and found none.
+Launchers were also paused for half a minute and resumed, and the job outlived a crash after that.

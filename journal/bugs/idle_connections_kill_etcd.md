@@ -17,3 +17,8 @@ ports close when the member ends, so a dead member still refuses calls.
 
 **Cost.** One more hop on each call to a member (not measured), two threads, and libssl. A member does not answer while its launcher is
 paused. A flood that never stops can still push out a new caller in the middle of its handshake, which then dials again.
+
+**Attack.** A reviewer who did not write it stopped the launcher of etcd's leader for half a minute, on three machines and on five, and then the
+leader's etcd alone, with `ulimit -n` as low as 160. The others went on taking writes, and each job then outlived a crash. A flood of handshakes did
+[starve the members](handshakes_starve_etcd.md), which is fixed. The build without OpenSSL works, and `scripts/packages` had libssl already. Read and
+not run: a stranger who listens on a spare's port first keeps that machine from becoming a member, as before.

@@ -13,3 +13,6 @@ holds.
 **Test.** `FolderWithEtcd.TheNextLauncherClearsUpAfterOneThatWasKilledWithItsJanitor`.
 
 **Cost.** One listing of /dev/shm at the start. The memory stays taken until that user next runs ferry on the machine.
+
+**Attack.** A reviewer who did not write it read it for a way to have a living launcher's folder removed, or another user's, or one behind a link, and
+found none. Only its test was run.

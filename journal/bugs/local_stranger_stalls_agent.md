@@ -14,3 +14,6 @@ can still fill.
 **Test.** `RankListener.ClosesItsDoorsThoughStrangersKeepCalling`, and `Run.LeavesRoomForTheDescriptorsOfStrangers`.
 
 **Cost.** `ferry run` asks for up to 60% more by `ulimit -Hn`, so a job that only just fitted is now refused, with the number that it needs.
+
+**Attack.** A reviewer who did not write it read the other loops that accept calls, at etcd's ports and the launcher's, and found each to take one
+call at a time. No variant was run.

@@ -12,3 +12,6 @@ again, so two launchers with one number are still refused.
 
 **Cost.** One more read in each round of waiting. If the last machine arrives in the 100 ms before the first of two such launchers has
 answered again, the job starts with the second.
+
+**Attack.** A reviewer who did not write it read it, and ran its test. If the last machine arrives before the killed launcher is back, the job begins
+to start without it, and that machine then needs `--rejoin`, as before.

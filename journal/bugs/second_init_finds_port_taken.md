@@ -11,3 +11,5 @@ second ferry_init_mpi) is aborted with "cannot listen ...: Address already in us
 **Test.** `Unlaunched.APortThatIsAboutToBeFreeIsWaitedFor`.
 
 **Cost.** The error for a port that another program holds comes 10 s later.
+
+**Attack.** A reviewer who did not write it read it, and found nothing. No variant was run.

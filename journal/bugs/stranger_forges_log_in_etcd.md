@@ -16,3 +16,8 @@ with status 1 by deleting its keys: no signature can prevent that.
 `EtcdMeeting.ADecisionWithoutTheSecretIsNotObeyed`; `Status.AsksEveryMachineThroughEtcd`.
 
 **Cost.** 72 bytes more in each batch, and a new format in etcd. `ferry drain --etcd` needs `--secret-file`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it wrote the batches of an earlier job with the same name and secret into a running job's log, and that job's
+own under other keys, and spoilt the head. A crash and a rejoin then went as usual. Deleting the last batch, or moving one, while a launcher was
+paused ended every machine with status 1. With all the keys of the earlier job put back, a machine that rejoined took that for the running one, and
+waited for its nodes; the running job came to no harm. So a writer can still stop a job or a rejoin, but no forged event was believed.

@@ -10,3 +10,5 @@ start. The stranger gets no data.
 **Test.** `Unlaunched.OneSocketsNameDoesNotGiveAwayTheNext`.
 
 **Cost.** One more allgather of 8 bytes at the start.
+
+**Attack.** A reviewer who did not write it read how each name is chosen and when it is bound, and found no way to know one early. No variant was run.

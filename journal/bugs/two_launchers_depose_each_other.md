@@ -12,3 +12,6 @@ that one dies.
 **Test.** `Folder.OfTwoLaunchersForOneMachineTheOneWithoutAnAgentStandsBy`.
 
 **Cost.** The launcher that stands by stays until the job ends.
+
+**Attack.** A reviewer who did not write it killed the rest of the job while one launcher stood by. That one
+[never ended](launcher_stands_by_for_ever.md), which is fixed.

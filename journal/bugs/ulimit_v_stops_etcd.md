@@ -15,3 +15,5 @@ only to die.
 **Test.** `OwnEtcd.RunsUnderALimitOnAddresses` and `OwnEtcd.IsNotStartedUnderALimitThatWouldEndIt`.
 
 **Cost.** Under such a limit the log has less room, but 192 MiB at least.
+
+**Attack.** A reviewer who did not write it read it, and found nothing. No variant was run.
