@@ -8,6 +8,6 @@ for "not yet".
 
 **Fix.** A connection that has an error before its handshake is over is dropped, and dialled again when something is next sent.
 
-**Test.** `faults.UnreachableNode.CostsTheOthersNoCore`.
+**Test.** `faults.UnreachableNode.CostsTheOthersNoCore`. `UnreachablePort.*` in `links` show the same of `Dialler` and `LogClient`.
 
 **Cost.** None.

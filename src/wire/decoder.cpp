@@ -41,7 +41,8 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  lands_in_place_ = handling.lands_in_place;
+  // Two replies may land in one place at once, which does no harm only if they are the same bytes.
+  lands_in_place_ = handling.lands_in_place && message_.mask == 0;
   if (!lands_in_place_) payload_ = sink.allocate(message_);
   return true;
 }

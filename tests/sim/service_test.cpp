@@ -25,6 +25,8 @@ class Service : public Scenario {
     await([&] { return placement(r0).holds_writes; });
     pass(kLease / 4);
   }
+  // Each change of it restarts the timeouts of that node's ranks.
+  std::uint32_t queue_news(NodeId node) { return job->agent(node).memory.entry(r0).queue_news[0]; }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Service, testing::Combine(kSeeds, testing::Bool()));
 
@@ -71,6 +73,48 @@ TEST_P(Service, AGetThatCameBeforeTheWritesWereHeldPassesThemToo) {
   issue(r0, put, r2);
   pass(kLease / 4);
   expect_get_within(3 * kLease, r1, r2);
+}
+
+TEST_P(Service, AGetThatPassesHeldWritesIsNoProgressForThem) {
+  pause_one_of_two(kLong);
+  issue(r0, put);
+  pass(kLease / 4);
+  const std::uint32_t news = queue_news(n0);
+  expect_get_within(kLease, r1, r0);
+  EXPECT_EQ(queue_news(n0), news);
+}
+
+TEST_P(Service, AGetThatPassesOneWhichAwaitsTheMirrorIsNoProgressForIt) {
+  start({.node_of = {0, 1, 2, 3, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}});
+  const Segment written = std::exchange(segment, Segment{SegmentId{kSegmentSlots + 2}});
+  all(alloc);
+  job->network.back_off(n0, n1, kLease / 2);
+  job->process(r2).give({put, written, r0});
+  pass(kLease / 16);
+  job->process(r3).give({get, written, r0});
+  pass(kLease / 16);
+  const std::uint32_t news = queue_news(n3);
+  expect_get_within(kLease / 8, r4, r0);
+  EXPECT_FALSE(is_idle(r3));
+  EXPECT_EQ(queue_news(n3), news);
+}
+
+// Without the store n1 trusts no seal, so its sealed get takes the stream.
+TEST_P(Service, AGetPassesHeldWritesAfterAReset) {
+  start({.node_of = {0, 1, 1, 2, 3}, .nodes_per_machine = 2, .rules = {.lease = kLease, .expel = 40 * kLease}});
+  const Segment written = std::exchange(segment, Segment{SegmentId{kSegmentSlots + 2}});
+  all(alloc), all(seal);
+  for (const NodeId node : {n2, n3}) job->pause(node, kLong);
+  await([&] { return placement(r0).holds_writes; });
+  pass(kLease);
+  job->store.cut_off(n1, kLong);
+  for (const Order::What what : {put, put, get}) job->process(r1).give({what, written, r0});
+  pass(kLease / 4);
+  job->network.reset(n1, n0, true);
+  pass(4 * kLease);
+  job->process(r2).give({.what = get, .segment = segment, .target = r0, .relayed = true});
+  EXPECT_TRUE(job->run_until([&] { return is_idle(r2); }, 4 * kLease));
+  EXPECT_TRUE(placement(r0).holds_writes);
 }
 
 TEST_P(Service, ADormantCopysNodeThatIsBackGrantsTheLeaseWithoutTheStore) {

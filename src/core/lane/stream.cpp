@@ -339,7 +339,8 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());
   }
   backoff_.reset();
-  if (writes_.empty() || (get->sequence <= acked_ && !get->work.action.has(Action::sealed))) note_progress();
+  const bool passes_writes = placement_.holds_writes || get->sequence > acked_ || get->work.action.has(Action::sealed);
+  if (get == gets_.begin() && (writes_.empty() || !passes_writes)) note_progress();
   finish(gets_, get, {0, data.status});
   send_unsent();
 }

@@ -58,15 +58,16 @@ void Stream::resume() {
   pump();
 }
 
-// While writes are held, the gets that follow them are refused, and must not keep the others waiting.
+// While writes are held, neither they nor the gets that follow them are answered. So the throttles would never open
+// for the other gets.
 void Stream::send_unsent() {
   if (!can_send()) return;
-  while (unsent_ != writes_.end() && write_throttle_.has_room()) {
+  const auto may_send = [this](const Throttle& throttle) { return throttle.has_room() || placement_.holds_writes; };
+  while (unsent_ != writes_.end() && may_send(write_throttle_)) {
     write_throttle_.on_sent(unsent_->work.weight());
     transmit(*unsent_++);
   }
-  while (!unsent_gets_.empty() && unsent_gets_.front().sequence <= sent() &&
-         (get_throttle_.has_room() || placement_.holds_writes)) {
+  while (!unsent_gets_.empty() && unsent_gets_.front().sequence <= sent() && may_send(get_throttle_)) {
     gets_.splice(gets_.end(), unsent_gets_, unsent_gets_.begin());
     get_throttle_.on_sent(gets_.back().reply_weight());
     transmit(gets_.back());
