@@ -29,10 +29,13 @@ void Farewells::on_event(const Event& event) {
 
 void Farewells::expect(const View& view) {
   is_expecting_ = true;
+  bool has_survivors = false;
+  for (std::uint32_t rank = 0; rank < plan_.all_ranks(); ++rank) has_survivors |= view.failed_at(Rank{rank}) == 0;
   for (std::uint32_t rank = 0; rank < plan_.all_ranks(); ++rank) {
     const std::uint32_t machine = plan_.machine_of(Rank{rank});
     const bool counts = !plan_.survive || view.failed_at(Rank{rank}) == 0;
-    if (counts && machine != plan_.machine && is_missing(machine)) awaited_[machine];
+    if ((counts || !has_survivors) && machine != plan_.machine && is_missing(machine))
+      awaited_[machine].counts |= counts;
   }
 }
 
@@ -43,15 +46,23 @@ void Farewells::call_the_awaited() {
   for (auto next = awaited_.begin(); next != awaited_.end();) {
     auto& [machine, call] = *next;
     if (call.socket && was_greeted(call.socket)) call.unanswered = 0;
+    if (!call.counts && call.unanswered > 0 && !is_established(call.socket.get())) {
+      next = awaited_.erase(next);
+      continue;
+    }
     if (call.unanswered > 1 + plan_.settings.expel / kCallEvery) {
       spdlog::warn("machine {} has fallen silent, and has not said how its ranks ended", machine);
       next = awaited_.erase(next);
       continue;
     }
     call.socket = dial_tcp(endpoints_[machine]);
-    if (call.unanswered++ == 0) return;
+    if (call.unanswered++ == 0 && call.counts) return;
     ++next;
   }
+}
+
+bool Farewells::are_complete() const {
+  return std::ranges::none_of(awaited_, [](const auto& entry) { return entry.second.counts; });
 }
 
 bool Farewells::may_have_survivors(std::uint32_t machine) const {

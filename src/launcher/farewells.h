@@ -17,11 +17,13 @@ class Farewells {
 
   void on_event(const Event& event);
   // When the job is over. From now on the other machines are awaited; with --survive, only if they may have a survivor.
+  // If none has, all that are still there are awaited, since they need the log to learn that.
   void expect(const View& view);
   // Called again and again. Gives up a machine whose launcher has answered no call for FERRY_EXPEL.
   void call_the_awaited();
 
-  bool are_complete() const { return awaited_.empty(); }
+  bool is_anybody_awaited() const { return !awaited_.empty(); }
+  bool are_complete() const;  // All have spoken whose word counts.
   // Whether this machine has yet to be heard of, or was given up.
   bool is_missing(std::uint32_t machine) const { return is_expecting_ && !said_.contains(machine); }
   // False only if the job is over, and the machine has not said that it has any.
@@ -31,6 +33,7 @@ class Farewells {
   struct Call {
     Fd socket;
     std::uint32_t unanswered = 0;  // Calls are counted, and not time, so that a paused launcher blames nobody.
+    bool counts = false;
   };
 
   const Plan& plan_;

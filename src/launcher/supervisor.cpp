@@ -277,7 +277,7 @@ void Supervisor::await_leftovers() {
 void Supervisor::take_leave() {
   if (!over_at_ || aborted_ || (ending_ && !plan_.survive) || !plan_.meets_others()) return;
   store_.announce(outcome_.has_survivors_here(view_) ? Intent::ended : Intent::ended_without_survivors);
-  for (; !ending_ && !is_log_gone_ && !farewells_.are_complete(); step()) {
+  for (; !ending_ && !is_log_gone_ && farewells_.is_anybody_awaited(); step()) {
     farewells_.call_the_awaited();
     wait_for(signals_.fd(), store_.fd());
   }

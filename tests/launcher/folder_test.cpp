@@ -130,6 +130,27 @@ TEST_F(Folder, NoMachineSucceedsIfNoAgentStarts) {
   for (Launcher& machine : machines) machine.expect_end(1, "no rank survived");
 }
 
+// Machine 2 is slow to hear of the last deaths, and the other two would take etcd with them.
+TEST_F(Folder, TheLogStaysForAMachineThatHasYetToHearThatNobodySurvived) {
+  has_etcd = true;
+  const Scratch scratch;
+  const std::string agent = scratch.write(
+      "agent",
+      fmt::format("#!/bin/sh\nuntil test -e {0}/go || ! test -d {0}; do sleep 0.02; done\nexit 1\n", scratch.path()));
+  fs::permissions(agent, fs::perms::owner_all);
+  for (int machine = 0; machine < 3; ++machine)
+    start(machine, "--survive", "FERRY_AGENT=" + (machine < 2 ? agent : "/bin/false"));
+  machines[0].await_output("node 2 has died");
+  machines[2].signal(SIGSTOP);
+  scratch.write("go", "");
+  machines[0].await_output("node 1 has died");
+  machines[1].await_output("node 0 has died");
+  std::this_thread::sleep_for(3s);  // Nothing shows that they wait.
+  EXPECT_TRUE(machines[0].is_running() && machines[1].is_running());
+  machines[2].signal(SIGCONT);
+  for (Launcher& machine : machines) machine.expect_end(1, "no rank survived");
+}
+
 class FolderWithEtcd : public Folder {
  protected:
   FolderWithEtcd() { has_etcd = true; }

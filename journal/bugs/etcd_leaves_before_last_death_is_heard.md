@@ -1,0 +1,12 @@
+# When no rank survived, a slow launcher lost etcd before it heard of that
+
+**How it showed.** `launcher.Folder.NoMachineSucceedsIfNoAgentStarts` failed once under load. Two launchers saw the last death and left,
+with their members of etcd. The third had not seen it, and waited for the log for over a minute.
+
+**Cause.** At the end a launcher awaits only the machines that may have a survivor, and there were none.
+
+**Fix.** If no rank has survived, it awaits every other launcher that still takes calls.
+
+**Test.** `launcher.Folder.TheLogStaysForAMachineThatHasYetToHearThatNobodySurvived`.
+
+**Cost.** Such a job ends a second later if a machine has died, and `FERRY_EXPEL` later if a launcher is paused.
