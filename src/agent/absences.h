@@ -1,4 +1,5 @@
 // Says who has been stopped or silent for FERRY_TIMEOUT. Collectives wait for those without limit, and give no error.
+// Where nothing but a person can end the wait, it also says how.
 #pragma once
 
 #include <map>
@@ -11,8 +12,8 @@ namespace ferry {
 
 class Absences {
  public:
-  Absences(const Conductor& conductor, const RankListener& ranks, Duration timeout)
-      : conductor_(conductor), ranks_(ranks), interval_(std::max<Duration>(timeout / kLooks, 100ms)) {}
+  Absences(const Conductor& conductor, const RankListener& ranks, const AgentInfo& agent, Duration timeout)
+      : conductor_(conductor), ranks_(ranks), agent_(agent), interval_(std::max<Duration>(timeout / kLooks, 100ms)) {}
 
   void poll(Instant now);
   Instant next_poll() const { return look_at_; }
@@ -23,6 +24,7 @@ class Absences {
 
   const Conductor& conductor_;
   const RankListener& ranks_;
+  const AgentInfo& agent_;
   const Duration interval_;
   Instant look_at_{};
   std::map<std::string, int> looks_;  // By what there is to say: how many in a row have found it.

@@ -58,7 +58,7 @@ class Agent final : public Worker {
   Conductor conductor_;
   Datagrams datagrams_;
   RankListener rank_listener_;
-  Absences absences_{conductor_, rank_listener_, settings_.timeout};
+  Absences absences_{conductor_, rank_listener_, file_.memory().header().agent, settings_.timeout};
   Tethers tethers_{name_.node, conductor_.view(), dialler_};
   ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;

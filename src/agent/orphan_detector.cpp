@@ -1,13 +1,14 @@
 #include "agent/orphan_detector.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 namespace ferry {
 
 bool OrphanDetector::has_job_ended(Instant now, bool ranks_have_gone) {
   if (ranks_have_gone && !view_.started()) return true;
   tethers_.poll(now);
-  if (self_ != kHost && has_store_been_silent(now)) {
+  if (self_ != kHost && has_host_ended(now)) {
     if (!ranks_have_gone) spdlog::error("the job ends: node 0, which keeps its view, does not answer");
     return true;
   }
@@ -16,6 +17,7 @@ bool OrphanDetector::has_job_ended(Instant now, bool ranks_have_gone) {
   const bool in_doubt = ranks_have_gone || (!view_.started() && self_ != kHost);
   if (!in_doubt) {
     probes_.clear();
+    silences_.clear();
     probe_at_ = kNever;
     return false;
   }
@@ -30,18 +32,22 @@ bool OrphanDetector::has_job_ended(Instant now, bool ranks_have_gone) {
   return have_all_ended(reasons_to_stay());
 }
 
-bool OrphanDetector::has_store_been_silent(Instant now) {
+// An agent that is only silent may be alive, and then leaving throws away all that the job has.
+bool OrphanDetector::has_host_ended(Instant now) {
   // A long gap between two looks means that this agent was stopped, which says nothing about the store.
   store_silence_ += std::min<Duration>(now - looked_at_, rules_.lease / 4);
   looked_at_ = now;
-  if (store_silence_ < kExpelsInDoubt * rules_.expel) return last_call_.reset(), false;
-  if (!tethers_.holds(kHost)) return true;
-  // That agent may be alive, and then leaving throws away all that the job has. If it is only paused, its kernel
-  // accepts.
-  const Duration limit = kExpelsForLastCopies * rules_.expel;
-  if (!last_call_ && store_silence_ >= limit - rules_.expel) last_call_.emplace(store_);
-  if (last_call_ && last_call_->was_accepted()) store_silence_ = {};
-  return store_silence_ >= limit;
+  if (store_silence_ < kExpelsInDoubt * rules_.expel) return call_.reset(), told_of_silence_ = false;
+  if (!view_.started() || tethers_.has_been_closed(kHost)) return true;
+  if (!tethers_.holds(kHost) && now >= call_at_) {
+    if (call_ && call_->was_reset()) return true;
+    call_.emplace(store_);
+    call_at_ = now + kProbeTime;
+  }
+  if (!std::exchange(told_of_silence_, true))
+    spdlog::warn(
+        "node 0, which keeps the job's view, is silent and is waited for; if it has gone for good, end the job");
+  return false;
 }
 
 std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {
@@ -56,10 +62,20 @@ std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {
 
 // Reads the answers to the last probes, and sends the next.
 bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
+  const int patience = kExpelsForLastCopies * rules_.expel / kProbeTime + 1;
   bool all = true;
-  // A firewall can forge the reset, but it cannot close the tether.
-  for (const auto& [node, endpoint] : agents)
-    all = all && probes_.contains(node) && probes_.at(node).was_reset() && !tethers_.holds(node);
+  for (const auto& [node, endpoint] : agents) {
+    const Probe* probe = probes_.contains(node) ? &probes_.at(node) : nullptr;
+    Silence& silence = silences_[node];
+    if (probe && probe->was_accepted()) silence = {.has_outlived_ranks = true};
+    // A firewall can forge the reset, but it cannot close the tether.
+    if (probe && probe->was_reset() && !tethers_.holds(node)) continue;
+    if (++silence.probes > patience && !silence.has_outlived_ranks) continue;
+    all = false;
+    if (silence.probes == patience + 1)
+      spdlog::warn("this agent stays for node {}, which is silent; if the job has ended, say `kill -9 {}`", raw(node),
+                   getpid());
+  }
   probes_.clear();
   if (all) return true;
   for (const auto& [node, endpoint] : agents) probes_.emplace(node, endpoint);

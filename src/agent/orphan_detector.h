@@ -1,8 +1,11 @@
 // With no launcher to end it, an agent must notice by itself that its job will never be over.
 //
 // Until then it serves, even if its own ranks have gone: the other nodes may need its memory, and its store. So it
-// leaves early only on evidence that a process has ended, and waits out silence for as long as the job would.
+// leaves early only on evidence that a process has ended, and waits out any silence.
 // Node 0 leaves once no node has both ranks and an agent. The store goes with it, which tells the others.
+//
+// There is one exception. MPI ends a job's ranks when a machine loses power. So a node that has not answered since this
+// one's ranks went is taken for the cause of that, after ten times FERRY_EXPEL.
 #pragma once
 
 #include <map>
@@ -29,7 +32,12 @@ class OrphanDetector {
   static constexpr Duration kProbeTime = 500ms;
   static constexpr NodeId kHost = Tethers::kHost;
 
-  bool has_store_been_silent(Instant now);
+  struct Silence {
+    int probes = 0;  // They are counted, and not time, so that an agent that has been stopped blames nobody.
+    bool has_outlived_ranks = false;
+  };
+
+  bool has_host_ended(Instant now);
   std::map<NodeId, Endpoint> reasons_to_stay() const;
   bool have_all_ended(const std::map<NodeId, Endpoint>& agents);
 
@@ -40,10 +48,11 @@ class OrphanDetector {
   Outbox& outbox_;
   Tethers& tethers_;
   std::map<NodeId, Probe> probes_;
-  std::optional<Probe> last_call_;  // To the store, shortly before it is given up.
-  Instant probe_at_ = kNever, looked_at_ = Clock::now();
+  std::map<NodeId, Silence> silences_;
+  std::optional<Probe> call_;  // To a silent store, for want of a tether.
+  Instant call_at_, probe_at_ = kNever, looked_at_ = Clock::now();
   Duration store_silence_{};  // Time for which this process was itself stopped does not count.
-  bool told_of_desertion_ = false;
+  bool told_of_desertion_ = false, told_of_silence_ = false;
 };
 
 }  // namespace ferry

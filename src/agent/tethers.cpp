@@ -22,7 +22,9 @@ bool Tethers::holds(NodeId node) {
   const auto found = sockets_.find(node);
   if (found == sockets_.end()) return false;
   char byte;
-  if (recv(found->second.get(), &byte, 1, MSG_DONTWAIT) < 0 && (errno == EAGAIN || errno == EINTR)) return true;
+  const ssize_t received = recv(found->second.get(), &byte, 1, MSG_DONTWAIT);
+  if (received < 0 && (errno == EAGAIN || errno == EINTR)) return true;
+  if (received == 0) closed_.insert(node);
   sockets_.erase(found);
   return false;
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/view/view.h"
 #include "net/dialler.h"
@@ -19,14 +20,16 @@ class Tethers {
   Tethers(NodeId self, const View& view, Dialler& dialler) : self_(self), view_(view), dialler_(dialler) {}
 
   void poll(Instant now);  // Dials, if this agent has no tether.
-  void adopt(NodeId node, Fd socket) { sockets_[node] = std::move(socket); }
+  void adopt(NodeId node, Fd socket) { sockets_[node] = std::move(socket), closed_.erase(node); }
   bool holds(NodeId node);
+  bool has_been_closed(NodeId node) { return !holds(node) && closed_.contains(node); }  // In good order.
 
  private:
   const NodeId self_;
   const View& view_;
   Dialler& dialler_;
   std::map<NodeId, Fd> sockets_;
+  std::set<NodeId> closed_;
   Instant look_at_;  // kNever during a dial.
 };
 

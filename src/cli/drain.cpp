@@ -65,7 +65,7 @@ int give_up(Observer& observer, const Snapshot& job, std::uint32_t node) {
   for (const Instant until = Clock::now() + kPatience; Clock::now() < until; std::this_thread::sleep_for(200ms))
     if (const std::optional<Snapshot> now = observer.look(); !now || has_failed(*now))
       return fmt::print("node {} has been given up\n", node), 0;
-  throw std::runtime_error("the job has not taken the order yet; its view store may be down");
+  throw std::runtime_error(fmt::format("node {} has not been given up: it answers, or the view store is down", node));
 }
 
 int drain(Options& options) {

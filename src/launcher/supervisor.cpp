@@ -166,14 +166,6 @@ void Supervisor::on_event(const Event& event) {
     case EventKind::expel:
       on_expel(event);
       break;
-    case EventKind::miss:
-      if (event.status == kHasLastCopies && plan_.is_here(event.author) &&
-          awaited_.insert(event.subject_incarnation).second)
-        spdlog::warn(
-            "node {0} is silent, and is waited for since it has the last copy of some memory; if it has gone for good, "
-            "say `ferry drain {1} {0} --gone`",
-            raw(event.subject), plan_.job);
-      break;
     case EventKind::agent_exited:
       if (!plan_.is_here(event.subject) && !ending_)
         spdlog::warn("node {} has {}", raw(event.subject),

@@ -94,7 +94,6 @@ class Supervisor {
   bool is_log_gone_ = false;
   bool aborted_ = false;  // The log holds an abort, or will.
   // Ranks that left without ferry_finalize. That is no error of ours if they exit with 0, but it may explain one.
-  std::set<Incarnation> awaited_;  // The silent agents that the user has been told of.
   std::optional<Rank> first_deserter_;
   std::deque<std::pair<Rank, Instant>> deserters_;
 

@@ -189,6 +189,14 @@ TEST(HalfFailure, AnAgentWithAStuckLaneIsExpelledAndEnds) {
   lane.await_exit();
 }
 
+TEST(HalfFailure, AStuckLaneThatTheJobMustWaitForIsNamed) {
+  Job job(ring(1, "5s"));
+  job.on_all([] { EXPECT_OK(ferry_barrier()); });
+  const StuckLane lane(job.agent(0), 0);
+  if (!lane.holds()) GTEST_SKIP() << "this system does not allow ptrace";
+  await("the agent's advice", [&] { return job.output().find("a lane is stuck; if") != std::string::npos; });
+}
+
 TEST(HalfFailure, AnAgentWithoutDescriptorsLosesItsShardsUntilItHasSome) {
   Shape shape = ring(6, "10min");
   shape.settings.push_back(WITHOUT_DESCRIPTORS);

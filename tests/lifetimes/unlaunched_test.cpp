@@ -115,7 +115,6 @@ TEST_F(Unlaunched, TheOthersWaitLongerForAFirstAgentThatIsOnlyPaused) {
   end_job();
 }
 
-// One that has lost power would be given up after ten times FERRY_EXPEL.
 TEST_F(Unlaunched, TheyWaitForItHoweverLongThePauseLasts) {
   for (int rank = 0; rank < 2; ++rank) start_rank(2, "FERRY_EXPEL=2s");
   for (const Child& rank : ranks) rank.await_output("ready");

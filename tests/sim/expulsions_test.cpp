@@ -114,6 +114,17 @@ TEST_P(Expelling, AStuckHolderStaysWhileTheOtherIsDeadAndUnreported) {
   EXPECT_FALSE(has_failed(r1));
 }
 
+TEST_P(Expelling, TheOperatorsWordIsVoidForANodeThatAnswers) {
+  start_ring(6);
+  job->crash(n0, false);
+  job->give_up(n1);
+  pass(2 * kLease);
+  job->pause(n1, 2 * kLease);
+  pass(3 * kExpel);
+  EXPECT_FALSE(has_failed(r1));
+  EXPECT_FALSE(is_lost(r0));
+}
+
 TEST_P(Expelling, BothHoldersGoOnTheOperatorsWordOrWhenReplaced) {
   start_ring(6);
   job->has_operator = false;

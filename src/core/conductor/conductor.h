@@ -41,6 +41,7 @@ class Conductor {
     std::erase_if(nodes, [&](NodeId node) { return !liveness_.is_silent(node, now); });
     return nodes;
   }
+  std::vector<NodeId> awaited_holders(Instant now) const { return expulsions_.awaited_holders(now); }
 
  private:
   // One for each kind of message that concerns the conductor. The message is valid, and its sender is live.

@@ -26,6 +26,7 @@ void Expulsions::on_event(const Event& event, bool took_effect) {
 void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
   std::erase_if(askers_, [&](const auto& asker) { return now >= asker.second; });
   for (const auto& [node, until] : askers_) others.insert(node);
+  for (const auto& [node, incarnation] : given_up_) others.insert(node);
   if (absent_.empty()) return fellows_.clear();
 
   std::set<std::uint64_t> machines;
@@ -58,6 +59,11 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
       absent_.try_emplace(node, Absence{view_.node(node).incarnation, store_is_up ? lease() : Duration{}});
   }
 
+  // The operator may have named the wrong node.
+  std::erase_if(given_up_, [&](const auto& entry) {
+    return liveness_.is_connected(entry.first, now) || !view_.is_live(entry.first, entry.second);
+  });
+
   // Nothing is proposed unless the store is answering: it would land much too late.
   if (!store_is_up) return;
   if (watchdog_.is_hopeless(1 + kExpelsInDoubt) && !has_last_copies(now)) expel(self_, 0);
@@ -68,8 +74,15 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
 }
 
 void Expulsions::give_up(NodeId node) {
-  accused_.erase(node);
-  if (node != self_ && view_.is_live(node)) expel(node, kLastResort);
+  if (node != self_) given_up_[node] = view_.node(node).incarnation;
+}
+
+std::vector<NodeId> Expulsions::awaited_holders(Instant now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, absence] : absent_)
+    if (absence.question == Absence::asked && now < absence.spared_until && !outbox_.has_exited(node))
+      nodes.push_back(node);
+  return nodes;
 }
 
 // Whether some shard has no copy but here and on nodes that do not answer.
@@ -82,6 +95,7 @@ bool Expulsions::has_last_copies(Instant now) const {
 
 void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
   const NodeInfo& info = view_.node(node);
+  if (given_up_.contains(node)) return expel(node, kLastResort);
   // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
   if (view_.is_leaving(node) && (info.done || !info.original) && view_.roles_of(node) == 0)
     return expel(node, kSparesOnlyCopies);
@@ -105,10 +119,7 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
   } else if (absence.question == Absence::not_asked && absence.unseen >= limit) {
     absence.question = Absence::asking;
     absence.unseen = limit;
-    outbox_.propose({.kind = EventKind::miss,
-                     .subject = node,
-                     .subject_incarnation = info.incarnation,
-                     .status = is_needed ? kHasLastCopies : 0});
+    outbox_.propose({.kind = EventKind::miss, .subject = node, .subject_incarnation = info.incarnation});
   }
 }
 

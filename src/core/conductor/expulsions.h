@@ -22,7 +22,8 @@ class Expulsions : ConductorPart {
 
   void on_event(const Event& event, bool took_effect);  // The view has just applied it.
   void add_watched(std::set<NodeId>& others, Instant now);
-  void give_up(NodeId node);  // The operator knows that it has gone for good.
+  void give_up(NodeId node);  // The operator says that it has gone for good. Void if it answers.
+  std::vector<NodeId> awaited_holders(Instant now) const;  // The silent that only the operator can give up.
   // `elapsed` leaves out time for which this thread did not run.
   void poll(Instant now, Duration elapsed, bool store_is_up);
 
@@ -47,6 +48,7 @@ class Expulsions : ConductorPart {
   const Watchdog& watchdog_;
   std::map<NodeId, Absence> absent_;  // The silent.
   std::map<NodeId, Instant> askers_;  // Those who have asked for this node, and until when they are watched for that.
+  std::map<NodeId, Incarnation> given_up_;
   std::set<NodeId> accused_;          // Their expulsion is on its way to the log.
   std::set<NodeId> fellows_;          // Those who share a shard with a node that has long been silent.
   std::map<std::uint64_t, Instant> lost_to_;  // When each other machine last expelled a node of this one.

@@ -84,8 +84,6 @@ inline constexpr std::int32_t kMachineIsFull = 5;
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 // Marks one that may take a last copy, since its subject is known to be dead.
 inline constexpr std::int32_t kLastResort = 3;
-// Marks a miss whose subject is waited for without limit, since mirrored memory would be lost with it.
-inline constexpr std::int32_t kHasLastCopies = 1;
 
 struct Event {
   EventKind kind{};

@@ -76,10 +76,9 @@ bool View::apply(const Event& event) {
       break;
     case EventKind::abort:
       return event.epoch != kUnlessStarted || !started();
-    case EventKind::miss:
-      return authorised && is_live(event.subject, event.subject_incarnation);
     case EventKind::launcher:
     case EventKind::log_moves:
+    case EventKind::miss:
     case EventKind::present:
       return false;
   }

@@ -1,0 +1,20 @@
+# Without a launcher, a long cut from node 0 ended the other agents
+
+**How it showed.** Three nodes ran as under MPI, and nothing got through for over ten times `FERRY_EXPEL`. Nothing crashed. Agents 1 and
+2 ended, and node 0 got `FERRY_ERR_LOST`. A cut in the job's first moments did the same after twice `FERRY_EXPEL`; that was only read.
+
+**Cause.** `OrphanDetector` took so long a silence of node 0 for a loss of power, and the lack of a tether for an exit.
+
+**Fix.** An agent that has ranks leaves only if node 0's kernel has closed the tether, or refuses a call where there is none. An agent
+whose ranks have gone must still end with its job, and MPI ends the ranks when a machine loses power. So it gives a silent node up after
+ten times `FERRY_EXPEL`, but only one that has not answered since those ranks went. Node 0 now does the same. Without that it would
+stay for ever for two holders that had lost power, since [nobody expels those](long_cut_of_last_holders.md).
+
+What is left has no fix. If all of a node's ranks end during a cut, and the cut lasts ten times `FERRY_EXPEL` beyond that, its agent sees
+exactly what it would at the end of the job, and ends. That counts as a crash of the node.
+
+**Test.** `lifetimes.unlaunched_cuts.cut` fails without the fix, on the loss. `.host` and `.holders` show that agents say what to do
+after a real loss of power, and end once their ranks have.
+
+**Cost.** Availability. If node 0 loses power and MPI does not end the job, collectives wait until somebody does. An agent whose
+ranks had gone earlier then stays until it is killed, and says so. Speed not measured.
