@@ -73,7 +73,7 @@ KNOWN_RUNS = [
     _usual("reject_machine", "reject_both_holders", "reject_everything", **_flat(4, 2)),
     _usual("reject_everything", "kill_machine", "kill_machine", **_flat(4, 2), own_log=True),
     _usual(*8 * ["lose_store_in_drain"], **_flat(6, 1)),
-    _usual(*4 * ["trouble_with_slow_store"], **_flat(6, 1)),
+    _usual(*2 * ["trouble_with_slow_store"], **_flat(6, 1)),
     _usual(*2 * ["fill_all_links"], **_flat(12, 1), lanes=1, pace_us=20_000),
     _usual(*2 * ["write_in_still_pause"], "pause_node", **_flat(2, 3)),
     _large(2, 2, "pause_machine", "reject_machine", own_log=True),

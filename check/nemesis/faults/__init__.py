@@ -105,8 +105,19 @@ ON_LARGE_MACHINES = {
     machines.expel_machine_by_pause: 3,
     machines.crash_in_long_pause: 5,
 }
-# Such a job may come to depend on one launcher, so only warnings befall whole machines.
 WITH_OWN_LOG = {leaving.leave: 25, leaving.trouble_in_leaving: 35}
+# The log is on the job's machines, so it is struck with them.
+ON_KEEPERS = {
+    passing.pause_machine: 8,
+    passing.isolate_machine: 8,
+    passing.cut_one_way: 5,
+    passing.cut_one_link: 5,
+    passing.split_in_halves: 5,
+    deaths.kill_machine: 12,
+    lasting.reject_machine: 5,
+    machines.expel_machine_by_pause: 1.5,
+    blackouts.black_out_network: 1.5,
+}
 WITH_WRAPPED_RANKS = {deaths.kill_process_group: 10}
 WITH_LONG_ACCESSES = {passing.pause_under_open_access: 10}
 WITH_BULK = {
@@ -145,7 +156,7 @@ BY_NAME = {
 def weights_for(shape: Shape) -> dict:
     if shape.fullness:
         return WITH_LITTLE_MEMORY
-    on_machines = WITH_OWN_LOG if shape.own_log else ON_MACHINES
+    on_machines = WITH_OWN_LOG | ON_KEEPERS if shape.own_log else ON_MACHINES
     on_machines = on_machines | (ON_LARGE_MACHINES if shape.large_machines else {})
     weights = ANYWHERE | (on_machines if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
     return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {}) | (WITH_BULK if shape.bulk_mib else {})

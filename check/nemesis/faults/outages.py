@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
 from ..processes import wait_until
-from .deaths import kill_machine, kill_node
 from .drains import drained
+from .machines import powered_off
 from .passing import any_node, between, pause_node, paused, shuffled_machines, store_down
 from .repairing import SecondFault
 
@@ -59,9 +59,13 @@ def lose_store_in_return(n: Nemesis):
 
 
 def trouble_with_slow_store(n: Nemesis):
-    """Every answer takes a lease or more. The job must get over a crash or a pause while that lasts."""
+    """Every answer takes a lease or more. The job must get over a crash that nobody reports while that lasts."""
+    machine = shuffled_machines(n)[0]
     with n.fault("slow_store", "store") as struck, n.cluster.etcd.slowed(n.random.uniform(1, 1.5) * n.shape.lease):
         struck()
         time.sleep(4 * n.shape.lease)
-        n.random.choice([kill_machine, kill_node, pause_node])(n)
+        pause_node(n)
         n.await_rounds("the job to go on with a slow store")
+        if n.can_spare(n.cluster.nodes_on(machine)):
+            with powered_off(n, "crash_with_slow_store", machine):
+                pass
