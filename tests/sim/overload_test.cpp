@@ -75,6 +75,34 @@ TEST_P(Overload, APathIsNotProbedAgainWhileItsQueueMoves) {
   EXPECT_LT(bytes_until_idle(0, {2, 3, 4}), 4 * kProbe);  // One from each.
 }
 
+// Both shards of n0 are answered on one connection, which holds the later answer up as a full link would.
+TEST_P(Overload, AnAnswerToAnOlderOpOnAnotherShardOfTheNodeIsProgress) {
+  start({.node_of = {0, 0, 1, 2, 2}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
+  const std::atomic<std::uint32_t>& news = job->agent(n2).memory.entry(r1).queue_news[0];
+  job->network.slow_down(n0, n2, 3 * kLease / 4);
+  issue(r3, get, r0);
+  pass(5 * kLease / 8);
+  job->network.slow_down(n2, n0, kLease / 4);  // So that its answer cannot overtake the first.
+  issue(r4, get, r1);
+  EXPECT_TRUE(job->run_until([&] { return news > 0; }, kLease));
+  EXPECT_FALSE(is_idle(r4));
+}
+
+// Otherwise an op that is stuck would never time out.
+TEST_P(Overload, AnAnswerToALaterOpOnAnotherShardIsNone) {
+  start({.node_of = {0, 0, 1, 2, 2}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
+  const Segment mirrored = std::exchange(segment, Segment{.id = SegmentId{kSegmentSlots + 2}, .unmirrored = true});
+  all(alloc);
+  job->store.cut_off(n0, 8 * kLease);
+  job->pause(n1, 8 * kLease);
+  job->network.slow_down(n0, n2, 3 * kLease / 4);
+  job->process(r3).give({put, mirrored, r0});
+  pass(kLease / 2);
+  for (int i = 0; i < 4; ++i) complete(r4, get);
+  EXPECT_FALSE(is_idle(r3));
+  EXPECT_EQ(job->agent(n2).memory.entry(r0).queue_news[0], 0u);
+}
+
 // As in a job that is starved of cores. The delay grows by steps, so that nobody ever falls silent.
 TEST_P(Overload, GetsAreAnsweredWhileEveryLeaseComesTooLate) {
   start_five();

@@ -269,6 +269,8 @@ void Lane::on_timers(Instant now) {
   if (now < next_round_) return;
   next_round_ = kNever;
   old_copies_.tidy(now);
+  for (auto& [shard, stream] : streams_) stream.on_round();
+  context_.late_answers.clear();
   std::set<NodeId> silent;
   for (auto& [shard, stream] : streams_) silent.insert(stream.take_silent_node());
   for_each_log([&](ReplicationLog& log) { silent.insert(log.take_silent_node()); });

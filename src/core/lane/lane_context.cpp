@@ -24,7 +24,8 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .action = op.action,
             .local_rank = memory.local_rank_of(op),
             .checksum = op.checksum,
-            .seal = op.seal};
+            .seal = op.seal,
+            .accepted_in = round};
   const bool is_get = work.action.verb == Verb::get;
   const MutableBytes buffer = memory.checked_bytes(op.payload, work.action.unpacked().payload_bytes());
   work.payload = buffer.first(std::min(buffer.size(), work.action.payload_bytes()));

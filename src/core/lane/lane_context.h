@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -58,6 +59,7 @@ struct Work {
   std::uint32_t local_rank;
   std::uint64_t checksum;  // As Op::checksum.
   Seal seal;
+  std::uint64_t accepted_in;  // LaneContext::round.
 
   // Both work in the op's own buffer, which has room for the plain form. Packing may fail, and then changes nothing.
   void pack(std::byte* scratch);
@@ -116,6 +118,8 @@ class LaneContext {
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
   std::size_t lent_replies = 0;   // By all its Lenders.
   RepairPace repair_pace;
+  // For each node that has finished an op in this round after over a round: the least Work::accepted_in of those.
+  std::map<NodeId, std::uint64_t> late_answers;
 
   // kMaxPayload bytes, for the length of one call.
   const std::unique_ptr<std::byte[]> scratch = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);

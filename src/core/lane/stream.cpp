@@ -235,6 +235,17 @@ void Stream::note_progress() {
   ++context_.memory.entry(owner_of(shard_)).queue_news[is_unmirrored(shard_)];
 }
 
+// The streams to one node share a connection, so the op whose turn it is may be another stream's. Only one that is no
+// younger than ours counts, and there are only so many of those.
+void Stream::on_round() {
+  const auto answered = context_.late_answers.find(awaited_node());
+  if (answered == context_.late_answers.end() || !is_waiting()) return;
+  const auto is_older = [&](const Request& request) { return request.work.accepted_in < answered->second; };
+  for (const Requests* list : {&writes_, &gets_, &unsent_gets_})
+    if (std::ranges::any_of(*list, is_older)) return;
+  note_progress();
+}
+
 void Stream::give_up() {
   for (Requests* list : {&writes_, &gets_, &unsent_gets_, &aside_, &returned_, &ready_, &held_})
     while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
@@ -347,6 +358,10 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {
   if (request->was_blocked) blocked_backoff_.reset(), is_blocked_ = !aside_.empty();
+  if (const std::uint64_t round = request->work.accepted_in; round + 1 < context_.round && placement_.serves()) {
+    std::uint64_t& oldest = context_.late_answers.try_emplace(placement_.primary, round).first->second;
+    oldest = std::min(oldest, round);
+  }
   puts_finished_ += request->work.action.verb == Verb::put;
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
   for (const Work& joined : request->merged) context_.finish(joined, result);

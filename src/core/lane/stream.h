@@ -42,6 +42,7 @@ class Stream {
   void on_repair_steps(NodeId from, const wire::RepairSteps& news);
   void on_reset(NodeId node);
   void on_alarm(Instant now);
+  void on_round();  // Before LaneContext::late_answers is cleared.
 
   // Where the data of this reply belongs. Empty if it is no longer wanted.
   MutableBytes landing(NodeId from, const wire::Data& data, std::size_t bytes);
