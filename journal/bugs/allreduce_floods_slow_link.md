@@ -13,3 +13,6 @@ or an `Outcome` is sent again only to a node that has heard it or a later messag
 
 **Cost.** The protocol has changed. A lost message is made good after about a quarter of a lease, where it was an eighth. The lanes still
 probe a path once in a lease while large messages use it, which at 20 Mbit/s triples the bytes.
+
+**Attack.** A reviewer who did not write it ran two allreduces of 1 MB on ten machines at 20 Mbit/s, with four rounds of resets at the root, and they ended with the
+right values. Reading found no loss of an `Arrive`, an `Outcome` or a query that would leave a round waiting. The test still fails on the old code.

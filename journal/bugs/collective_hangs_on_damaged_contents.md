@@ -12,3 +12,6 @@ have cost a node, and perhaps the wrong one.
 **Test.** `faults.Damage.OfCertainContentsEveryTimeIsOnlyADelay`.
 
 **Cost.** The protocol has changed. Masked payloads are copied and not lent, and each end makes one more pass over them. Not measured.
+
+**Attack.** A reviewer who did not write it read the mask against checksums, lent payloads and replies that land in place, and ran transfers and collectives
+through resets. No wrong bytes came, but [two replies to one get could damage each other](masked_reply_damages_its_twin.md).

@@ -12,3 +12,6 @@ ranks could each write a flag in one part, and each then read that the other's i
 **Test.** `Service.AGetPassesTheHeldWritesOfOtherRanks` and `Service.AGetThatCameBeforeTheWritesWereHeldPassesThemToo`.
 
 **Cost.** While writes are held, each new request looks through those that wait. Speed not measured.
+
+**Attack.** A reviewer who did not write it read `let_gets_pass` against merged, gathering and local writes, and found no get that passes a write of its own rank.
+But [a get could wait again after a reset](throttle_stays_shut_behind_held_writes.md), and [one that passed kept the writer from timing out](neighbours_gets_stop_the_clock.md).

@@ -17,3 +17,8 @@ of 256 KiB at 200 Mbit/s it is 430 MiB for 248: each sender's first window is st
 
 **Cost.** The protocol has changed. After a refusal or a reset, a stream has its full window again only once 32 MiB have been confirmed.
 What that costs on a long link was not measured.
+
+**Attack.** A reviewer who did not write it ran 11 senders of 1 MB and of 200 KB at 200 Mbit/s, also with a crash of the primary, pauses of its mirror, and
+resets. Every sum was exact, each rank's puts stayed in order, and nobody timed out. The simulator's tests still fail on the old code. Three faults came of it and of reading:
+[a timeout behind other shards](timeout_behind_another_shard.md), [none where one was due](neighbours_gets_stop_the_clock.md), and
+[a throttle that stayed shut](throttle_stays_shut_behind_held_writes.md).

@@ -12,3 +12,6 @@ its gets again under new tags. So no queued reply matched, and the queue stayed 
 **Test.** `Overload.NoGetIsAnsweredTwiceWhileOthersAreRefused` in `sim.scenarios`. The first case now sends 168 MiB for 160 MiB of gets.
 
 **Cost.** After a refusal a stream has fewer gets on their way, until it next has none. Not measured.
+
+**Attack.** A reviewer who did not write it ran 36 readers at 100 Mbit/s, of plain and of sealed memory. All bytes were right, and the link carried 156 MiB for 144.
+With two pauses of the mirror it carried 328 MiB, and four ranks got a timeout: each change of holders still discards the replies that are on their way.

@@ -12,3 +12,6 @@ That is only grounds for suspicion: the inquiry decides, as before.
 **Test.** `Shedding.ASlowNodeThatOnlyMirrorsShedsToo` in `sim.scenarios`.
 
 **Cost.** The protocol has changed. An idle mirror that lags now tests its link too, less often with each test that clears it.
+
+**Attack.** A reviewer who did not write it ran real links that were four, six and ten times slower. A node that only mirrors shed in all six runs, 8 to 10 leases after
+the launch; one that also writes took 5 to 7. So the tenfold delay in the simulator's test hides no broken promise. That test still fails on the old code.

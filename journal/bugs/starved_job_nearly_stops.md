@@ -12,3 +12,6 @@ mirror had not taken over by then, which is all that a write relies on too. `FER
 **Test.** `Overload.GetsAreAnsweredWhileEveryLeaseComesTooLate` in `sim.scenarios`.
 
 **Cost.** Such a get takes a round trip to the mirror. Pings still take much of a starved job's time, since their rate is fixed by the lease.
+
+**Attack.** A reviewer who did not write it read the answer without a lease against takeovers, moves, third copies and ranks' own sockets, and found no stale read.
+The independent check, on two cores beside the old code, made about as many calls a second and saw no violation. The test still fails on the old code, in 10 of its 20 runs.

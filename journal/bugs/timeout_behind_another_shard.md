@@ -1,6 +1,6 @@
 # A rank timed out behind its neighbours' ops on other shards
 
-**How it showed.** With no fault, 16 ranks of one machine each read 2.5 MiB from a different rank of another, over links of 20 Mbit/s. Most got a timeout,
+**How it showed.** With no fault, 16 ranks of one machine each read 2.5 MiB from a different rank of another, over links of 20 Mbit/s. Many ranks got a timeout,
 though the link was busy with their node's requests all the time.
 
 **Cause.** An answer counted as progress only for the ops on its own shard. But the streams to all shards of a node and lane share one connection.

@@ -11,3 +11,5 @@ for "not yet".
 **Test.** `faults.UnreachableNode.CostsTheOthersNoCore`. `UnreachablePort.*` in `links` show the same of `Dialler` and `LogClient`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it wrote the tests for `Dialler` and `LogClient`, and saw both fail without the fix.
