@@ -14,7 +14,7 @@ from .nemesis.cluster import Cluster, Shape
 from .nemesis.nemesis import Nemesis, Stuck
 
 EXAMPLES_PER_RULE = 3
-KNOWN_ISSUES = {"held-gets"}  # These break a promise, and are counted and printed, but fail no job.
+KNOWN_ISSUES = {"held-gets", "task-get-deadline"}  # These break a promise. They are printed, but fail no job.
 
 
 @dataclass

@@ -10,7 +10,8 @@
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
  *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
- *    failed, and for mirrored memory until its silent node is back or expelled.
+ *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
+ *    waits as long for mirrored memory, but not in a flush, a fence or an accumulate into an output.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -269,8 +270,8 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  * differ gets FERRY_ERR_TASK. Values are not compared: each element of an accumulate is that of one run or another.
  * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
  *
- * A task's calls time out like any others. If its thread goes on without making a refused transfer again, or adds to an
- * output while a wait has timed out, the run adds nothing more, and ferry_tasks_next hands it the same task again.
+ * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write that was refused for
+ * that reason, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so without outputs.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
@@ -282,7 +283,7 @@ typedef struct ferry_tasks {
  * accumulate-only phase on each output. There may be any number of outputs, with any kind of sums; a group's segment is
  * refused. An output takes accumulates only from threads that have a task, and gives others FERRY_ERR_STATE.
  * Every node sets memory aside for the pool's receipts; if one cannot, all ranks get FERRY_ERR_NO_MEMORY.
- * If any output is unmirrored, no task is ever run again: one that is left unfinished gives FERRY_ERR_TASK. */
+ * If any output is unmirrored, a task is run again only as said above: one left unfinished gives FERRY_ERR_TASK. */
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool);
 /* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left

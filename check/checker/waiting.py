@@ -20,6 +20,9 @@ def check_deadlines(history: History):
             if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
                 rule = "task-deadline" if call.op == "task_add" else "deadline"
                 rule = "access-deadline" if call.under_access else rule
+                if call.op == "task_get" and call.segment != "unmirrored":
+                    stuck = _time_stuck(history, call.rank, call.start, end)
+                    rule = rule if stuck - _time_awaiting_holder(history, call, end) > limit else "task-get-deadline"
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
@@ -35,6 +38,13 @@ def _time_stuck(history, rank, start, end) -> float:
     """A timeout counts from the last progress, which a full link may stretch for as long as it is full."""
     slow = (fault.noticed_over for fault in history.faults if fault.effect == "slow" and fault.start < end)
     return history.time_awake(rank, min(end, max([start, *slow])), end)
+
+
+def _time_awaiting_holder(history, call, end) -> float:
+    """A known issue: a task's get waits for memory that awaits a holder, and for a silent store until FERRY_EXPEL."""
+    faults = (fault for fault in history.faults if fault.effect not in HARMLESS)
+    troubled = sum(max(0, min(end, fault.noticed_over) - max(call.start, fault.start)) for fault in faults)
+    return _time_at_risk(history, call) + min(troubled, history.settings.expel)
 
 
 def _time_at_risk(history, call) -> float:

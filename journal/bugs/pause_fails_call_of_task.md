@@ -8,13 +8,13 @@ that takes a pause of 10 to 30 s. The guide's programs did not show it, since th
 **Cause.** Only `ferry_tasks_next` and collectives had patience, and only with memory that the view said awaited a holder. A silent store
 says nothing.
 
-**Fix.** At first a thread had the same patience while it had a task, which [broke the timeout](task_waits_without_timeout.md). Now such
-a run is begun again. While the store is silent, for up to `FERRY_EXPEL`, patience covers all
+**Fix.** A thread has the same patience while it has a task, [but for the calls that can do no harm](task_waits_without_timeout.md).
+While the store is silent, for up to `FERRY_EXPEL`, patience covers all
 mirrored memory.
 
-**Test.** `TaskInAPause.*` and `Pause.OfANodeAndTheStoreOnlyDelaysAPool`.
+**Test.** `Pause.OfOneOfTwoNodesFailsNoCallOfATask` and `Pause.OfANodeAndTheStoreOnlyDelaysAPool`.
 
-**Cost.** `ferry_tasks_next` and collectives wait longer for a silent store. Other threads
+**Cost.** [A task's get can be late](task_get_waits_without_timeout.md). `ferry_tasks_next` and collectives wait longer for a silent store. Other threads
 that work for a task must look at their statuses. Speed was not measured.
 
 **Attack.** A reviewer who did not write it ran a loop without recovery code 24 times, on two and three nodes, with transfers smaller and

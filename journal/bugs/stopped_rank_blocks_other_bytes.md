@@ -13,3 +13,6 @@ still reach from the first to the last, as docs/model.md says.
 **Test.** `StoppedHolder.HoldsUpNoColumnThatPassesOverItsBytes`.
 
 **Cost.** A strided request that is sure to be put off is now sent to find that out. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read the change, and found no way to torn or unmirrored bytes. It applies only to memory
+without a mirror, and a request passes only if none of its rows has a byte of what the stopped rank has announced. No new scene was run.

@@ -358,6 +358,39 @@ TEST(Pause, OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd) {
   job.finish_all();
 }
 
+// The loop has no recovery code. Each get is behind a write that waits for the paused node.
+TEST(Pause, OfOneOfTwoNodesFailsNoCallOfATask) {
+  Shape shape = ring(2, 1);
+  shape.settings.push_back("FERRY_TIMEOUT=2s");
+  Job job(shape);
+  const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8), 0, 0};
+  static ferry_tasks pool;
+  static int64_t task;
+  job.on(0, [=] { put(input, 42), flush(0); });
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
+  job.pause_node(1);
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  job.start(0, [=] {
+    for (int term = 0; term < 2; ++term) {
+      int64_t value = 0;
+      EXPECT_OK(ferry_get(&value, input, sizeof value, nullptr));
+      EXPECT_OK(ferry_accumulate(sum, &value, sizeof value, FERRY_INT64, nullptr, nullptr));
+    }
+  });
+  std::this_thread::sleep_for(3s);
+  job.resume(1);
+  job.finish(0);
+  job.on_all([=] {
+    EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), 84u);
+  });
+  job.pause_node(1);
+  job.on(0, [=] { put(input, 1), expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence); });  // The task is over.
+  job.resume(1);
+}
+
 // As when the machine that keeps the log is paused. Nobody can take over from its node meanwhile.
 TEST(Pause, OfANodeAndTheStoreOnlyDelaysAPool) {
   Shape shape = ring(2, 1);

@@ -1,4 +1,4 @@
-// A task's calls time out like any others, and the pool's sums are right whether or not the program looks at them.
+// When a task's calls time out, the pool's sums are right whether or not the program looks at them.
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -29,11 +29,11 @@ void expect_end(Job& job, ferry_address sum, uint64_t total, int64_t repeats) {
   });
 }
 
-// One of two nodes is paused while rank 0 has the only task. So writes wait, and gets wait behind them.
+// One of two nodes is paused while rank 0 has the only task. So writes wait, and the input cannot be read.
 class TaskInAPause : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
-    job.on(0, [input = input] { put(input, 42), flush(0); });
+    job.on(0, [input = input] { put(input, 42), flush(1); });
     begin(job, sum.segment);
     job.on(0, [sum = sum] {
       EXPECT_TRUE(next());
@@ -41,12 +41,11 @@ class TaskInAPause : public testing::TestWithParam<bool> {
     });
     job.pause_node(1);
     await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
-    job.on(0, [input = input] { put(input, 42); });
   }
 
   Job job{{2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s", "FERRY_STAGING=1MiB"}}};
   const ferry_address sum = {job.allocate(MiB, {.unmirrored = GetParam()}), GetParam() ? 1 : 0, 0};
-  const ferry_address input = {job.allocate(8), 0, 0};
+  const ferry_address input = {job.allocate(8, {.unmirrored = true}), 1, 0};
 };
 INSTANTIATE_TEST_SUITE_P(Unmirrored, TaskInAPause, testing::Bool());
 
@@ -102,20 +101,44 @@ TEST_P(TaskInAPause, FailsThePoolIfItsNextRunDiffers) {
   });
 }
 
-TEST_P(TaskInAPause, RunsOnceIfItTriesAgain) {
+ferry_status get_first(ferry_address from) { return ferry_get(&first, from, 8, nullptr); }
+ferry_status wait_for_first(ferry_address from) {
   static ferry_request request;
-  job.on(0, [input = input] {
-    EXPECT_OK(ferry_get(&second, input, 8, &request));
-    EXPECT_STATUS(ferry_wait(&request), FERRY_ERR_TIMEOUT);
-    EXPECT_STATUS(ferry_get(&first, input, 8, nullptr), FERRY_ERR_UNREACHABLE);
+  const ferry_status status = request.id == 0 ? ferry_get(&first, from, 8, &request) : FERRY_OK;
+  return status != FERRY_OK ? status : ferry_wait(&request);
+}
+ferry_status access_first(ferry_address from) {
+  void* bytes;
+  if (const ferry_status status = ferry_access_begin(from, 8, FERRY_READ, &bytes)) return status;
+  first = *static_cast<int64_t*>(bytes);
+  return ferry_access_end(bytes);
+}
+
+// Each read looks as if it were made up for, but the task may have used the bytes that never came.
+TEST_P(TaskInAPause, IsRunAgainWhateverFollowsAReadThatFailed) {
+  static constexpr std::array kReads = {get_first, wait_for_first, access_first};
+  for (size_t read = 0; read < kReads.size(); ++read) {
+    if (read > 0) job.pause_node(1);
+    job.on(0, [read, input = input] { EXPECT_NE(kReads[read](input), FERRY_OK); });
+    job.resume(1);
+    job.on(0, [read, sum = sum, input = input] {
+      EXPECT_OK(patiently([=] { return kReads[read](input); }));
+      EXPECT_OK(add(sum, first));
+      ASSERT_TRUE(next());
+      EXPECT_OK(add(sum, 1000));
+    });
+  }
+  job.on(0, [sum = sum] { EXPECT_OK(add(sum, 84)); });
+  expect_end(job, sum, 1084, 3);
+}
+
+TEST_P(TaskInAPause, StillHasATimeoutForItsFence) {
+  job.on(0, [sum = sum] {
+    add(sum, 1);
+    expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
   });
   job.resume(1);
-  job.on(0, [sum = sum, input = input] {
-    EXPECT_OK(patiently([=] { return ferry_get(&first, input, 8, nullptr); }));
-    EXPECT_OK(patiently([] { return ferry_wait(&request); }));
-    EXPECT_OK(add(sum, first + second));
-  });
-  expect_end(job, sum, 1084, 0);
+  expect_end(job, sum, 1001, 0);
 }
 
 TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOut) {
@@ -131,6 +154,42 @@ TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOut) {
   });
   job.resume(1);
   expect_end(job, sum, 1000 + calls, 0);
+}
+
+TEST(TaskWithoutOutputs, RunsOnceThoughAGetTimesOut) {
+  Job job({2, 1, {"FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s"}});
+  const ferry_address input = {job.allocate(8, {.unmirrored = true}), 1, 0};
+  job.on_all([] { ASSERT_OK(patiently([] { return ferry_tasks_begin(1, nullptr, 0, &pool); })); });
+  job.on(0, [] { EXPECT_TRUE(next()); });
+  job.pause_node(1);
+  job.on(0, [=] { expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return ferry_get(&first, input, 8, nullptr); }); });
+  job.resume(1);
+  expect_end(job, input, 0, 0);
+}
+
+// In a job of one node an accumulate waits for the rank's earlier writes, and cannot be deferred.
+TEST(TaskBehindAStoppedRank, LosesNoneOfTwoEqualAccumulates) {
+  Job job({1, 2, {"FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(MiB), 0, 0};
+  static constexpr int64_t kOne = 1;
+  const auto add_one = [=] { return ferry_accumulate(sum, &kOne, sizeof kOne, FERRY_INT64, nullptr, nullptr); };
+  job.on(1, [=] { stop_at_first_store(sum); });
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(2, &sum.segment, 1, &pool); })); });
+  job.on_all([] { EXPECT_TRUE(next()); });
+  job.start(1, [=] { EXPECT_OK(add(sum, 1000)); });
+  job.await_paused(1);
+  job.on(0, [=] {
+    EXPECT_STATUS(add_one(), FERRY_ERR_TIMEOUT);
+    EXPECT_STATUS(add_one(), FERRY_ERR_UNREACHABLE);
+  });
+  job.resume(0);
+  job.finish(1);
+  job.on(0, [=] { EXPECT_OK(add_one()); });
+  job.on_all([=] {
+    while (next())
+      for (int term = 0; term < 3; ++term) EXPECT_OK(add_one());
+  });
+  expect_end(job, sum, 1003, 1);
 }
 
 // The window of parts that may go to partial sums cannot move while the first write is stuck.

@@ -1,6 +1,7 @@
 // The C interface: the sizes of segments, local buffers, and in-place access.
 #include "lib/api/client.h"
 #include "lib/api/for_python.h"
+#include "lib/tasks/lapses.h"
 
 using namespace ferry;
 
@@ -14,7 +15,7 @@ Status begin_access(Client& client, ferry_address at, size_t bytes, const ferry_
   if (const Status status = require(element > 0 && bytes % element == 0, "those are no whole elements")) return status;
   if (const Status status = client.find(at, access, target)) return status;
   if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
-  return client.accesses.begin(target, at.offset, bytes, access, pointer, room, element);
+  return Lapses::mine().must_not_fail(client.accesses.begin(target, at.offset, bytes, access, pointer, room, element));
 }
 
 }  // namespace
@@ -51,7 +52,8 @@ ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t elem
 }
 
 ferry_status ferry_access_refresh(void* copy, int thorough) {
-  return in_job(__func__, [&](Client& client) { return client.accesses.refresh(copy, thorough); });
+  return in_job(__func__,
+                [&](Client& client) { return Lapses::mine().must_not_fail(client.accesses.refresh(copy, thorough)); });
 }
 
 ferry_status ferry_access_end(void* pointer) {

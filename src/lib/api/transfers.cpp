@@ -19,7 +19,7 @@ thread_local RequestId interrupted_atomic;
   const Status status = client.accesses.may_cover_with_stores(target, patch)
                             ? client.accesses.get(target, packed)
                             : client.rma.reader.get(target, packed, nullptr);
-  if (status != FERRY_OK) return status;
+  if (status != FERRY_OK) return Lapses::mine().must_not_fail(status);
   patch.cut([next = copy.get()](const Piece& piece) mutable {
     piece.unpack(std::exchange(next, next + piece.bytes));
     return true;
@@ -66,7 +66,7 @@ thread_local RequestId interrupted_atomic;
   RequestId id{};
   const Status status = client.rma.reader.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);
-  return status;
+  return Lapses::mine().must_not_fail(status);
 }
 
 [[gnu::always_inline]] inline Status get(Client& client, const ferry_address& from, const Patch& patch,
@@ -184,6 +184,7 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   Status status = client.accesses.may_cover(target, Patch(&operands, at.offset, action.bytes))
                       ? client.accesses.atomic(target, action, operands, old, id)
                       : client.rma.writer.atomic(target, action, operands, old, id);
+  if (old != nullptr) Lapses::mine().must_not_fail(status);
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;
   if (status != FERRY_ERR_TIMEOUT) status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
@@ -368,6 +369,7 @@ ferry_status ferry_flush(int rank) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
+    Silence::keep_timeout();
     const Status status = client.rma.flusher.flush_and_check_mirrors(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
     if (!client.attachment.is_lost(shard)) return status;
@@ -379,6 +381,7 @@ ferry_status ferry_flush(int rank) {
 ferry_status ferry_fence() {
   return in_job(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
+    Silence::keep_timeout();
     return client.rma.flusher.flush_and_check_mirrors(std::nullopt);
   });
 }

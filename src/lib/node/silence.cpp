@@ -1,11 +1,15 @@
 #include "lib/node/silence.h"
 
+#include <atomic>
 #include <utility>
 
 namespace ferry {
 namespace {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local int patience = 0;
+// A thread has a task if these two are equal.
+constinit std::atomic<std::uint64_t> era = 1;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint64_t era_of_task = 0;
 
 bool store_may_be_paused(const Attachment& attachment) {
   const Instant now = Clock::now(), until = attachment.memory().header().in_job_until;
@@ -16,6 +20,10 @@ bool store_may_be_paused(const Attachment& attachment) {
 
 Patience::Patience() { ++patience; }
 Patience::~Patience() { --patience; }
+
+void Patience::begin_task() { era_of_task = era; }
+void Patience::end_task() { era_of_task = 0; }
+void Patience::end_all_tasks() { ++era; }
 
 Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration step, Duration limit) {
   if (limit == Duration::max()) return {};
@@ -29,10 +37,9 @@ Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration s
     earlier_ = std::max(earlier_, std::exchange(length_, {}));
     has_seen_repair_ = true;
   }
-  if (patience > 0) {
-    if (!is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
-    return length_;
-  }
+  const bool is_patient = patience > 0 || (era_of_task == era && !call_.keeps_timeout);
+  if (is_patient && !is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
+  if (patience > 0) return length_;
   call_.longest_silence = std::max(call_.longest_silence, length_);
   if (has_seen_repair_ && entry.awaits_holder) return length_;
   return length_ + std::min(earlier_, limit - limit / 8);

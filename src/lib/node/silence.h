@@ -14,9 +14,10 @@ namespace ferry {
 
 class Silence {
  public:
-  // These two are about the calling thread's call.
+  // These three are about the calling thread's call.
   static void begin_call() { call_ = {}; }
   static void note_answer(ShardId shard) { call_.answered_last = shard; }
+  static void keep_timeout() { call_.keeps_timeout = true; }  // Even in a task, whose sums cannot suffer from that.
 
   // Adds `step`, and returns how much of `limit` is used up. It is progress if this node's queue for the shard moves.
   // So is a repair that advances, while it lasts. After it, the time before it counts again.
@@ -27,6 +28,7 @@ class Silence {
   struct Call {
     Duration longest_silence;
     std::optional<ShardId> answered_last;
+    bool keeps_timeout;
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
 
@@ -44,6 +46,12 @@ class Patience {
   Patience();
   Patience(const Patience&) = delete;
   ~Patience();
+
+  // A thread waits as long for such memory while it has a task. A pool's loop need not look at statuses, and a second
+  // run cannot undo all that it might do with bytes that never came: it may have kept them.
+  static void begin_task();
+  static void end_task();
+  static void end_all_tasks();  // Of every thread.
 };
 
 }  // namespace ferry

@@ -13,12 +13,7 @@ void Lapses::begin_run() {
 void Lapses::note_late(Requests& requests, RequestId request) {
   if (run_ == 0 || request == RequestId::none) return;
   requests.mark(request, run_);
-  may_have_late_ = true;
-}
-
-bool Lapses::spoil_run(Requests& requests) {
-  if (may_have_late_) may_have_late_ = requests.find_marked(run_) != RequestId::none;
-  return spoilt_ = spoilt_ || refused_ || may_have_late_;
+  spoilt_ = true;
 }
 
 void Lapses::abandon_late(Requests& requests) {

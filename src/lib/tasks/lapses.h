@@ -1,9 +1,10 @@
-// The calls of one thread that timed out during its task, and that the program has not made up for.
+// The calls of one thread that timed out during its task.
 //
 // A pool's loop need not look at statuses. One that does not would go on to add terms made of bytes that never came. So
 // a run that goes on after such a lapse is spoilt: it adds nothing more, and its thread is handed the task again.
 //
-// A refused call is made up for if the thread's next transfer is the very same, and a request once it is closed.
+// Only a refused write to other memory than the outputs can be made up for, if the thread's next transfer is the very
+// same. A second get or accumulate may be the task's next step, and nothing tells that from a second try.
 #pragma once
 
 #include "lib/completion/requests.h"
@@ -27,18 +28,24 @@ class Lapses {
       refused_ = name();
     return status;
   }
+  // Passes on the status of a read, or of an accumulate into an output.
+  Status must_not_fail(Status status) {
+    if (status == FERRY_ERR_UNREACHABLE) [[unlikely]]
+      spoilt_ = true;
+    return status;
+  }
   // After a wait for it has timed out.
   void note_late(Requests& requests, RequestId request);
 
   // To be asked whenever the thread goes on to add, or to end its run. Once true it stays so.
-  bool spoil_run(Requests& requests);
+  bool spoil_run() { return spoilt_ = spoilt_ || refused_; }
   // Their data must not land in the midst of the next run.
   void abandon_late(Requests& requests);
 
  private:
   std::uint64_t run_ = 0;  // Marks its late requests. No two runs in a process have the same.
   std::optional<std::uint64_t> refused_;
-  bool may_have_late_ = false, spoilt_ = false;
+  bool spoilt_ = false;
 
   [[gnu::tls_model("initial-exec")]] static constinit thread_local Lapses mine_;
 };

@@ -60,8 +60,9 @@ Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patc
   Worker* me = find_worker();
   if (me == nullptr || me->step != Worker::running)
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
-  if (Lapses::mine().spoil_run(rma_.requests)) return FERRY_OK;  // The next run makes this call again.
-  const Status status = me->attempt->accumulate(sums, write, patch);
+  if (Lapses::mine().spoil_run()) return FERRY_OK;  // The next run makes this call again.
+  Silence::keep_timeout();
+  const Status status = Lapses::mine().must_not_fail(me->attempt->accumulate(sums, write, patch));
   if (status != FERRY_ERR_TASK) return status;
   return explain(status,
                  "task " + std::to_string(me->held.value.task()) + " adds to other places than when it was last run");
@@ -83,6 +84,7 @@ Status Pool::next(std::int64_t& task) {
     me = find_worker();
   } while (me == nullptr || me->step != Worker::running);
   task = me->held.value.task();
+  Patience::begin_task();
   Lapses::mine().begin_run();
   return FERRY_OK;
 }
@@ -100,7 +102,7 @@ Status Pool::advance(Worker& me) try {
       me.step = Worker::running;
       return FERRY_OK;
     case Worker::running:
-      return Lapses::mine().spoil_run(rma_.requests) ? rewind(me) : finish(me);
+      return !plan_.outputs.empty() && Lapses::mine().spoil_run() ? rewind(me) : finish(me);
     case Worker::releasing:
       return release(me);
   }
@@ -228,6 +230,7 @@ void Pool::give_back(Worker& me) {
 void Pool::retire(Worker& me) {
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
   current_worker = {};
+  Patience::end_task();
   changed_.notify_all();
 }
 
@@ -302,6 +305,7 @@ Status Pool::leave() {
   std::unique_lock lock(mutex_);
   while (!workers_.empty()) give_back(workers_.front());
   serial_ = ++last_serial;
+  Patience::end_all_tasks();
   share_ = {};
   leaving_ = true;
   return await_work(lock);

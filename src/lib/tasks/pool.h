@@ -6,7 +6,7 @@
 //     sums them up in one tally for each cell, which the cell's next task replaces.
 //  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
 //     run them again without the parts that have one, and meet again.
-//  4. A run that has passed over a call that timed out is begun again by its own thread (lapses.h).
+//  4. A run whose terms may suffer from a call that timed out is begun again by its own thread (lapses.h).
 //
 // journal/task-pools.md has the reasoning.
 #pragma once

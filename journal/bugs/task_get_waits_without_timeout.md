@@ -1,0 +1,13 @@
+# Open: a task's get has no timeout
+
+**How it showed.** One node of two is paused for 7 s. A task's get stands behind a write of its rank, and waits for the whole pause with no
+error, though `FERRY_TIMEOUT` is 1 s. So do its waits, accesses, atomics, locks, and writes to other mirrored memory than the outputs.
+
+**Cause.** It is meant to: a pool's loop need not look at statuses, and would go on with bytes that never came.
+
+**Fix.** None. [We tried](task_waits_without_timeout.md) to let the get fail and run the task again, and [got wrong sums](task_uses_bytes_that_never_came.md).
+A program may keep a block that it believes it has fetched. Once the get has returned, ferry can neither fill that buffer nor tell whether
+it was used. So the get must either wait or risk a wrong sum, and the late error is the lesser harm.
+
+**Test.** [`open.task_get_waits_without_timeout`](../../tests/open/task_get_waits_without_timeout.sh), which is expected to fail. The check
+counts it as `task-get-deadline`.
