@@ -9,8 +9,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRemovalLimit = 5s, kWidestConfirmSpacing = 250ms, kAskEvery = 500ms;
-constexpr int kQuestionsBeforeALook = 3;   // Into the folder, for the log or a new keeper.
-constexpr Duration kLookPerMachine = 2ms;  // So that the folder's server is asked only so often.
+constexpr int kQuestionsBeforeALook = 3;    // Into the folder, for the log or a new keeper.
+constexpr Duration kLookPerMachine = 2ms;   // So that the folder's server is asked only so often.
+constexpr Duration kFolderAgainAfter = 5s;  // It may have shown this machine an old state.
 constexpr Duration kEtcdRestart = 15s;
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
@@ -69,6 +70,7 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
     const std::lock_guard lock(mutex_);
     news_.events.insert(news_.events.end(), events.begin(), events.end());
     received_ += events.size();
+    digest_ = extended(digest_, events);
     wakeup_.signal();
     pass_on(events);
   };
@@ -123,14 +125,14 @@ JobStore::News JobStore::take_news() {
 void JobStore::seek_log(bool has_left_folder) {
   const auto call_keeper = [this] { log_->follow(std::bind_front(&JobStore::connect_to_keeper, this)); };
   if (has_left_folder && is_in_folder_ && (own_->etcd() || !own_->is_kept_here())) {
-    may_use_folder_ = false;
+    use_folder_at_ = Clock::now() + kFolderAgainAfter;
     if (keeper_ == Endpoint{} && !own_->etcd()) throw std::runtime_error(OwnStore::kHasGoneWithIt);
     return call_keeper();
   }
   if (is_in_folder_ || unanswered_ <= kQuestionsBeforeALook) return;
   const OwnStore::Clue clue = own_->look_for_log();
   if (clue.keeper) keeper_ = *clue.keeper;
-  if (may_use_folder_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
+  if (may_use_folder_ && Clock::now() >= use_folder_at_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
     log_->follow(std::bind_front(&JobStore::open_folder, this, false));
   else if (clue.keeper)
     call_keeper();
@@ -205,7 +207,7 @@ std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listene
 
 std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {
   is_in_folder_ = true;
-  FolderLogOptions options{.folder = own_->log_folder(), .known = received_, .is_keeper = is_keeper};
+  FolderLogOptions options{.folder = own_->log_folder(), .known = received_, .digest = digest_, .is_keeper = is_keeper};
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);

@@ -83,7 +83,8 @@ class JobStore {
   bool may_retire_ = false;
   Event offer_{};                            // The last move of the log that this launcher has proposed.
   std::atomic<std::uint64_t> received_ = 0;  // Events.
-  Instant offered_at_;
+  LogDigest digest_{};                       // Of those. It is read only while no store runs.
+  Instant offered_at_, use_folder_at_;
   std::vector<Event> past_;  // What the job's own etcd has had.
   Endpoint keeper_;          // The last single one that this launcher knows of.
   bool may_use_folder_ = false, is_in_folder_ = false;

@@ -1,16 +1,11 @@
 #include "store/folder_log.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
-
-#include "base/sys/fd.h"
-#include "net/secret.h"
 
 namespace ferry {
 namespace {
@@ -21,35 +16,6 @@ using End = FolderLogOptions::End;
 // A job cannot do without its keeper, end and remove its folder, in less than this.
 constexpr Duration kShortAbsence = 2s;
 constexpr std::size_t kMostQuestions = 64;
-
-fs::path batch_at(const fs::path& folder, std::uint64_t place) { return folder / fmt::format(".log-{}", place); }
-
-bool is_missing(int error) { return error == ENOENT || error == ESTALE; }
-
-// An NFS client remembers that a name was missing, unless the folder is opened again. Returns an errno.
-int refresh(const fs::path& folder) { return Fd(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) ? 0 : errno; }
-
-int read_batch(const fs::path& path, std::vector<Event>& events) {
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status;
-  if (!file || fstat(file.get(), &status) != 0) return errno;
-  events.resize(status.st_size / sizeof(Event));
-  return read(file.get(), events.data(), events.size() * sizeof(Event)) == status.st_size ? 0 : EIO;
-}
-
-// Gives EEXIST if the name is taken. The batch may be there after any error.
-int write_batch(const fs::path& path, std::span<const Event> events) {
-  const fs::path draft = path.parent_path() / (".draft-" + random_name());
-  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file) return errno;
-  errno = ENOSPC;  // That is what a short write means.
-  // Closing any descriptor sends the contents to the server, and tells whether it has taken them.
-  const bool is_written = write(file.get(), events.data(), events.size_bytes()) == ssize_t(events.size_bytes()) &&
-                          close(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)) == 0;
-  const int error = is_written && link(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
-  unlink(draft.c_str());
-  return error;
-}
 
 class FolderLog final : public EventLog {
  public:
@@ -81,10 +47,10 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      const bool is_current = place_ == Place::folder && catch_up() && write_all();
-      if (place_ == Place::memory && !is_closed_) close_old_log();
-      if (place_ == Place::memory && !unwritten_.empty()) listener_.on_events(std::exchange(unwritten_, {}));
-      if (is_current || place_ == Place::memory)
+      bool is_current = place_ == Place::folder && catch_up() && write_all();
+      if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
+      if (is_current && !unwritten_.empty()) listener_.on_events(std::exchange(unwritten_, {}));
+      if (is_current)
         for (Instant asked : std::exchange(questions, {})) listener_.on_confirmed(asked);
       std::unique_lock lock(mutex_);
       changed_.wait_for(lock, stop, options_.look_every, [&] { return !appended_.empty() || !asked_.empty(); });
@@ -94,62 +60,118 @@ class FolderLog final : public EventLog {
   // Returns whether it has reached the end of the log.
   bool catch_up() {
     const Instant began = Clock::now();
-    int error = refresh(options_.folder);
-    if (error == 0 && last_ && access(batch_at(options_.folder, *last_).c_str(), F_OK) != 0) error = errno;
-    if (error != 0) return is_missing(error) ? on_removal() : false;
-    for (std::vector<Event> batch; (error = read_batch(batch_at(options_.folder, next_), batch)) == 0;) {
-      is_closed_ = batch.empty();
-      if (is_closed_) return leave_folder("the folder has refused a write");
-      has_other_writers_ |= take(batch);
-    }
-    if (error != ENOENT) return false;
-    if (next_ == 0 && !options_.past.empty()) return (put(options_.past), has_log(options_.folder)) && catch_up();
-    if (next_ < options_.known || (next_ == 0 && !options_.is_keeper)) return on_removal();
+    if (const int error = files_.refresh()) return error == ENOENT ? on_removal() : on_trouble(error);
+    // Over a longer time, files may have been both added and removed. A gap must not pass for the end.
+    std::set<std::uint64_t> places;
+    if (!last_ || began - sure_at_ >= kShortAbsence) places = files_.places();
+    if (!(last_ ? check_last() : find_start(places))) return false;
+    int error;
+    for (LogBatch batch; (error = files_.read(next_, batch)) == 0;)
+      if (!take(batch)) return false;
+    if (error != ENOENT) return on_trouble(error);
+    if (places.lower_bound(next_) != places.end()) return on_trouble(EBADMSG);
     sure_at_ = began;
     return true;
+  }
+
+  // Files that the listener has had in full do not matter.
+  bool find_start(const std::set<std::uint64_t>& places) {
+    if (options_.is_keeper) files_.prepare_closing();
+    const std::vector<Event>& past = options_.past;
+    if (places.empty() && !past.empty() && next_ <= past.size()) {
+      const LogBatch first{0, past, extended({}, past)};
+      return put(first) && take(first);
+    }
+    if (places.contains(next_) || (next_ == 0 && options_.is_keeper)) return true;
+    const auto after = places.upper_bound(next_);
+    if (after == places.begin()) return on_removal();
+    LogBatch batch;
+    if (const int error = files_.read(*std::prev(after), batch)) return on_trouble(error);
+    return batch.is_closing() || batch.end() >= next_ ? take(batch) : on_removal();
+  }
+
+  // A folder that has gone back to an older state lacks the last batch, or has another in its place.
+  bool check_last() {
+    LogBatch there;
+    int error = files_.read(last_->place, there);
+    if (error == EBADMSG) error = files_.mend(there = *last_);
+    if (error != 0) return error == ENOENT ? on_removal() : on_trouble(error);
+    return there == *last_ || end_with_folder();
   }
 
   // Returns whether it has not fallen behind meanwhile.
   bool write_all() {
     if (unwritten_.empty()) return true;
-    has_written_ = true;
-    if (!put(unwritten_)) return false;
-    take(std::exchange(unwritten_, {}));
-    return true;
+    has_other_writers_ |= !options_.is_keeper;
+    const LogBatch batch{next_, unwritten_, extended(digest_, unwritten_), options_.is_keeper};
+    if (!put(batch)) return false;
+    unwritten_.clear();
+    return take(batch);
   }
 
   // Whatever is at that place after a failure, the next look finds it.
-  bool put(std::span<const Event> batch) {
-    const int error = write_batch(batch_at(options_.folder, next_), batch);
-    if (options_.is_keeper && (error == ENOSPC || error == EDQUOT || error == EFBIG))
-      write_batch(batch_at(options_.folder, next_), {});
-    else if (error != 0 && error != EEXIST && !is_missing(error) && !std::exchange(has_warned_, true))
-      logger_->warn("cannot write the job's log to its folder; failovers and the end of the job wait for it ({})",
-                    std::strerror(error));
-    return error == 0;
+  bool put(const LogBatch& batch) {
+    int error = files_.add(batch);
+    if (error == 0) return true;
+    const bool is_full = error == ENOSPC || error == EDQUOT || error == EFBIG;
+    if (options_.is_keeper && is_full && files_.close_at(batch.place) == 0) return false;
+    if (error != EEXIST && error != ENOENT) warn_of(error);
+    return false;
   }
 
-  // Returns whether any of it was news.
-  bool take(std::span<const Event> batch) {
-    last_ = std::exchange(next_, next_ + batch.size());
-    if (next_ <= options_.known) return false;
-    listener_.on_events(batch.last(std::min<std::size_t>(batch.size(), next_ - options_.known)));
+  // The batch reaches at least to next_. Returns whether the log goes on in the folder.
+  bool take(const LogBatch& batch) {
+    is_closed_ = batch.is_closing();
+    if (is_closed_) return leave_folder("the folder has refused a write");
+    const std::span news = std::span(batch.events).last(batch.end() - next_);
+    if (extended(digest_, news) != batch.digest) return end_with_folder();
+    next_ = batch.end();
+    digest_ = batch.digest;
+    last_ = batch;
+    if (news.empty()) return true;
+    has_other_writers_ |= !batch.is_keepers;
+    listener_.on_events(news);
     return true;
+  }
+
+  // A keeper may have what cannot be read here.
+  bool on_trouble(int error) {
+    if (Clock::now() - sure_at_ < kShortAbsence) return false;
+    if (!options_.is_keeper && error == EBADMSG) return leave_folder("");
+    warn_of(error);
+    return false;
+  }
+
+  void warn_of(int error) {
+    if (!std::exchange(has_warned_, true))
+      logger_->warn("cannot use the job's log in its folder; failovers and the end of the job wait for it ({})",
+                    error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
   }
 
   // The keeper's memory has the whole log only if nobody else can have added to it.
   bool on_removal() {
-    if (options_.is_keeper ? !has_other_writers_ && Clock::now() - sure_at_ < kShortAbsence : !has_written_)
-      return leave_folder("its folder has been removed");
+    if (has_other_writers_ || (options_.is_keeper && Clock::now() - sure_at_ >= kShortAbsence))
+      return end_with_folder();
+    return leave_folder("its folder has been removed");
+  }
+
+  // The folder may come back, in any older state, and must not be believed then. Returns whether nobody can go on
+  // there.
+  bool close_old_log() {
+    if (const int error = files_.refresh()) return error == ENOENT || on_trouble(error);
+    const std::set<std::uint64_t> places = files_.places();
+    LogBatch batch;
+    const int error = places.empty() ? 0 : files_.read(*places.rbegin(), batch);
+    if (error != 0 && error != EBADMSG) return false;
+    if (error == 0 && !places.empty() && batch.is_closing()) return is_closed_ = true;
+    if (error == 0 && !batch.is_keepers && batch.end() > options_.known) return end_with_folder();
+    return is_closed_ = files_.close_at(error == 0 ? batch.end() : batch.place + 1) == 0;
+  }
+
+  bool end_with_folder() {
     place_ = Place::nowhere;
     options_.on_end(End::removed);
     return false;
-  }
-
-  // The folder may come back, and must not be believed then.
-  void close_old_log() {
-    const int error = write_batch(batch_at(options_.folder, next_), {});
-    is_closed_ = error == 0 || error == EEXIST;
   }
 
   bool leave_folder(const char* reason) {
@@ -163,14 +185,17 @@ class FolderLog final : public EventLog {
 
   const FolderLogOptions options_;
   const Listener listener_;
+  const LogFiles files_{options_.folder};
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
 
   Place place_ = Place::folder;
-  std::uint64_t next_ = 0;             // The place of the next batch,
-  std::optional<std::uint64_t> last_;  // and that of the one before.
+  std::uint64_t next_ = options_.known;  // The listener has had all events before this place,
+  LogDigest digest_ = options_.digest;   // which are these.
+  std::optional<LogBatch> last_;
   std::vector<Event> unwritten_;
   Instant sure_at_ = options_.sure_at;
-  bool has_written_ = false, has_other_writers_ = false, is_closed_ = false, has_warned_ = false;
+  bool has_other_writers_ = false;  // Than a keeper.
+  bool is_closed_ = false, has_warned_ = false;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
@@ -186,14 +211,11 @@ std::unique_ptr<EventLog> make_folder_log(FolderLogOptions options, EventLog::Li
   return std::make_unique<FolderLog>(std::move(options), std::move(listener));
 }
 
-bool can_keep_log_in(const fs::path& folder) {
-  const fs::path trial = folder / (".trial-" + random_name());
-  const std::vector<Event> batch(64);
-  const bool works = write_batch(trial, batch) == 0 && write_batch(trial, {}) == EEXIST;
-  unlink(trial.c_str());
-  return works;
-}
+bool can_keep_log_in(const fs::path& folder) { return LogFiles(folder).try_out(); }
 
-bool has_log(const fs::path& folder) { return refresh(folder) == 0 && access(batch_at(folder, 0).c_str(), F_OK) == 0; }
+bool has_log(const fs::path& folder) {
+  const LogFiles files(folder);
+  return files.refresh() == 0 && !files.places().empty();
+}
 
 }  // namespace ferry

@@ -2,9 +2,10 @@
 //
 // Each batch of events is a file, named after the place of its first event in the log. It gets that name through
 // link(2), which fails if the name is taken. So the file system puts the batches in order, and any number of launchers
-// may append side by side. Nobody hears of an event before its file has been closed and has that name.
+// may append side by side. Nobody hears of an event before its file is on the disk and has that name.
+// Each also has a digest of the log so far, so nobody goes on from a history that is not its own.
 //
-// An empty batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
+// A closing batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
 #pragma once
 
 #include <filesystem>
@@ -12,12 +13,14 @@
 #include <vector>
 
 #include "store/event_log.h"
+#include "store/log_files.h"
 
 namespace ferry {
 
 struct FolderLogOptions {
   std::filesystem::path folder;
-  std::uint64_t known = 0;  // So many events the listener has had already.
+  std::uint64_t known = 0;  // So many events the listener has had already,
+  LogDigest digest{};       // and these.
   std::vector<Event> past;  // If the log began in another store: all that it had there.
   bool is_keeper = false;
   Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
@@ -25,7 +28,7 @@ struct FolderLogOptions {
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.
-    removed,     // It has been removed, perhaps with events that not everybody has had.
+    removed,     // It has been removed or has gone back, perhaps with events that not everybody has had.
   };
   std::function<void(End)> on_end = [](End) {};  // Nothing follows it.
 };

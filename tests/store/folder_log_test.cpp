@@ -1,10 +1,29 @@
 #include "store/folder_log.h"
 
+#include <fcntl.h>
+
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <thread>
 
 #include "store/recorder.h"
+
+// The linker sends this program's calls here, so that a folder can misbehave as one on NFS does.
+namespace {
+std::atomic<bool> links_are_sent_twice = false;
+std::atomic<int> error_of_opening = 0, error_of_creating = 0;
+}  // namespace
+
+extern "C" int __wrap_link(const char* from, const char* to) {
+  if (links_are_sent_twice) std::ignore = linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+  return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+
+extern "C" int __wrap_open(const char* path, int flags, mode_t mode) {
+  const int error = flags & O_CREAT ? error_of_creating.load() : error_of_opening.load();
+  return error ? (errno = error, -1) : openat(AT_FDCWD, path, flags, mode);
+}
 
 namespace ferry::test {
 namespace {
@@ -15,13 +34,29 @@ using End = FolderLogOptions::End;
 class FolderLog : public testing::Test {
  protected:
   FolderLog() { fs::create_directory(folder); }
+  ~FolderLog() override { links_are_sent_twice = false, error_of_opening = error_of_creating = 0; }
 
   LogFactory client(FolderLogOptions options) {
     options.folder = folder;
+    if (options.digest == LogDigest{} && options.known <= past.size())
+      options.digest = extended({}, std::span(past).first(options.known));
     options.on_end = [this](End end) { ++(end == End::removed ? removals : referrals); };
     return [options](EventLog::Listener listener) { return make_folder_log(options, listener); };
   }
   void remove_folder() const { fs::rename(folder, scratch / "removed"); }
+  // Adds the batches 2, 3 and 4 to the past.
+  void write_three(Recorder& keeper) {
+    keeper.confirm();
+    for (std::uint32_t i = 0; i < 3; ++i) keeper->append(numbered(0, i)), keeper.await_size(3 + i);
+  }
+  void expect_to_be_sent_to_keeper() {
+    const int before = referrals;
+    Recorder other(client({.known = 2, .past = past, .sure_at = Clock::now() - 1min}));
+    other->append(numbered(1, 0));
+    const auto has_written = [&] { return std::ranges::count(other.events(), numbered(1, 0)) > 0; };
+    await("the other's answer", [&] { return referrals > before || has_written(); });
+    EXPECT_FALSE(has_written());
+  }
 
   const Scratch scratch;
   const fs::path folder = scratch / "run";
@@ -49,9 +84,9 @@ TEST_F(FolderLog, AClientGoesOnFromWithinABatch) {
   EXPECT_TRUE(late.events().front() == past.back());
 }
 
-TEST_F(FolderLog, AfterAnEmptyBatchOnlyTheKeeperGoesOn) {
+TEST_F(FolderLog, AfterAClosingBatchOnlyTheKeeperGoesOn) {
   Recorder(client({.past = past, .is_keeper = true})).confirm();
-  scratch.write("run/.log-2", "");
+  LogFiles(folder).close_at(2);
   Recorder keeper(client({.is_keeper = true})), other(client({}));
   other->append(numbered(1, 0));
   keeper->append(numbered(0, 0));
@@ -75,7 +110,7 @@ TEST_F(FolderLog, AKeeperThatAloneHasWrittenOutlivesTheFolder) {
   keeper.await_size(1);
 
   fs::rename(scratch / "removed", folder);
-  await("the old log to be closed", [&] { return fs::exists(folder / ".log-2"); });
+  await("the old log to be closed", [&] { return fs::is_symlink(folder / ".log-2"); });
   const Recorder other(client({.known = 2}));
   await("the other to be sent to the keeper", [&] { return referrals == 1; });
 }
@@ -93,6 +128,100 @@ TEST_F(FolderLog, NorDoesOneThatWasNotAlone) {
   keeper.await_size(1);
   remove_folder();
   await("the end of both", [&] { return removals == 2; });
+}
+
+TEST_F(FolderLog, NobodyGoesOnFromADamagedFileOrAGap) {
+  {
+    Recorder keeper(client({.past = past, .is_keeper = true}));
+    write_three(keeper);
+  }
+  std::string damaged = read_file(folder / ".log-3");
+  damaged[8] ^= 1;
+  scratch.write("run/.log-3", damaged);
+  expect_to_be_sent_to_keeper();
+  fs::remove(folder / ".log-3");
+  expect_to_be_sent_to_keeper();
+}
+
+TEST_F(FolderLog, AFileThatIsCutIsMended) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  keeper.confirm();
+  fs::resize_file(folder / ".log-0", sizeof(Event));
+  keeper.confirm();
+  Recorder other(client({}));
+  other.confirm();
+  EXPECT_TRUE(other.events() == past);
+}
+
+TEST_F(FolderLog, OldFilesMayBePurged) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  write_three(keeper);
+  fs::remove(folder / ".log-0");
+  Recorder other(client({.known = 2}));
+  await("the other's answer", [&] { return referrals > 0 || other.size() == 3; });
+  EXPECT_EQ(referrals, 0);
+}
+
+TEST_F(FolderLog, AnOlderStateIsClosedWhereItEnds) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  write_three(keeper);
+  for (const char* name : {".log-2", ".log-3", ".log-4"}) fs::remove(folder / name);
+  keeper.confirm();
+  expect_to_be_sent_to_keeper();
+}
+
+TEST_F(FolderLog, NobodyGoesOnFromAnotherHistory) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  write_three(keeper);
+  Recorder other(client({.known = 3, .digest = extended({}, std::vector{past[0], past[1], numbered(5, 0)})}));
+  await("the other's answer", [&] { return removals > 0 || other.size() > 0; });
+  EXPECT_EQ(other.size(), 0u);
+}
+
+TEST_F(FolderLog, AKeeperEndsIfAnotherHasGoneOnInAFolderThatComesBack) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  keeper.confirm();
+  remove_folder();
+  keeper.confirm();
+  {
+    const FolderLogOptions options{.folder = scratch / "removed"};
+    Recorder other(std::bind_front(make_folder_log, options));
+    other->append(numbered(1, 0));
+    other.await_size(3);
+  }
+  fs::rename(scratch / "removed", folder);
+  await("its end", [&] { return removals == 1; });
+}
+
+// The others may still reach the folder, and go on there.
+TEST_F(FolderLog, AKeeperThatHasLostItsAccessWaits) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  keeper.confirm();
+  error_of_opening = error_of_creating = ESTALE;
+  keeper->append(numbered(0, 0));
+  std::this_thread::sleep_for(300ms);  // Nothing shows that it has tried.
+  EXPECT_EQ(keeper.size(), 2u);
+  error_of_opening = error_of_creating = 0;
+  keeper.await_size(3);
+  EXPECT_TRUE(fs::is_regular_file(folder / ".log-2"));
+}
+
+TEST_F(FolderLog, ALinkThatIsSentTwiceCountsOnce) {
+  links_are_sent_twice = true;
+  ASSERT_TRUE(can_keep_log_in(folder));
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  write_three(keeper);
+  EXPECT_EQ(keeper.confirm(), 5u);
+}
+
+TEST_F(FolderLog, AKeeperGoesOnThoughNoFileCanBeMade) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  keeper.confirm();
+  error_of_creating = EDQUOT;
+  keeper->append(numbered(0, 0));
+  keeper.await_size(3);
+  error_of_creating = 0;
+  expect_to_be_sent_to_keeper();
 }
 
 }  // namespace

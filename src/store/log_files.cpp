@@ -1,0 +1,131 @@
+#include "store/log_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/data/checksum.h"
+#include "base/sys/fd.h"
+#include "base/sys/files.h"
+#include "net/secret.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPrefix = ".log-";
+constexpr char kClosing[] = ".closing";  // A symbolic link, which no cut file can look like.
+
+// Follows the events.
+struct Trailer {
+  std::uint64_t place;
+  LogDigest digest;
+  std::uint64_t is_keepers;
+  std::uint64_t checksum;  // Of all before it.
+};
+
+std::vector<std::byte> encode(const LogBatch& batch) {
+  const Bytes events = std::as_bytes(std::span(batch.events));
+  std::vector<std::byte> bytes(events.size() + sizeof(Trailer));
+  std::ranges::copy(events, bytes.begin());
+  Trailer trailer{batch.place, batch.digest, batch.is_keepers, 0};
+  std::memcpy(&bytes[events.size()], &trailer, sizeof trailer);
+  trailer.checksum = checksum_of(Bytes(bytes).first(bytes.size() - sizeof trailer.checksum));
+  std::memcpy(&bytes[events.size()], &trailer, sizeof trailer);
+  return bytes;
+}
+
+Fd open_folder(const fs::path& folder) { return Fd(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
+
+int read_file(const fs::path& path, LogBatch& batch) {
+  batch.events.clear();
+  const Fd file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status;
+  if (!file || fstat(file.get(), &status) != 0) return errno == ELOOP ? 0 : errno;
+  std::vector<std::byte> bytes(status.st_size);
+  const ssize_t count = read(file.get(), bytes.data(), bytes.size());
+  if (count < 0) return errno;
+  if (count != status.st_size || bytes.size() < sizeof(Event) + sizeof(Trailer)) return EBADMSG;
+  const auto trailer = load<Trailer>(&bytes[bytes.size() - sizeof(Trailer)]);
+  batch.events = load_all<Event>(Bytes(bytes).first(bytes.size() - sizeof(Trailer)));
+  batch.digest = trailer.digest;
+  batch.is_keepers = trailer.is_keepers;
+  return encode(batch) == bytes ? 0 : EBADMSG;
+}
+
+// The contents are on the server's disk before they get the name, and the name is before this returns.
+int publish(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
+  const fs::path draft = path.parent_path() / (".draft-" + random_name());
+  Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return errno;
+  const std::vector<std::byte> bytes = encode(batch);
+  errno = ENOSPC;  // That is what a short write means.
+  const bool is_written = write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
+                          (fsync(file.get()) == 0 || errno == EINVAL) && close(file.release()) == 0;
+  int error = is_written && give_name(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
+  unlink(draft.c_str());
+  // If NFS has to send its request again, it may find the name taken by this very file.
+  if (LogBatch there{batch.place}; error == EEXIST && read_file(path, there) == 0 && there == batch) error = 0;
+  if (error == 0) fsync(open_folder(path.parent_path()).get());
+  return error;
+}
+
+}  // namespace
+
+LogDigest extended(LogDigest digest, std::span<const Event> events) {
+  for (const Event& event : events)
+    digest = LogDigest{checksum_of(bytes_of(std::array{std::uint64_t(digest), checksum_of(bytes_of(event))}))};
+  return digest;
+}
+
+fs::path LogFiles::name_of(std::uint64_t place) const {
+  return folder_ / (std::string(kPrefix) + std::to_string(place));
+}
+
+// The way to the folder leads through a descriptor. NFS calls that stale if it has been removed, but also if only this
+// machine has lost its access.
+int LogFiles::refresh() const {
+  if (open_folder(folder_)) return 0;
+  if (errno != ESTALE) return errno;
+  std::error_code no_link;
+  const fs::path above = fs::read_symlink(folder_.parent_path(), no_link);
+  return !no_link && !open_folder(above / folder_.filename()) && errno == ENOENT ? ENOENT : ESTALE;
+}
+
+std::set<std::uint64_t> LogFiles::places() const {
+  std::set<std::uint64_t> all;
+  for (const std::string& name : list_folder(folder_))
+    if (name.starts_with(kPrefix)) all.insert(std::strtoull(&name[kPrefix.size()], nullptr, 10));
+  return all;
+}
+
+int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
+  batch.place = place;
+  return read_file(name_of(place), batch);
+}
+
+int LogFiles::add(const LogBatch& batch) const { return publish(batch, name_of(batch.place), link); }
+
+int LogFiles::mend(const LogBatch& batch) const { return publish(batch, name_of(batch.place), rename); }
+
+void LogFiles::prepare_closing() const { std::ignore = symlink(kClosing, (folder_ / kClosing).c_str()); }
+
+int LogFiles::close_at(std::uint64_t place) const {
+  prepare_closing();
+  if (link((folder_ / kClosing).c_str(), name_of(place).c_str()) != 0) return errno;
+  fsync(open_folder(folder_).get());
+  return 0;
+}
+
+bool LogFiles::try_out() const {
+  const fs::path trial = folder_ / (".trial-" + random_name());
+  const bool works = publish({.events = std::vector<Event>(64)}, trial, link) == 0 &&
+                     publish({.events = std::vector<Event>(1)}, trial, link) == EEXIST;
+  unlink(trial.c_str());
+  return works;
+}
+
+}  // namespace ferry

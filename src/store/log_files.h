@@ -1,0 +1,54 @@
+// The files of a log in a folder (folder_log.h). Each is one batch, and is named after the place of its first event.
+//
+// All of these functions may hang with the folder. Those that give a number give an errno, or 0.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "core/view/event.h"
+
+namespace ferry {
+
+// Stands for all events of a log up to some place, so that two histories can be told apart.
+enum class LogDigest : std::uint64_t {};
+LogDigest extended(LogDigest digest, std::span<const Event> events);
+
+struct LogBatch {
+  std::uint64_t place = 0;
+  std::vector<Event> events;
+  LogDigest digest{};  // Up to its end.
+  bool is_keepers = true;
+
+  std::uint64_t end() const { return place + events.size(); }
+  bool is_closing() const { return events.empty(); }
+  bool operator==(const LogBatch&) const = default;
+};
+
+class LogFiles {
+ public:
+  explicit LogFiles(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Before the others, since an NFS client remembers that a name was missing. Gives ENOENT only if the folder has gone
+  // for everybody.
+  int refresh() const;
+  std::set<std::uint64_t> places() const;
+  int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
+  // Gives EEXIST if another batch has its place. It may be there after any other error.
+  int add(const LogBatch& batch) const;
+  int mend(const LogBatch& batch) const;  // Replaces what has its place.
+  // Ends the log there. That needs no room, if prepare_closing() had some.
+  int close_at(std::uint64_t place) const;
+  void prepare_closing() const;
+
+  bool try_out() const;  // Whether there is room, and a name can be taken only once.
+
+ private:
+  std::filesystem::path name_of(std::uint64_t place) const;
+
+  const std::filesystem::path folder_;
+};
+
+}  // namespace ferry
