@@ -6,10 +6,13 @@ and waited. The case of [restart_agents_never_ends](restart_agents_never_ends.md
 **Cause.** [The idle connection that proves an agent's end](long_cut_of_last_holders.md) was dialled only at the conductor's next tick after that
 agent's first answer.
 
-**Fix.** It is dialled on that answer.
+**Fix.** It is dialled on that answer. And an agent lets its ranks in only once it has dialled each partner that is not silent. So the connections
+are there before the first barrier ends.
 
-**What remains.** A double crash within the few round trips of that dial. `ferry drain --gone` ends the wait.
+**What remains.** Both crash before `ferry_init` has returned, or just as they wake from a pause that began before it. `ferry drain --gone` ends the wait.
 
-**Test.** None of its own, since it would race with the dial. The case passed twelve runs of twelve. `lifetimes.last_holders.killed` covers the watch.
+**Test.** `lifetimes.last_holders.early`, which holds those dials up.
 
-**Cost.** None.
+**Cost.** `ferry_init` takes a few round trips more, or one lease if a partner is silent. Not measured.
+
+**Attack.** A reviewer who did not write it delayed the dial, and the wait came back. That reviewer added the second half of the fix.

@@ -16,3 +16,5 @@ A launcher that has outlived its member of etcd notes that in the folder, so tha
 **Test.** `lifetimes.power_cuts.only_resets`, and `launcher.FolderWithEtcd.JobEndsWithMostOfItsMembers` for true resets. The change to `Neighbours` has no test of its own.
 
 **Cost.** Up to six idle connections from each launcher. A keeper's machine that has rebooted counts as silent.
+
+**Attack.** A reviewer who did not write it read it and ran its test, and found no fault.

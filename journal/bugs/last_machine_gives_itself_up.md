@@ -30,3 +30,6 @@ folder, and stay in etcd if that fails or hangs. This replaces the shrinking of 
 **Test.** `lifetimes.power_cuts.in_turn` and `launcher.IsTheKeeper/LastOfThree.OutlivesTheOthersInTurn`. `beside_a_cut` still passes.
 
 **Cost.** A cut of 4 s can move the log for the rest of the job. From then on failovers wait while the folder hangs.
+
+**Attack.** A reviewer who did not write it read the move for forks, by a late write to etcd, a paused member or two offers at once, and found none. The check, on three
+machines with crashes and cuts, found a second crash after the repair and before the move. [That is mended](two_members_die_together.md).

@@ -10,3 +10,5 @@ job's own store had a limit.
 **Test.** `launcher.Machines.DoNotWaitForEverForLastWordsThatEtcdCannotCarry`.
 
 **Cost.** After so long an outage a launcher gives 1, since it does not know how the others' ranks have ended.
+
+**Attack.** A reviewer who did not write it read it and ran its test, and found no fault.

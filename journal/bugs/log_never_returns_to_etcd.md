@@ -11,3 +11,5 @@ all that etcd had. If that keeper dies first, any other launcher writes that fir
 **Test.** `launcher.Leaving.TheLogOutlivesTheMachineThatItHasMovedTo`.
 
 **Cost.** From the move on, failovers wait while the folder hangs.
+
+**Attack.** A reviewer who did not write it had the check crash machines in turn after the move, and had one leave after the folder was deleted. The jobs went on.

@@ -11,3 +11,5 @@ is needed. Until then there are three, and two that accept calls are waited for.
 **Test.** `launcher.Leaving.AfterOneCrashOfThreeNoPauseOfEtcdHoldsTheJobUp`, which never resumes them.
 
 **Cost.** That of the move.
+
+**Attack.** A reviewer who did not write it read it and its test, and found no fault.

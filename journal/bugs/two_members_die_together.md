@@ -1,12 +1,23 @@
 # Open: two of three members die together
 
-**How it showed.** Of three machines that run the job's etcd, two lose power within a few seconds. The third may have a whole copy of everything
-by then, but it has no log.
+**How it showed.** Of three machines that run the job's etcd, two lost power within a few seconds. The third had a whole copy of everything
+by then, but no log. The check met it too: a crash, its repair, a pause, and a second crash.
 
-**Cause.** The log [leaves etcd](last_machine_gives_itself_up.md) once a member has been silent for 4 s, and that move needs a majority.
+**Cause.** The log [left etcd](last_machine_gives_itself_up.md) only once a member had been silent for 4 s, and that move needs a majority.
+A repair can be over after one lease.
 
-**Fix.** None. The third machine sees just what it would see if it were cut off while the other two went on, and then its log and its data would be
-old. The folder could tell it only if every event were written there first, and then a folder that hangs would stop every job's failovers.
-A shorter wait would narrow the gap, but would move the log for good at every hiccup. A job without etcd outlives this.
+**Fix, in part.** The log now moves as soon as a failover begins while a member's launcher is late with a call, if etcd would then have no slack. The
+folder has been tried by then. So the move is under way before the repair is, and a hiccup that causes no failover moves nothing.
+A launcher that has been killed is also found within 0.3 s, and not 2 s.
 
-**Test.** [`open.two_members_die_together`](../../tests/open/two_members_die_together.sh), which is expected to fail.
+**What remains.** Two members crash before the first failover, or the second crashes while a spare is replacing one that was killed. Of three
+machines, that loses memory anyway. Of four, it need not.
+
+The first of these cannot be mended for free. Two members must be able to go on without the third and the folder, which that one may serve.
+If the third and the folder could also go on without those two, a cut between the pairs would make two jobs. A job without etcd makes the other choice,
+and outlives this.
+
+**Test.** `lifetimes.power_cuts.after_the_repair` for the fix. [`open.two_members_die_together`](../../tests/open/two_members_die_together.sh), which is
+expected to fail, for what remains.
+
+**Cost.** A cut of one lease, and no longer of 4 s, can move the log for good. Each member's launcher calls the others five times a second.

@@ -89,6 +89,7 @@ int Agent::run() {
     if (take_descriptor_refusal()) conductor_.on_descriptor_refused();
     if (conductor_.is_in_job() && shown_version_ != conductor_.view().version()) show_view();  // Another agent's news.
     conductor_.poll(now);
+    if (!ranks_descriptors_.empty()) let_ranks_in(now);
     if (conductor_.take_roll_call())
       for (const auto& lane : lanes_) lane->ring();
     transport_->flush();
@@ -148,8 +149,19 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
     descriptors.push_back(lanes_.back()->doorbell());
   }
   acceptor_.start(name_.node, name_.incarnation);
-  if (view->node(name_.node).original) rank_listener_.open(std::move(descriptors));
+  if (view->node(name_.node).original) ranks_descriptors_ = std::move(descriptors);
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
+}
+
+// Ranks wait until this agent would see the end of each partner that answers. So however soon after a barrier two
+// holders are killed, nobody takes them for cut off.
+void Agent::let_ranks_in(Instant now) {
+  const std::vector<NodeId> silent = conductor_.silent_partners(now);
+  const auto is_awaited = [&](NodeId node) {
+    return !exit_watch_.has_dialled(node) && !std::ranges::count(silent, node);
+  };
+  if (!conductor_.is_in_job() || std::ranges::any_of(conductor_.partners(), is_awaited)) return;
+  rank_listener_.open(std::exchange(ranks_descriptors_, {}));
 }
 
 // A lane that is stuck cannot be joined, and may wake at any time. So the process ends around it, as if it were killed.

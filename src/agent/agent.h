@@ -31,6 +31,7 @@ class Agent final : public Worker {
   void show_view();
   void on_confirmed(Instant asked);
   void start_lanes(const std::shared_ptr<const View>& view);
+  void let_ranks_in(Instant now);
   void end_lanes(int status);
   void on_connection(Fd socket, const Hello& hello);
   void on_rank_exit(std::uint32_t local_rank);
@@ -63,6 +64,7 @@ class Agent final : public Worker {
   ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;
   std::vector<std::unique_ptr<LaneThread>> lanes_;
+  std::vector<int> ranks_descriptors_;  // Until they are let in.
   std::uint64_t shown_version_ = 0;
   Instant leave_at_ = kNever;
   bool told_of_joining_ = false;

@@ -29,6 +29,8 @@ void ExitWatch::watch(NodeId node, Instant now) {
                 });
 }
 
+bool ExitWatch::has_dialled(NodeId node) const { return lines_.contains(node) && lines_.at(node).look_at != kNever; }
+
 bool ExitWatch::has_exited(NodeId node) const {
   const auto found = lines_.find(node);
   return found != lines_.end() && found->second.incarnation == view_.node(node).incarnation &&

@@ -19,6 +19,7 @@ class ExitWatch {
   ExitWatch(NodeId self, const View& view, Dialler& dialler) : self_(self), view_(view), dialler_(dialler) {}
 
   void watch(NodeId node, Instant now);  // It has just answered.
+  bool has_dialled(NodeId node) const;   // With success or without.
   bool has_exited(NodeId node) const;
   // The other end of another agent's watch. It stays open for as long as that end does.
   void adopt(Fd socket);

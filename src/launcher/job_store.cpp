@@ -111,6 +111,7 @@ JobStore::News JobStore::take_news() {
     if (!unlanded_.empty() && unlanded_.front() == event) unlanded_.pop_front();
     if (may_use_folder_ && own_->etcd()) past_.push_back(event);
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
+    if (own_ && (event.kind == EventKind::promote || event.kind == EventKind::remirror)) own_->on_failover();
     if (event.kind != EventKind::launcher || !respondent_) continue;
     roster_.on_announcement(event);
     respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
@@ -118,6 +119,7 @@ JobStore::News JobStore::take_news() {
   if (own_ && !is_given_up_) seek_log(news.has_left_folder);
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();
+  is_removed_ = news.removed;
   return news;
 }
 
@@ -260,7 +262,8 @@ void JobStore::on_end() {
 }
 
 void JobStore::close(const View& view, bool has_job_ended) {
-  if (own_) return own_->close(view, roster_, has_job_ended, is_in_folder_);
+  // If the folder no longer has this machine's history, others may be going on with theirs.
+  if (own_) return own_->close(view, roster_, has_job_ended && !(is_removed_ && is_in_folder_), is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }

@@ -90,7 +90,7 @@ class JobStore {
   bool may_use_folder_ = false, is_in_folder_ = false;
   LauncherTethers tethers_;
   std::deque<Event> unlanded_;
-  bool is_given_up_ = false;
+  bool is_given_up_ = false, is_removed_ = false;
   Instant asked_at_;
   std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
 

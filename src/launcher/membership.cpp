@@ -8,7 +8,7 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kCallEvery = 1s, kPromoteEvery = 200ms;
+constexpr Duration kCallEvery = 1s, kPromoteEvery = 200ms, kPulseEvery = 150ms;
 constexpr Duration kTurn = 5s;              // A spare waits this long for each that is before it in line.
 constexpr Duration kWaitForSpare = 20s;     // A machine that is leaving has not much longer.
 constexpr Duration kLongestLearning = 30s;  // After that, a learner is only in the way.
@@ -57,7 +57,8 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (seat() == Seat::member) strike_out_the_dead(candidates, tethers);
-  lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates);
+  lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_nothing);
+  may_lack_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_silence);
   if (step_.valid() || Clock::now() < step_at_) return;
   if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
 
@@ -100,21 +101,34 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
   });
 }
 
+// A call that is not accepted at once is left open for longer, since the link may be slow.
+void Membership::take_pulses(const std::vector<Candidate>& candidates, const LauncherTethers& tethers) {
+  if (Clock::now() - probed_at_ < kPulseEvery) return;
+  std::map<std::uint32_t, Pulse> before = std::exchange(pulses_, {});
+  for (const Candidate& one : candidates) {
+    const std::uint32_t machine = one.keeper.machine;
+    if (one.seat != Seat::member || machine == self_.machine) continue;
+    const auto last = before.find(machine);
+    if (last == before.end() || last->second.probe.was_accepted()) {
+      pulses_.emplace(machine, Pulse{Probe(one.launcher)});
+      continue;
+    }
+    Pulse& pulse = pulses_.emplace(machine, std::move(last->second)).first->second;
+    pulse.is_late = tethers.holds(machine);
+    pulse.was_reset |= pulse.probe.was_reset();
+    const bool is_missed = Clock::now() - pulse.called_at >= kCallEvery;
+    if (pulse.was_reset || is_missed) pulse.was_refused = pulse.was_reset && !pulse.is_late;
+    if (is_missed) pulse = {Probe(one.launcher), Clock::now(), pulse.misses + 1, pulse.is_late, pulse.was_refused};
+    // A call that the launcher's end has broken off shows no reset.
+    if (!pulse.is_late && !pulse.was_reset && pulse.misses == 0) pulse.probe = Probe(one.launcher);
+  }
+  probed_at_ = Clock::now();
+}
+
 // The log shows a crash only after FERRY_EXPEL. But a launcher whose port is closed has gone, and its member with it.
 // One that is only silent keeps its vote until it is expelled: without it, the next crash could end the job.
 void Membership::strike_out_the_dead(std::vector<Candidate>& candidates, const LauncherTethers& tethers) {
-  if (Clock::now() - probed_at_ >= kCallEvery) {
-    probed_at_ = Clock::now();
-    std::map<std::uint32_t, Pulse> before = std::exchange(pulses_, {});
-    for (const Candidate& one : candidates) {
-      if (one.seat != Seat::member || one.keeper.machine == self_.machine) continue;
-      Pulse& pulse = pulses_.try_emplace(one.keeper.machine, Pulse{Probe(one.launcher)}).first->second;
-      const auto last = before.find(one.keeper.machine);
-      if (last == before.end() || last->second.probe.was_accepted()) continue;
-      pulse.misses = last->second.misses + 1;
-      pulse.was_refused = !tethers.holds(one.keeper.machine) && last->second.probe.was_reset();
-    }
-  }
+  take_pulses(candidates, tethers);
   for (Candidate& one : candidates) {
     const auto found = pulses_.find(one.keeper.machine);
     if (one.seat != Seat::member || found == pulses_.end()) continue;
@@ -125,9 +139,11 @@ void Membership::strike_out_the_dead(std::vector<Candidate>& candidates, const L
 
 // The dead are not counted, since a spare or the others remove their votes. But two members always need each other, and
 // a spare takes long to replace one whose calls all have to time out.
-bool Membership::is_slack_gone(const std::vector<Candidate>& candidates) const {
-  const auto is_silent = [](const auto& entry) {
-    return entry.second.misses >= kCallsToBeSure && !entry.second.was_refused;
+bool Membership::is_slack_gone(const std::vector<Candidate>& candidates, Lateness lateness) const {
+  const auto is_silent = [=](const auto& entry) {
+    const Pulse& pulse = entry.second;
+    return (pulse.misses >= kCallsToBeSure || (pulse.is_late && lateness == Lateness::is_silence)) &&
+           !pulse.was_refused;
   };
   std::size_t answering = 0, silent = 0, spares = 0;
   for (const Candidate& one : candidates) {

@@ -33,6 +33,8 @@ class Membership {
   bool is_vote_needed() const { return is_vote_needed_; }
   // The members that answer are just a majority, and no spare is about to change that.
   bool lacks_slack() const { return lacks_slack_; }
+  // The same, if members that are only late with an answer count as silent.
+  bool may_lack_slack() const { return may_lack_slack_; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
@@ -40,10 +42,12 @@ class Membership {
 
  private:
   enum class Next { again, start_learner, sit, end, stay };
+  enum class Lateness { is_nothing, is_silence };
   bool is_running() const { return member_ && member_->is_running(); }
   void become_spare();  // Unless its ports are taken.
   void strike_out_the_dead(std::vector<Candidate>& candidates, const LauncherTethers& tethers);
-  bool is_slack_gone(const std::vector<Candidate>& candidates) const;
+  void take_pulses(const std::vector<Candidate>& candidates, const LauncherTethers& tethers);
+  bool is_slack_gone(const std::vector<Candidate>& candidates, Lateness lateness) const;
   void take(Next next);
   void start_learner();
 
@@ -61,12 +65,15 @@ class Membership {
   Seat seat_ = Seat::none;
   std::vector<Fd> ports_;  // Held for this machine's member.
   std::optional<EtcdMember> member_;
-  bool is_vote_needed_ = false, lacks_slack_ = false;
+  bool is_vote_needed_ = false, lacks_slack_ = false, may_lack_slack_ = false;
   Instant step_at_, probed_at_;
   struct Pulse {  // Of another member's launcher.
     Probe probe;
+    Instant called_at = Clock::now();
     std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
+    bool is_late = false;      // A call takes long, though it has not been seen to end.
     bool was_refused = false;
+    bool was_reset = false;  // The present call.
   };
   std::map<std::uint32_t, Pulse> pulses_;  // By machine.
 

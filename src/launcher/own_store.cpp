@@ -22,6 +22,7 @@ using Json = nlohmann::json;
 
 constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kFailoverTime = 2s;  // So long after a failover, a member that is late is taken for its cause.
 
 // A member reserves 125 MB for its logs as it starts, and dies without them.
 bool can_run_member(const std::filesystem::path& scratch) {
@@ -212,8 +213,11 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
   return all;
 }
 
+// Once a repair has finished, the memory could outlive another crash. So the log moves as soon as the failover begins.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
-  return (etcd_ && is_folder_safer_) || are_keepers_leaving(roster, view);
+  const bool is_failing_over = Clock::now() < failing_over_until_;
+  return (etcd_ && is_folder_safer_ && (is_failing_over || membership_->lacks_slack())) ||
+         are_keepers_leaving(roster, view);
 }
 
 // Two members would need both their machines, and the embedded store needs only one. A keeper announces the move to it
@@ -230,6 +234,8 @@ bool OwnStore::are_keepers_leaving(const Roster& roster, const View& view) const
   }
   return is_keeper_leaving && seats < 3;
 }
+
+void OwnStore::on_failover() { failing_over_until_ = Clock::now() + kFailoverTime; }
 
 void OwnStore::on_move(const Event& move, bool is_keeper) {
   const std::string address = address_text(move.endpoint.address);
@@ -263,8 +269,9 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   if (!etcd_ || !membership_ || !view.started() || view.over() || are_keepers_leaving(roster, view)) return;
   membership_->tend(candidates(roster, view), tethers, may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
-  is_folder_safer_ &= membership_->lacks_slack();
-  if (uses_folder_ && membership_->lacks_slack() && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
+  const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack();
+  is_folder_safer_ &= is_in_doubt;
+  if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
     trial_ = std::async(std::launch::async, can_keep_log_in, log_folder());
   }

@@ -76,7 +76,6 @@ class FolderLog final : public EventLog {
 
   // Files that the listener has had in full do not matter.
   bool find_start(const std::set<std::uint64_t>& places) {
-    if (options_.is_keeper) files_.prepare_closing();
     const std::vector<Event>& past = options_.past;
     if (places.empty() && !past.empty() && next_ <= past.size()) {
       const LogBatch first{0, past, extended({}, past)};

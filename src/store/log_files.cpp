@@ -115,7 +115,11 @@ void LogFiles::prepare_closing() const { std::ignore = symlink(kClosing, (folder
 
 int LogFiles::close_at(std::uint64_t place) const {
   prepare_closing();
-  if (link((folder_ / kClosing).c_str(), name_of(place).c_str()) != 0) return errno;
+  const fs::path closing = folder_ / kClosing, name = name_of(place);
+  // NFS can only link, and tmpfs counts a link as one more file.
+  if (link(closing.c_str(), name.c_str()) != 0 &&
+      (errno != ENOSPC || renameat2(AT_FDCWD, closing.c_str(), AT_FDCWD, name.c_str(), RENAME_NOREPLACE) != 0))
+    return errno;
   fsync(open_folder(folder_).get());
   return 0;
 }
@@ -125,6 +129,7 @@ bool LogFiles::try_out() const {
   const bool works = publish({.events = std::vector<Event>(64)}, trial, link) == 0 &&
                      publish({.events = std::vector<Event>(1)}, trial, link) == EEXIST;
   unlink(trial.c_str());
+  if (works) prepare_closing();
   return works;
 }
 

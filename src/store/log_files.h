@@ -39,14 +39,14 @@ class LogFiles {
   // Gives EEXIST if another batch has its place. It may be there after any other error.
   int add(const LogBatch& batch) const;
   int mend(const LogBatch& batch) const;  // Replaces what has its place.
-  // Ends the log there. That needs no room, if prepare_closing() had some.
+  // Ends the log there. That needs no room, if try_out() has succeeded.
   int close_at(std::uint64_t place) const;
-  void prepare_closing() const;
 
   bool try_out() const;  // Whether there is room, and a name can be taken only once.
 
  private:
   std::filesystem::path name_of(std::uint64_t place) const;
+  void prepare_closing() const;
 
   const std::filesystem::path folder_;
 };

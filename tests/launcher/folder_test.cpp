@@ -446,23 +446,33 @@ TEST_F(FolderWithEtcd, DoesWithoutItWhereDevShmIsSmall) {
   EXPECT_TRUE(fs::is_empty(private_folder));
 }
 
-TEST_F(FolderWithEtcd, AFolderThatFillsUpDoesNotStopTheLog) {
+void expect_job_to_outlive_full_folder(const std::string& limit, const std::string& filling) {
   if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
-  const Scratch scratch;
-  Child job(fmt::format("exec unshare -rm sh {}", scratch.write("job", fmt::format(R"(
-    cd {0} && mount -t tmpfs -o size=4m none {1} || exit
+  const Scratch scratch, shared;
+  const Barriers program{};
+  const std::string script =
+      fmt::format(R"(
+    cd {0} && mount -t tmpfs -o {4} none {1} || exit
     for machine in 0 1; do
       {2} run --meet-in {1} --interface lo --job job --machines 2 --machine $machine --survive -- {3} >$machine 2>&1 &
     done
     until grep -qs 'is on node' 0 && grep -qs 'is on node' 1; do sleep 0.02; done
-    cat /dev/zero >{1}/filler; echo filled; wait; cat 0 1)",
-                                                                                   scratch.path(), shared.path(),
-                                                                                   FERRY_PROGRAM, program.command()))));
+    (cd {1} && {5}); echo filled; wait; cat 0 1)",
+                  scratch.path(), shared.path(), FERRY_PROGRAM, program.command(), limit, filling);
+  Child job("exec unshare -rm sh " + scratch.write("job", script));
   job.await_output("filled");
   program.finish();
   job.wait();
   for (const char* text : {"cannot outlive this machine", "rank 0 is done", "rank 1 is done"})
     EXPECT_THAT(job.output(), HasSubstr(text));
+}
+
+TEST_F(FolderWithEtcd, AFolderThatFillsUpDoesNotStopTheLog) {
+  expect_job_to_outlive_full_folder("size=4m", "cat /dev/zero >filler");
+}
+
+TEST_F(FolderWithEtcd, NorDoesOneThatTakesNoMoreFiles) {
+  expect_job_to_outlive_full_folder("nr_inodes=64", "seq 64 | xargs touch");
 }
 
 TEST(PidFile, IsRemovedOnlyIfThisJobWroteIt) {

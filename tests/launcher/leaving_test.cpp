@@ -435,6 +435,20 @@ TEST_F(Leaving, AKeeperThatWakesAfterTheEndDoesNotGoOnAlone) {
   machines[0].expect_end(1, "it has ended without this machine");
 }
 
+TEST_F(Leaving, AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere) {
+  start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
+  fs::rename(run, shared / "away");
+  machines[0].await_output("cannot outlive this machine");
+  machines[0].signal(SIGSTOP);
+  machines[0].signal_node(0, SIGSTOP);
+  fs::rename(shared / "away", run);
+  machines[1].await_output("node 0 has been expelled");
+  machines[0].signal(SIGCONT);
+  machines[0].expect_end(1, "it has ended without this machine");
+  expect_success_on({1});
+}
+
 TEST_F(Leaving, EtcdOutlivesThreeCrashesInTurnOnFiveMachines) {
   start_all(5, "FERRY_LEASE=3s");
   for (int machine : {0, 1}) {

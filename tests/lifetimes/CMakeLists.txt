@@ -18,12 +18,12 @@ add_test(NAME lifetimes.forged_resets
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> "reject with tcp reset")
 add_test(NAME lifetimes.blackout
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/blackout.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
-foreach(story in_turn beside_a_cut beside_resets only_resets crowded_resets)
+foreach(story in_turn after_the_repair beside_a_cut beside_resets only_resets crowded_resets)
   add_test(NAME lifetimes.power_cuts.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.power_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
 endforeach()
-foreach(story cut killed power)
+foreach(story cut killed early power)
   add_test(NAME lifetimes.last_holders.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/last_holders.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.last_holders.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

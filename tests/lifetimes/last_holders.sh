@@ -2,6 +2,7 @@
 # last_holders.sh FERRY RANK_PROGRAM STORY: machine 0 keeps the log, and the other two have both copies of rank 1's memory.
 #   cut     They are cut off from all else for over ten times FERRY_EXPEL, and come back.
 #   killed  They are killed with their launchers. Their kernel shows that.
+#   early   The same, right after their first barrier, while the calls that are to show it are slow.
 #   power   They lose power, and only the operator can tell.
 set -eu
 if [ $# = 3 ]; then
@@ -12,6 +13,15 @@ ip link set lo up
 cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -pr) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_KEEPERS=one FERRY_MIRROR_WIDTH=1 FERRY_LEASE=1s FERRY_EXPEL=2s
+if [ "$3" = early ]; then
+  FERRY_LEASE=2s FERRY_EXPEL=4s
+  nft add table ip slow
+  nft add chain ip slow input '{ type filter hook input priority 0; }'
+  for bits in $(seq 256 32 1024); do # Their greeting names ExitWatch::kChannel.
+    echo "add rule ip slow input meta l4proto tcp @th,$bits,32 0xfeffffff counter drop"
+  done | nft -f -
+  timeout 60 sh -c "until nft list table ip slow | grep -q 'packets [1-9]'; do sleep 0.02; done; sleep 0.5; nft delete table ip slow" &
+fi
 
 for machine in 0 1 2; do
   "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job holders-$$ --machines 3 --machine $machine \
@@ -21,9 +31,9 @@ done
 await() { timeout 60 sh -c "until grep -qs '$2' output-$1; do sleep 0.05; done"; }
 agent_of() { grep -o '"agent": *[0-9]*' "pids-$1" | grep -o '[0-9]*$'; }
 for machine in 0 1 2; do await $machine "is on node"; done
-sleep 2 # The agents have answered each other.
+[ "$3" = early ] || sleep 2 # The agents have answered each other.
 
-if [ "$3" != killed ]; then
+if [[ $3 != killed && $3 != early ]]; then
   # Connections within machine 0 go on. Its launcher has port 7001.
   own=$(ss -Htnp state established | awk -v agent="pid=$(agent_of 0)," -v launcher="pid=${pids[0]}," \
     '(index($0, agent) || index($0, launcher)) && $4 !~ /:70[12].$/ {sub(/.*:/, "", $3); if ($3 !~ /^700.$/) print $3}')

@@ -1,6 +1,7 @@
 #!/bin/bash
 # power_cuts.sh FERRY RANK_PROGRAM STORY: three machines run etcd.
 #   in_turn        Two lose power in turn, within FERRY_EXPEL, and the first goes on.
+#   after_the_repair  The same, but the second goes as soon as all memory has two copies again.
 #   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
 #   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
 #   only_resets    Machine 0 alone keeps the log, and such a firewall stands before it for over twice FERRY_EXPEL.
@@ -16,7 +17,7 @@ nft add chain ip cut input '{ type filter hook input priority 0; }'
 cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -p) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_LEASE=2s FERRY_EXPEL=8s
-[ "$3" = in_turn ] || FERRY_EXPEL=25s
+if [[ $3 = in_turn || $3 = after_the_repair ]]; then export FERRY_LOG=debug; else FERRY_EXPEL=25s; fi
 [ "$3" != crowded_resets ] || ulimit -n 1024
 [[ $3 != only_resets && $3 != crowded_resets ]] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
 
@@ -26,6 +27,8 @@ for machine in 0 1 2; do
   pids[machine]=$!
 done
 await() { timeout 60 sh -c "until grep -qs '$2' output-$1; do sleep 0.05; done"; }
+# After three joins, two shards have each had a failover and a repair.
+await_repair() { await 0 'node 0: view \([7-9]\|[1-9][0-9]\): .* 0 shards at risk'; }
 cut_off() {
   nft add rule ip cut input th dport 70${1}0-70${1}9 drop
   nft add rule ip cut input th sport 70${1}0-70${1}9 drop
@@ -33,6 +36,14 @@ cut_off() {
 cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
 for machine in 0 1 2; do await $machine "is on node"; done
+if [ "$3" = after_the_repair ]; then
+  sleep 2  # Nothing shows that the launchers' first calls have been acknowledged.
+  cut_power 1
+  await_repair
+  cut_power 2
+  await 0 'node 2 \(has been expelled\|is silent, and\)'  # Either comes through the log.
+  exit
+fi
 if [ "$3" = only_resets ]; then
   sleep 2  # Nothing shows that the launchers' first calls have been acknowledged.
   nft add rule ip cut input tcp dport 7000-7009 reject with tcp reset
@@ -75,7 +86,9 @@ if [ "$3" != in_turn ]; then
   exit
 fi
 cut_power 1
+sleep 3
 await '[02]' "taken over its log"
+await_repair
 cut_power 2
 touch finish
 wait "${pids[0]}"

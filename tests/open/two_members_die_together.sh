@@ -1,8 +1,8 @@
 #!/bin/sh
-# Of three machines that run the job's etcd, one loses power, and two seconds later a second one. The third is healthy and may have a whole copy of
-# everything by then, but etcd has no majority, so the job cannot go on. (CONTROL=1: the second crash comes after ten seconds.)
-# Cause: the log leaves etcd only once a member has been silent for 4 s, and that move needs a majority.
-# No fix is known but to do without etcd: the third cannot tell this from being cut off while the other two go on.
+# Of four machines, three run the job's etcd. Two of those lose power at the same moment. They had no memory in common, so the others have a copy of
+# everything, but etcd has no majority, and the job cannot go on. (CONTROL=1: the second crash comes after ten seconds.)
+# Cause: the log leaves etcd with the first failover, and that move needs a majority.
+# No fix is known but to do without etcd: the others cannot tell this from being cut off while those two go on.
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'rm -rf "$work"' EXIT
 cat >keep.c <<'C'
@@ -79,17 +79,17 @@ def crash(machine, launcher):  # As a loss of power: nobody is told.
     for group in nodes_of(machine) + [launcher.pid]: send(group, signal.SIGKILL)
 
 # ---- The story ----
-make_machines(3)
-launchers = [launch(m, 3, ["--meet-in", os.getcwd(), "--survive"], ["./keep"], FERRY_EXPEL="15s") for m in range(3)]
-if not until(lambda: all("ready" in text(f"log{m}") for m in range(3)), 30): give_up("the job did not start")
-crash(1, launchers[1])
-time.sleep(10 if CONTROL else 2)
+make_machines(4)
+launchers = [launch(m, 4, ["--meet-in", os.getcwd(), "--survive"], ["./keep"], FERRY_EXPEL="15s") for m in range(4)]
+if not until(lambda: all("ready" in text(f"log{m}") for m in range(4)), 30): give_up("the job did not start")
+crash(0, launchers[0])
+time.sleep(10 if CONTROL else 0)
 crash(2, launchers[2])
 open("go", "w").close()
-until(lambda: "has read all" in text("log0") or "rank 0 is expelled" in text("log0"), 70)
-print(text("log0"), end="")
-if "has read all" in text("log0") and "the word of" not in text("log0"): finish(0, "The last machine has read every fenced word.")
-finish(1, "The last machine was healthy and had a copy of everything, but gave itself up or never went on.")
+until(lambda: "has read all" in text("log1") or "rank 1 is expelled" in text("log1"), 70)
+print(text("log1"), end="")
+if "has read all" in text("log1") and "the word of" not in text("log1"): finish(0, "The others have read every fenced word.")
+finish(1, "The others were healthy and had a copy of everything, but never went on.")
 PY
 unshare -n true || exit 2
 timeout 115 unshare -n python3 test.py

@@ -36,6 +36,7 @@ class Conductor {
   const View& view() const { return view_; }
   bool is_in_job() const { return view_.started() && joined_ && !is_expelled(); }
   bool is_expelled() const { return memory_.header().expelled; }
+  std::vector<NodeId> partners() const { return liveness_.partners(); }
   std::vector<NodeId> silent_partners(Instant now) const {
     std::vector<NodeId> nodes = liveness_.partners();
     std::erase_if(nodes, [&](NodeId node) { return !liveness_.is_silent(node, now); });
