@@ -114,10 +114,10 @@ void Membership::take_pulses(const std::vector<Candidate>& candidates, const Lau
       continue;
     }
     Pulse& pulse = pulses_.emplace(machine, std::move(last->second)).first->second;
-    pulse.is_late = tethers.holds(machine);
+    pulse.is_late = pulse.probe.is_unanswered();
     pulse.was_reset |= pulse.probe.was_reset();
     const bool is_missed = Clock::now() - pulse.called_at >= kCallEvery;
-    if (pulse.was_reset || is_missed) pulse.was_refused = pulse.was_reset && !pulse.is_late;
+    if (pulse.was_reset || is_missed) pulse.was_refused = pulse.was_reset && !tethers.holds(machine);
     if (is_missed) pulse = {Probe(one.launcher), Clock::now(), pulse.misses + 1, pulse.is_late, pulse.was_refused};
     // A call that the launcher's end has broken off shows no reset.
     if (!pulse.is_late && !pulse.was_reset && pulse.misses == 0) pulse.probe = Probe(one.launcher);

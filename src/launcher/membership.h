@@ -71,7 +71,7 @@ class Membership {
     Probe probe;
     Instant called_at = Clock::now();
     std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
-    bool is_late = false;      // A call takes long, though it has not been seen to end.
+    bool is_late = false;      // A call has had no answer of any kind.
     bool was_refused = false;
     bool was_reset = false;  // The present call.
   };

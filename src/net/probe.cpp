@@ -26,6 +26,11 @@ bool Probe::was_reset() const {
 
 bool Probe::was_accepted() const { return is_established(socket_.get()); }
 
+bool Probe::is_unanswered() const {
+  pollfd answered{socket_.get(), POLLOUT};
+  return error_ == EINPROGRESS && poll(&answered, 1, 0) == 0;
+}
+
 bool Probe::is_held_open() const {
   pollfd closed{socket_.get(), POLLRDHUP};
   return was_accepted() && poll(&closed, 1, 0) <= 0;

@@ -14,6 +14,7 @@ class Probe {
   explicit Probe(Endpoint to);
   bool was_reset() const;  // Ask once, when the answer has had time to come.
   bool was_accepted() const;
+  bool is_unanswered() const;
   // Accepted, and not closed since. A probe sends nothing, so a firewall has nothing to answer with a reset.
   bool is_held_open() const;
   int socket() const { return socket_.get(); }

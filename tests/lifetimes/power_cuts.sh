@@ -37,7 +37,6 @@ cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
 for machine in 0 1 2; do await $machine "is on node"; done
 if [ "$3" = after_the_repair ]; then
-  sleep 2  # Nothing shows that the launchers' first calls have been acknowledged.
   cut_power 1
   await_repair
   cut_power 2

@@ -11,11 +11,12 @@
 
 // The linker sends this program's calls here, so that a folder can misbehave as one on NFS does.
 namespace {
-std::atomic<bool> links_are_sent_twice = false;
+std::atomic<bool> links_are_sent_twice = false, links_are_refused = false;
 std::atomic<int> error_of_opening = 0, error_of_creating = 0;
 }  // namespace
 
 extern "C" int __wrap_link(const char* from, const char* to) {
+  if (links_are_refused) return errno = EPERM, -1;
   if (links_are_sent_twice) std::ignore = linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
   return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
 }
@@ -34,7 +35,7 @@ using End = FolderLogOptions::End;
 class FolderLog : public testing::Test {
  protected:
   FolderLog() { fs::create_directory(folder); }
-  ~FolderLog() override { links_are_sent_twice = false, error_of_opening = error_of_creating = 0; }
+  ~FolderLog() override { links_are_sent_twice = links_are_refused = false, error_of_opening = error_of_creating = 0; }
 
   LogFactory client(FolderLogOptions options) {
     options.folder = folder;
@@ -204,6 +205,11 @@ TEST_F(FolderLog, AKeeperThatHasLostItsAccessWaits) {
   error_of_opening = error_of_creating = 0;
   keeper.await_size(3);
   EXPECT_TRUE(fs::is_regular_file(folder / ".log-2"));
+}
+
+TEST_F(FolderLog, NeedsHardLinks) {
+  links_are_refused = true;
+  EXPECT_FALSE(can_keep_log_in(folder));
 }
 
 TEST_F(FolderLog, ALinkThatIsSentTwiceCountsOnce) {
