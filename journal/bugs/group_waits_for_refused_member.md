@@ -11,5 +11,8 @@ rank's next call for the next round. So members that all make the same mistake, 
 
 **Test.** `faults.AGroup.DoesNotWaitFor*`. Two more guard against answering too readily: `StaysInStep*` and `WaitsForASlowMember*`.
 
-**Cost.** A query's header has changed. Nothing tells which group a stray was meant for. So a rank that makes one, and then is a whole
-timeout late for another group, gives that group `FERRY_ERR_ARGUMENT`. Well-formed sets that differ are still different groups.
+**Cost.** A query's header has changed. A stray [can be misread](stray_call_is_misread.md). Well-formed sets that differ are still different groups.
+
+**Attack.** A reviewer who did not write it made strays in one group and was late for another, and mixed them with other groups and with
+cycles. That gave [a wrong refusal and waits without end](stray_call_refuses_another_group.md), which are mended. A group of the whole job
+[still waits](stray_call_is_misread.md).

@@ -93,6 +93,61 @@ TEST(AGroup, WaitsForASlowMemberThatHasMadeTheSameMistake) {
   job.finish(0);
 }
 
+// Ranks 1 and 2 make the same mistake in a group of their own. Then rank 1 is late for a group with rank 0.
+TEST(AGroup, WaitsForASlowMemberWhoseMistakeWasInAnotherGroup) {
+  Job job({.nodes = 4, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=200ms"}});
+  const auto free_twice = [] {
+    ferry_segment segment;
+    EXPECT_OK(allocate_among({1, 2}, &segment));
+    EXPECT_OK(patiently([&] { return ferry_free(segment); }));
+    EXPECT_STATUS(ferry_free(segment), FERRY_ERR_ARGUMENT);
+  };
+  job.start(1, free_twice), job.on(2, free_twice), job.finish(1);
+  for (const int rank : {1, 2}) job.on(rank, [] { EXPECT_STATUS(allocate_among({1, 2, 2}), FERRY_ERR_ARGUMENT); });
+  const auto allocate = [] { EXPECT_OK(patiently([] { return allocate_among({0, 1}); })); };
+  job.start(0, allocate);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  ASSERT_FALSE(job.has_finished(0));
+  job.on(1, allocate);
+  job.finish(0);
+}
+
+// Rank 0 has made a mistake too, but in another group. And rank 1 goes on to a group of its own.
+TEST(AGroup, DoesNotWaitForARefusedMemberWhateverOtherGroupsDo) {
+  Job job({.nodes = 3, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=1s"}});
+  static ferry_segment freed, current;
+  const auto prepare = [] {
+    EXPECT_OK(allocate_among({0, 1}, &freed));
+    EXPECT_OK(patiently([] { return ferry_free(freed); }));
+    EXPECT_OK(patiently([] { return allocate_among({0, 1}, &current); }));
+  };
+  job.start(0, prepare), job.on(1, prepare), job.finish(0);
+  job.on(1, [] {
+    EXPECT_STATUS(ferry_seal(freed), FERRY_ERR_ARGUMENT);
+    EXPECT_OK(patiently([] { return allocate_among({1}); }));
+  });
+  job.on(0, [] {
+    EXPECT_STATUS(allocate_among({0, 2, 2}), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(patiently([] { return ferry_seal(current); }), FERRY_ERR_ARGUMENT);
+  });
+}
+
+// Rank 1's second call waits behind the round that its first counts for. That needs rank 2, which waits for rank 1.
+TEST(AGroup, ThatWaitsForAMemberWhichIsTryingAgainElsewhereFails) {
+  Job job({.nodes = 4, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=200ms"}});
+  const auto allocate = [] {
+    if (ferry_rank() < 3) {
+      EXPECT_STATUS(allocate_among(ferry_rank() < 2 ? std::vector{0, 1, 2} : std::vector{1, 2}), FERRY_ERR_ARGUMENT);
+    }
+    EXPECT_OK(patiently(ferry_barrier));
+  };
+  job.on(1, [] { EXPECT_STATUS(allocate_among({1, 1}), FERRY_ERR_ARGUMENT); });
+  job.start(0, allocate);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  for (const int rank : {1, 2, 3}) job.start(rank, allocate);
+  job.finish_all();
+}
+
 // Each of the first ranks names itself and the next, in a ring. The last rank waits for the ring from outside it.
 TEST(AGroup, ThatWaitsForAnotherWhichWaitsForItFails) {
   for (const Shape& shape : {Shape{1, 4}, Shape{2, 2}, Shape{4, 1}, Shape{3, 2}}) {

@@ -34,7 +34,9 @@ void Collectives::enter(Op& op) {
     strayed->second = &op;
     return;
   }
-  const std::uint32_t strays = memory_.local_rank(local_rank).stray_calls.exchange(0);
+  StrayCalls& stray_calls = memory_.local_rank(local_rank).stray_calls;
+  const std::uint32_t strays = id.era == 0 ? 0 : stray_calls.count({id.team, team.members});
+  stray_calls.forget_on_entering(id.team, id.era == 0);
   Entry& entry = team.entered[local_rank];
   entry = {&op, call, payload.first(sizeof call), payload.subspan(values_at), outbox_.now(), strays};
   open_.insert(id);
@@ -137,8 +139,10 @@ void Collectives::follow_waits(Series id, Team& team) {
   for (Series other_id : open_) {
     Team& other = teams_.at(other_id);
     if (other_id.era != era_ || other_id == id || other.withheld || other.tree.failures != view_.failures()) continue;
-    for (const auto& [local_rank, entry] : other.entered) {
-      if (std::ranges::count(team.tree.local_ranks, local_rank) == 0) continue;
+    for (std::uint32_t local_rank : team.tree.local_ranks) {
+      const auto strayed = other.strayed.find(local_rank);
+      const bool is_in_next_round = strayed != other.strayed.end() && strayed->second != nullptr;
+      if (!other.entered.contains(local_rank) && !is_in_next_round) continue;
       if (team.waiters.contains({other_id.team, other.finished + 1})) team.deadlocked.insert(local_rank);
       other.waiters.insert(team.waiters.begin(), team.waiters.end());
       other.waiters.insert({id.team, team.finished + 1});
@@ -146,16 +150,17 @@ void Collectives::follow_waits(Series id, Team& team) {
   }
 }
 
-void Collectives::count_strays(Team& team, Instant now) const {
+void Collectives::count_strays(Series id, Team& team, Instant now) const {
   for (std::uint32_t local_rank : team.tree.local_ranks)
     if (const auto at = team.entered.find(local_rank); at != team.entered.end())
       if (const Entry& entry = at->second; now - entry.since >= entry.call.timeout)
         team.fewest_strays = std::min(team.fewest_strays, entry.strays);
+  const StrayCalls::Group group(id.team, team.members);
   for (std::uint32_t local_rank : team.tree.local_ranks) {
-    std::atomic<std::uint32_t>& strays = memory_.local_rank(local_rank).stray_calls;
-    if (strays > team.fewest_strays && !team.entered.contains(local_rank) &&
+    StrayCalls& strays = memory_.local_rank(local_rank).stray_calls;
+    if (strays.count(group) > team.fewest_strays && !team.entered.contains(local_rank) &&
         team.strayed.try_emplace(local_rank).second)
-      --strays;
+      strays.take_one(group);
   }
 }
 
@@ -211,7 +216,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
       for (NodeId child : tree.children) send<wire::Query>(child, id, team.finished);
     return;
   }
-  if (overdue && id.era != 0) follow_waits(id, team), count_strays(team, now);
+  if (overdue && id.era != 0) follow_waits(id, team), count_strays(id, team, now);
   auto sum = settled && !team.arrived ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
     if (sum->tally.survivors < survivors_before(id, team))

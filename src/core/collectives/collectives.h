@@ -20,9 +20,9 @@
 // finish before theirs, and pass them on through such members. A round that meets itself there is in a cycle, which no
 // delay can bring about and none can end. The member that closes the cycle counts as refusing too.
 //
-// A call that names no group, as with a malformed set, is a stray: its rank has only counted it, and gone on. If
-// another member has waited for a whole timeout and has made fewer strays, one of them is taken to be meant for its
-// round, and counts as refusing. Members that have all made the same mistake are thus still waited for.
+// A call that names no group, as with a malformed set, is a stray: its rank has only noted it, and gone on. A group
+// counts the strays that may be meant for it. If another member has waited for a whole timeout and has made fewer, one
+// of them counts as refusing its round. Members that have all made the same mistake are thus still waited for.
 #pragma once
 
 #include <map>
@@ -109,7 +109,7 @@ class Collectives : ConductorPart {
   bool has_arrived(const Team& team, NodeId child) const;
   void open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
   void follow_waits(Series id, Team& team);
-  void count_strays(Team& team, Instant now) const;
+  void count_strays(Series id, Team& team, Instant now) const;
   static std::vector<std::byte> query_of(const Team& team);
   void forget_past_eras();
   std::uint32_t survivors_before(Series id, const Team& team) const;

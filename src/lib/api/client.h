@@ -24,6 +24,11 @@ struct Client {
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
   Team group;  // The one that is allocating. A rank must be able to name it even without heap, to refuse there.
+  struct Freed {
+    SegmentId id;
+    std::uint64_t team;
+  };
+  std::array<Freed, 256> freed{};  // The segments of groups that were freed last, so that a stale handle tells whose.
   std::optional<Pool> pool;
 
   Status check_rank(int rank) const {

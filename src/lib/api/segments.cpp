@@ -74,10 +74,21 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
       });
 }
 
-// There is no telling who else takes part, so the agent answers for this rank where a group waits for it in vain.
-Status refuse_alone(Client& client, Status refusal) {
-  ++client.attachment.memory().local_rank(client.attachment.local_rank()).stray_calls;
-  return refusal;
+// Nobody else may be taking part, so the call does not wait. The agent answers for it where a group waits in vain.
+StrayCalls& strays_of(Client& client) {
+  return client.attachment.memory().local_rank(client.attachment.local_rank()).stray_calls;
+}
+
+void note_stray(Client& client, const int* ranks, int count) {
+  std::uint64_t others = 0;
+  for (int i = 0; ranks != nullptr && i < count; ++i)
+    if (ranks[i] >= 0 && ranks[i] < ferry_size() && ranks[i] != ferry_rank()) others |= StrayCalls::bit_of(ranks[i]);
+  strays_of(client).add_naming(others);
+}
+
+void note_stray(Client& client, ferry_segment handle) {
+  const auto freed = std::ranges::find(client.freed, SegmentId{handle.id}, &Client::Freed::id);
+  freed != client.freed.end() ? strays_of(client).add_for(freed->team) : strays_of(client).add_naming(0);
 }
 
 Status name_group(Client& client, const int* ranks, int count) {
@@ -177,7 +188,10 @@ ferry_segment expose(Client& client, const Segment& segment) {
 Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
   const Status refusal = client.find(handle, segment);
   if (refusal == FERRY_OK) return FERRY_OK;
-  if ((handle.id & kMarkBits) == kGroupMark) return refuse_alone(client, refusal);
+  if ((handle.id & kMarkBits) == kGroupMark) {
+    note_stray(client, handle);
+    return refusal;
+  }
   return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
     rounds.refuse(refusal);
     return rounds.run();
@@ -252,7 +266,10 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment) {
   return in_job(__func__, [&](Client& client) {
-    if (const Status refusal = name_group(client, ranks, count)) return refuse_alone(client, refusal);
+    if (const Status refusal = name_group(client, ranks, count)) {
+      note_stray(client, ranks, count);
+      return refusal;
+    }
     return allocate(client, client.group, bytes, options, segment);
   });
 }
@@ -272,6 +289,10 @@ ferry_status ferry_free(ferry_segment handle) {
       if (status != FERRY_OK) return status;
       client.attachment.memory().header().exposed -= mine;
       exposure_of(client, *segment).bytes -= mine;
+      if (segment->team.id != client.world.id) {
+        std::shift_right(client.freed.begin(), client.freed.end(), 1);
+        client.freed[0] = {SegmentId{handle.id}, segment->team.id};
+      }
       return FERRY_OK;
     });
   });

@@ -12,6 +12,7 @@
 #include "base/time/clock.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
+#include "memory/ops/stray_calls.h"
 #include "memory/pages/window.h"
 #include "memory/shard/gate.h"
 #include "memory/shard/unlogged_tasks.h"
@@ -47,8 +48,7 @@ struct alignas(64) LocalRank {
   std::atomic<bool> exited;
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
-  // Calls for a group that it could not name, since its last collective (core/collectives/collectives.h).
-  std::atomic<std::uint32_t> stray_calls;
+  StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
   std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open in-place accesses, plus kHoldForWriting.
