@@ -134,7 +134,7 @@ bool run(Options options) {
 int main(int argc, char** argv) try {
   const halcyon::Options options = halcyon::parse_options(argc, argv);
   if (options.hot == halcyon::Hot::none) setenv("FERRY_PHASE_NODES", "1000000", true);  // More than any job has.
-  setenv("FERRY_PHASE_EXACT", "on", false);  // Its sums are far from the end of their range, and it verifies them.
+  setenv("FERRY_PHASE_EXACT", "on", false);  // It checks every element, so no rounded sum can pass for an exact one.
   apps::patient::require(ferry_init());
   const bool verified = halcyon::run(options);
   apps::patient::collective(ferry_finalize);

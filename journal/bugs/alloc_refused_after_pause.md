@@ -12,3 +12,5 @@ allocation, all wait for them and try again (`PassingShortage`). A move may neve
 **Test.** `Room.AnAllocationThatFitsWaitsForCopiesToGoHome`.
 
 **Cost.** A refusal takes a round more, and while a shard cannot go home it takes that timeout. Not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test under both sanitizers. They found no fault.

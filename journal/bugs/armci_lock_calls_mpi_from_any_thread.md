@@ -10,3 +10,5 @@ Its attempts are now a sixty-fourth of the wait apart, up to 50 ms, and MPI is s
 **Test.** `Armci.AnotherThreadWaitsForAMutexWithoutMpiAndAsksRarely`, in `mpich.armci.nodes_of_2` and its like.
 
 **Cost.** After a wait of more than 64 ms, a free mutex is noticed later. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

@@ -9,3 +9,5 @@
 **Test.** `Armci.StridesMayBeNegative`, in `mpich.armci.nodes_of_2` and its like.
 
 **Cost.** Such a patch takes a blocking call for each row. Others are not affected.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

@@ -13,3 +13,5 @@ is stuck and nothing can replace it, that wait ends after `FERRY_TIMEOUT`, and t
 
 **Cost.** A free takes a fence and a round more, and so does the end of a phase or a pool. It waits for a paused holder, where the next
 fence used to. Not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test under both sanitizers. They found no fault.

@@ -12,3 +12,5 @@ leases. A longer shortage [still ends in the warning](fence_returns_with_one_cop
 **Test.** `Room.WritesWaitForAMachineThatIsFullForAWhile`, and `Room.WritesDoNotWaitForEverForAMachineThatStaysFull`.
 
 **Cost.** On a full machine, writes stop for five leases, at most twice for each node after a failure. A decline has a new status.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

@@ -11,3 +11,5 @@ agents run nobody waits in MPI, and as before a rank without heap then fails alo
 **Test.** `Bootstrap.LackOfMemoryOnOneRankLeavesNoneWaiting`, in `mpich.bootstrap` and `openmpi.bootstrap`.
 
 **Cost.** One more exchange at the start, and 1 MiB of address space.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

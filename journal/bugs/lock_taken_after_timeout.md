@@ -12,3 +12,8 @@ own, so the undoing cannot free a mutex that another thread holds. It needs no h
 **Test.** `faults.Mutexes.ALockThatTimesOut*`.
 
 **Cost.** The word has a new format, and at most 4,096 threads of a rank can use one mutex at once. Speed was not measured.
+
+**Attack.** A reviewer who did not write it let 20 threads lock with a timeout of 40 ms, while agents were paused, ranks were killed and a
+node crashed. In six jobs, with about 2,000 refused locks and five takeovers, no two threads held the mutex at once, and no takeover went
+unreported. `Mutexes.ATakeoverThatTimesOutIsLeftToTheNextRank` is new. It fails if the undoing frees the mutex instead of giving it back to
+the failed holder.

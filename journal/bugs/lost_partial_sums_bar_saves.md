@@ -16,3 +16,7 @@ blocks 256 MiB apart share a mark, and a slot whose taker died just after markin
 **Test.** `Phase.LostPartialSumsSpoilNoBlockThatOnlyOtherNodesHadSumsFor` and `Phase.LostPartialSumsSpoilNoBlockOfARankThatHadFailedBefore`.
 
 **Cost.** Taking a slot needs one more round trip. Hot blocks of a rank that failed before the phase load their home. Not measured.
+
+**Attack.** A reviewer who did not write it crashed two neighbours of seven nodes at a random moment of the end, in 40 jobs, some unmirrored
+and some after a rank's death. Each block was either exact or lost, all survivors agreed on which and on the status, and no block was lost
+unless it lay on those nodes or the first of them had added to it.

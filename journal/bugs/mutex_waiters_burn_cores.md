@@ -10,3 +10,5 @@ It does not grow with the wait as such, which would favour newcomers.
 **Test.** `faults.Mutexes.AWaiterAsksRarelyForOneThatIsKept`.
 
 **Cost.** A mutex that was held for more than 8 ms may stay free for up to a quarter of that time. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test under both sanitizers. They found no fault.

@@ -10,3 +10,6 @@
 **Test.** `faults.Mutexes.ANewThreadWaitsForTheMutexOfOneThatHasEnded`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read how seats are taken and left after each status, and ran two threads in each of ten ranks
+through pauses and crashes. They found no fault.

@@ -1,4 +1,4 @@
-# A partial sum was rounded though its target would have stayed in range
+# Open: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range
 
 **How it showed.** An exact float held 1 - 2^24. In a phase, a rank on another node added two terms just below 2^24. No order of those
 leaves the range, but the sum was off by one, and the end gave `FERRY_ERR_INEXACT`. Without partial sums it was right.
@@ -13,6 +13,14 @@ for partial sums, or a budget for each rank, mends the partial sum but not the b
 then a later 4 is rounded in the block itself.
 
 **Test.** `InPhase.AnExactSumThatStaysInRangeIsNotRounded` has both cases. The jobs that tested exact partial sums now ask for them.
+With the setting the bug remains: [`open.partial_sum_leaves_range_alone`](../../tests/open/partial_sum_leaves_range_alone.sh) is expected to fail.
 
 **Cost.** Without the setting, a hot block of exact sums loads its home as it would outside a phase. That was measured
 [earlier](../hot-blocks-at-scale.md) as 278 against 346 thousand operations a second on 64 machines, and the gap grows with the job.
+
+**Attack.** A reviewer who did not write it looked for a way to do without the setting, on paper, and found none that is safe. The block
+itself needs more bits for the length of the phase. Spare patterns of a float cannot hold them, since a put may have left any pattern in an
+element. Sums that wrap round would be nonsense after a real overflow. A second, wider copy of every block would do, at twice the memory.
+Halcyon checks each element, so it would notice a rounded sum. Some fault tests had lost their partial sums to the new default, and
+`faults.exact_partial_sums` runs them that way again. `behaviour.direct_exact_sums` runs the default in the shape of
+`behaviour.partial_sums`, and packed.

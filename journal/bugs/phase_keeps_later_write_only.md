@@ -12,3 +12,6 @@ and unmirrored memory (`PieceWriter::wait_for_other_shards`).
 
 **Cost.** A round trip whenever consecutive pieces for one target go different ways. An accumulate into a partial sum may now time out
 behind one that waits for a paused target. Not measured.
+
+**Attack.** A reviewer who did not write it read the other routes of a write, deferred pieces and the direct one included, and found none
+that overtakes.

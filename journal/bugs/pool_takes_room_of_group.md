@@ -10,3 +10,5 @@ memory then had one copy until the pool ended.
 **Test.** `Room.APoolLeavesTheRoomThatTheRepairOfAGroupsSegmentNeeds`.
 
 **Cost.** Two more rounds as a pool begins, one of them with 8 bytes for each rank. Not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test under both sanitizers. They found no fault.

@@ -11,3 +11,5 @@ again, and each drops the parts of all that have failed.
 **Test.** `Room.ARefusedAllocationKeepsNoPartOfARankThatDiedInIt`.
 
 **Cost.** A refusal takes a fence and a round more. Not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test under both sanitizers. They found no fault.

@@ -13,3 +13,6 @@ each run. They used to depend on the job's name and secret alone, which a restar
 
 **Cost.** The word has a new format; the old one is still taken over. The tag has 24 bits, so one restore in 16 million behaves as before.
 A rank that held the mutex at the save does not hold it in the restored segment.
+
+**Attack.** A reviewer who did not write it read how a word is told from a copy, and ran the same job twice through etcd, with one name and
+secret. That is now `Machines.GiveSegmentsNewIdsInAJobOfTheSameNameAndSecret`, which fails if ids count from the job's fingerprint.

@@ -10,3 +10,5 @@ nodes, 16 ranks each got through the pause with 23 MiB, and 6 ranks with 17 MiB 
 **Test.** `AJob.WhoseAgentsCouldNotOutliveAPauseIsRefused`. `AgentsOutlive.APauseAmongManyRanksUnderALimitOnData` runs just above the bound.
 
 **Cost.** Some jobs that would have run without a fault are refused.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

@@ -19,6 +19,7 @@ behaviour_job(two_nodes 2 2 -With* FERRY_DIRECT_GETS=64)
 behaviour_job(two_nodes_relayed 2 2 InJob.*:*/other_node* FERRY_DIRECT_GETS=0)
 behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node* FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PHASE_EXACT=on)
+behaviour_job(direct_exact_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PACK=on)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)
 behaviour_job(packed 3 2 *Exact*:*HotBlock*:InPhase.*:InPool.*-With* FERRY_PACK=on FERRY_DIRECT_GETS=0 FERRY_PHASE_EXACT=on)
 # These count the bytes sent. Once in a lease a collective brings probes of the paths, which must not count as data.

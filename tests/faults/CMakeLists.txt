@@ -21,6 +21,10 @@ target_compile_definitions(faults_test PRIVATE FAILING_HEAP_LIBRARY="$<TARGET_FI
 add_dependencies(faults_test failing_heap resets missed_outcomes)
 gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES TIMEOUT 600 PROCESSORS 2)
+# The scenarios with exact sums in a phase, once more with partial sums.
+add_test(NAME faults.exact_partial_sums
+         COMMAND faults_test --gtest_filter=*PoolOfShapes*/3:*InexactSums*/3:InexactPool.WarnsThoughTheRankDiesAfterItsLoop)
+set_tests_properties(faults.exact_partial_sums PROPERTIES TIMEOUT 600 PROCESSORS 2 ENVIRONMENT FERRY_PHASE_EXACT=on)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/stalled_connections.py

@@ -90,6 +90,35 @@ TEST(Mutexes, ALockThatTimesOutLeavesTheMutexToTheThreadThatHoldsIt) {
   });
 }
 
+// Before it takes over from a failed node, a rank asks every shard in turn. Node 3 holds it up there, so that node 1
+// can be paused between the attempt that finds the holder and the one that takes over.
+TEST(Mutexes, ATakeoverThatTimesOutIsLeftToTheNextRank) {
+  Job job(without_failover(6));
+  const ferry_address mutex = {job.allocate(8), 1, 0};
+  const uint64_t held = job.on(5, [=] {
+    EXPECT_OK(lock_patiently(mutex));
+    return get(mutex);
+  });
+  job.crash_node(5);
+  job.expect_failures_reported();
+  job.await_mirrors();
+  const auto asked = [&] { return job.counter(2, &ferry_counters::requests_served); };
+  const uint64_t before = asked();
+  job.pause_agent(3);
+  job.start(0, [=] { give_up_on(mutex); });
+  await("node 2 to be asked", [&] { return asked() > before || job.has_finished(0); });
+  job.pause_agent(1);
+  job.resume(3);
+  job.finish(0);
+  job.resume(1);
+  job.on(0, [] { flush(1); });
+  job.on(2, [=] {
+    EXPECT_EQ(get(mutex), held);
+    EXPECT_STATUS(lock_patiently(mutex), FERRY_ERR_RANKS_FAILED);
+    unlock(mutex);
+  });
+}
+
 TEST(Mutexes, ALockAfterAnUnlockThatTimedOutCanBeUnlocked) {
   Job job(without_failover(2));
   const ferry_address mutex = {job.allocate(8), 1, 0};

@@ -91,6 +91,17 @@ TEST_F(Machines, UseTheAddressAndPortsThatTheyAreGiven) {
   job.expect_end(0);
 }
 
+// Otherwise a mutex that the first run saved while it was locked would seem to be held in the second.
+TEST_F(Machines, GiveSegmentsNewIdsInAJobOfTheSameNameAndSecret) {
+  const auto first_handle = [&] {
+    Launcher job(common_options() + " --job job --machine 0 --machines 1", FIRST_SEGMENT_PROGRAM);
+    const std::string words = "the handle is ";
+    job.expect_end(0, words);
+    return job.output().substr(job.output().find(words) + words.size(), 16);
+  };
+  EXPECT_NE(first_handle(), first_handle());
+}
+
 TEST_F(Machines, ADeathEndsTheJobEverywhere) {
   start_all();
   machines[1].signal_rank(1, 0, SIGKILL);
