@@ -13,3 +13,6 @@ for the calls that were under way.
 `Lifetime.ThreadsMayGoOnCallingWhileARankThatHasFailedLeaves`; `KeepsNoRankFromFailing`, in `faults`.
 
 **Cost.** Each call tests one more flag. Speed was not measured.
+
+**Attack.** A reviewer who did not write it had a rank raise while six threads kept opening write blocks, taking a mutex, getting, and dropping
+requests. In all of four runs the other rank heard of it within 1.5 s, and nothing crashed.

@@ -12,3 +12,6 @@ Python raises `GaveUp`, and Fortran stops (`patience.f90`). A lock that has time
 share that code, and have no test of their own for it.
 
 **Cost.** A program that waits for a mutex for more than 5 minutes must raise `FERRY_GIVE_UP`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read it, and found no wrong answer. After `GaveUp` in an unlock the rank may still hold the
+mutex, and after one at a block's end its stores have not been put.

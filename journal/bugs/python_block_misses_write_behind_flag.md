@@ -17,3 +17,8 @@ That, and an order of which ferry sees nothing, [are still open](python_block_mi
 So many small reads in a large remote block are slow, and they wait while that block's node is silent.
 In one run on a crowded machine, with a block of 8 MiB, reading an element took 0.3 ms outside it, 0.4 ms inside a local one, and 27 ms
 inside a remote one.
+
+**Attack.** A reviewer who did not write it broke it twice, and mended both: catching up
+[overwrote another thread's stores](catching_up_overwrites_a_store.md), and [missed stores made in place](block_misses_store_in_place.md).
+It held when the node of a local block, and that of a remote one, was paused for 3 s and replaced, amid flags, puts, sums and stores of the
+old value. No old value went back over a fenced write. A crash was not tried.

@@ -10,3 +10,5 @@ fetch the block with, a barrier that had ended raised `NoMemory`, which means "r
 **Test.** `test_a_block_without_memory_to_catch_up_has_no_collective_refused`, in `Bindings.Python`; `SpoilsNoOwnCopy`, in `faults`.
 
 **Cost.** A rank without heap waits there. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read it. A step that is tried again finds the earlier steps equal, and changes nothing there.

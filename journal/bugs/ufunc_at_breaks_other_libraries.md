@@ -12,3 +12,7 @@ without ferry, on NumPy 1.24. No other version was at hand. NumPy itself refuses
 **Test.** `test_to_other_code_ufunc_at_is_numpys_own`, in `Bindings.PythonValues`.
 
 **Cost.** Each `ufunc.at` in the process takes a few Python calls more. Speed was not measured.
+
+**Attack.** A reviewer who did not write it called the method unbound, pickled, copied, through `functools.partial`, as a class attribute,
+under a tracer, and as the whole body of a thread. All of that held. But the check did not know a read-only array through `memoryview` or
+`as_strided`, so the sum went into the copy unnoticed. It now follows those too (`test_a_ufunc_cannot_store_into_a_plain_view_of_what_was_read`).

@@ -1,4 +1,5 @@
 // Accesses in the caller's own memory, as Python's blocks are, and how they catch up with other ranks' writes.
+#include <algorithm>
 #include <atomic>
 #include <thread>
 
@@ -59,6 +60,48 @@ TEST_P(OnEveryPath, AnOwnCopyLosesNoStoreOfAnotherThreadToCatchingUp) {
   storing.join();
   EXPECT_OK(ferry_access_end(copy.data()));
   for (size_t i = 0; i < kStored; ++i) EXPECT_EQ(get<int64_t>(at(2 * i * 8)), passes);
+}
+
+// A store counts at the end of the access, so it wins over a write that was fenced before that.
+TEST_P(OnEveryPath, AnOwnCopyKeepsAStoreToTheVeryElementThatIsCatchingUp) {
+  if (ranks == 1) GTEST_SKIP() << "no other rank writes";
+  expose(kWords * 8);
+  const int other = int(gather({target})[(me + 1) % ranks]);
+  std::vector<int64_t> copy(kWords);
+  ASSERT_OK(ferry_access_begin_copy(at(0), kWords * 8, 8, FERRY_WRITE, copy.data()));
+  EXPECT_OK(ferry_barrier());
+  EXPECT_OK(ferry_put({segment, other, 0}, std::vector<int64_t>(kWords, 5).data(), kWords * 8, nullptr));
+  EXPECT_OK(ferry_barrier());
+  std::atomic<bool> done = false;
+  size_t stored = 0;
+  std::thread storing([&] {
+    for (; !done && stored < kWords; std::this_thread::sleep_for(std::chrono::microseconds(100)))
+      std::atomic_ref(copy[stored++]).store(-1);
+  });
+  EXPECT_OK(ferry_access_refresh(copy.data(), true));
+  done = true;
+  storing.join();
+  EXPECT_OK(ferry_access_end(copy.data()));
+  EXPECT_OK(ferry_get(copy.data(), at(0), kWords * 8, nullptr));
+  EXPECT_EQ(size_t(std::ranges::count(copy, -1)), stored);
+}
+
+TEST_P(OnEveryPath, AnOwnCopyCatchesUpWithStoresMadeInPlace) {
+  if (ranks == 1) GTEST_SKIP() << "no other rank writes";
+  expose(8);
+  const int other = int(gather({target})[(me + 1) % ranks]);
+  alignas(16) int64_t copy = 0;
+  ASSERT_OK(ferry_access_begin_copy(at(0), 8, 8, FERRY_WRITE, &copy));
+  EXPECT_OK(ferry_access_refresh(&copy, false));
+  EXPECT_OK(ferry_barrier());
+  void* word = nullptr;
+  ASSERT_OK(ferry_access_begin({segment, other, 0}, 8, FERRY_WRITE, &word));
+  *static_cast<int64_t*>(word) = 5;
+  EXPECT_OK(ferry_access_end(word));
+  EXPECT_OK(ferry_barrier());
+  EXPECT_OK(ferry_access_refresh(&copy, false));
+  EXPECT_EQ(copy, 5);
+  EXPECT_OK(ferry_access_end(&copy));
 }
 
 TEST_P(OnEveryPath, OnlyAnOpenOwnCopyCanCatchUp) {

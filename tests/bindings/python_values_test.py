@@ -266,6 +266,8 @@ class Values(unittest.TestCase):
                 kept = np.asarray(read)
                 self.assertRaises(ValueError, np.add.at, kept, (0, 0), 1)
                 self.assertRaises(ValueError, np.negative.at, kept[1:], 0)
+                for view in np.asarray(memoryview(kept)), np.lib.stride_tricks.as_strided(kept):
+                    self.assertRaises(ValueError, np.add.at, view, (0, 0), 1)
             own = a.get()
             np.add.at(own, (0, 0), 1)
             self.assertEqual(own[0, 0], 1)

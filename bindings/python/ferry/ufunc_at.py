@@ -27,9 +27,17 @@ def guard(values):
 
 
 def _root_of(values):
-    while isinstance(values.base, np.ndarray):
-        values = values.base
+    while isinstance(base := _base_of(values), np.ndarray):
+        values = base
     return values
+
+
+def _base_of(values):
+    if isinstance(values.base, memoryview):
+        return values.base.obj
+    if type(values.base).__name__ == "DummyArray":  # What as_strided() and its like put between two arrays.
+        return getattr(values.base, "base", None)
+    return values.base
 
 
 def _flag_is_ignored():

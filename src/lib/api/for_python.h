@@ -20,8 +20,8 @@ ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t elem
 // work, or a store of the value that the copy still has would not count. It does nothing if the segment has been freed,
 // or takes only accumulates. Other threads may go on using the copy.
 //
-// Unless it is `thorough`, it fetches nothing from a part on this node that no call has written since the last time.
-// So it may miss stores that were made in place in unmirrored memory.
+// Unless it is `thorough`, it fetches nothing from a mirrored part on this node that has not been written since the
+// last time.
 ferry_status ferry_access_refresh(void* copy, int thorough);
 }
 #pragma GCC visibility pop

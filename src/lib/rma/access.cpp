@@ -28,6 +28,23 @@ namespace {
   std::memcpy(from.agreed_at(word.begin), now, word.size());
 }
 
+template <class Word>
+bool replace_word(std::byte* at, const std::byte* old, const std::byte* latest) {
+  Word expected = load<Word>(old);
+  return std::atomic_ref(*reinterpret_cast<Word*>(at)).compare_exchange_strong(expected, load<Word>(latest));
+}
+
+// Unless another thread has stored there, so that it is no longer `old`. For a word that is one step.
+bool replace_element(std::byte* at, const std::byte* old, const std::byte* latest, std::size_t size) {
+  if (size == 1) return replace_word<std::uint8_t>(at, old, latest);
+  if (size == 2) return replace_word<std::uint16_t>(at, old, latest);
+  if (size == 4) return replace_word<std::uint32_t>(at, old, latest);
+  if (size == 8) return replace_word<std::uint64_t>(at, old, latest);
+  if (std::memcmp(at, old, size) != 0) return false;
+  std::memcpy(at, latest, size);
+  return true;
+}
+
 }  // namespace
 
 PartRange PartRange::of(const Target& target, const Patch& patch) {
@@ -41,13 +58,16 @@ PartRange PartRange::of(const Target& target, const Patch& patch) {
   return range;
 }
 
-// Other threads may be storing meanwhile, so only an element that somebody else has changed is written.
+// Other threads may be storing meanwhile, so only an element that somebody else has changed is written. A store that
+// has come since share_stores is left for the next one to find.
 void Access::catch_up(const PartRange& some, const std::byte* latest) {
   if (std::memcmp(settled_at(some.begin), latest, some.size()) == 0) return;
   for (std::uint64_t offset = some.begin; offset < some.end; offset += element, latest += element) {
     if (std::memcmp(settled_at(offset), latest, element) == 0) continue;
-    std::memcpy(at(offset), latest, element);
-    if (writes()) std::memcpy(agreed_at(offset), latest, element);
+    if (!writes())
+      std::memcpy(at(offset), latest, element);
+    else if (replace_element(at(offset), agreed_at(offset), latest, element))
+      std::memcpy(agreed_at(offset), latest, element);
   }
 }
 

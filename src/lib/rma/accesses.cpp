@@ -140,7 +140,9 @@ Status Accesses::refresh(void* room, bool thorough) {
   if (segment->lost.meet(owner_of(range.shard), range.begin, range.size()))
     return explain(FERRY_ERR_LOST, "partial sums for those bytes");
 
-  std::optional<LocalPath> read = rma_.reader.path_for_access(access->target, range.end);
+  std::optional<LocalPath> read;  // A store in place in unmirrored memory changes no version.
+  if (!is_unmirrored(range.shard))
+    if (const auto path = rma_.reader.path_for_access(access->target, range.end)) read.emplace(*path);
   std::optional<LocalPath>& earlier = access->unwritten;
   if (!thorough && read && earlier && earlier->is_open() && earlier->end_read() && earlier->may_trust(Clock::now))
     return FERRY_OK;
