@@ -3,7 +3,8 @@
 # over the job that memory grows as the square of the ranks. The script compares the room on one node, in jobs of 2 and
 # of 8 nodes. Breaks the rule against "metadata that grows as processes squared".
 # Cause: Ledger::affordable_cells, and core/replication/receipts.h, keep a tally for each task in hand in every copy.
-# Fix: drop the tallies of finished tasks, and share the room. With the argument `control`, both jobs have 2 nodes.
+# Fix: a protocol in which a write can wait for room; the journal says why. With the argument `control`, both jobs have
+# 2 nodes.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>

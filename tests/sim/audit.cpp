@@ -220,7 +220,8 @@ void Cluster::audit_copies(RankSet survivors) {
     const Replica* primary = copy_on(placement.primary);
     const Replica* mirror = placement.mirror == kNoNode ? primary : copy_on(placement.mirror);
     bool equal = primary && mirror && primary->segments() == mirror->segments() &&
-                 primary->receipts().size() == mirror->receipts().size();
+                 primary->receipts().size() == mirror->receipts().size() &&
+                 primary->receipts().cells() == mirror->receipts().cells();
     if (equal)
       for (const auto& [id, bytes] : primary->segments())
         equal &= std::memcmp(primary->find(id, bytes), mirror->find(id, bytes), bytes) == 0;
@@ -246,7 +247,7 @@ void Cluster::audit_room_for_tallies() {
         const ShardId shard = shard_of(Rank{rank}, false);
         const Replica* copy = agent->lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
         if (copy == nullptr || copy->receipts().size() == 0) continue;
-        world.require(copy->find(copy->receipts().pool(), copy->receipts().size() * kTallyRoom) != nullptr,
+        world.require(copy->find(copy->receipts().pool(), copy->receipts().cells() * kTallyRoom) != nullptr,
                       "a copy of {} has tallies for which no room is set aside", describe(shard));
       }
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/liveness/liveness.h"
+#include "core/replication/receipts.h"
 #include "sim/cluster.h"
 
 namespace ferry {
@@ -25,6 +26,23 @@ View started_job(std::uint32_t nodes_per_machine = 1) {
                 .cores = 8,
                 .rules = {1, kLocalRanks, kLease, 15 * kLease}});
   return view;
+}
+
+TEST(LargeJob, ACopyHasTalliesOnlyForTheCellsThatWriteToIt) {
+  constexpr std::uint32_t kCells[] = {4095, 0, 4033, 127, 4094, 128, 1};
+  const auto gate = std::make_unique<Gate>(), other_gate = std::make_unique<Gate>();
+  Receipts receipts(*gate), copied(*other_gate);
+  for (const std::uint32_t first : {0, 1})
+    for (const std::uint32_t cell : kCells)
+      receipts.on_sum({.receipt = {.task = cell + 1, .cell = cell, .parts = 1, .first = first * (cell + 1)}});
+  receipts.for_each_image([&](const Action& action, Bytes image) { copied.on_image(action, image); });
+  for (const Receipts* copy : {&receipts, &copied}) {
+    EXPECT_EQ(copy->size(), std::size(kCells));
+    for (std::uint32_t cell = 0; cell < kNodes * kLocalRanks; ++cell) {
+      const Payload tally = copy->list({.receipt = {.task = cell + 1, .cell = cell}});
+      EXPECT_EQ(load<TaskTally>(tally.bytes().data()).end, std::ranges::count(kCells, cell) * (cell + 2));
+    }
+  }
 }
 
 TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {

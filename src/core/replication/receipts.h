@@ -1,4 +1,5 @@
-// Which parts of which tasks one copy of a shard contains: a tally for each cell (memory/ops/receipt.h).
+// Which parts of which tasks one copy of a shard contains: a tally for each cell whose tasks have written to it
+// (memory/ops/receipt.h).
 //
 // A receipt is recorded by the very write that adds its terms, on the primary and on the mirror, and a repair copies
 // the tallies with the filter. So whatever fails, a copy has a receipt if and only if it has those terms.
@@ -11,8 +12,10 @@
 // counted, refused and copied like any other. The tallies come with it and go with it.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "memory/shard/gate.h"
 #include "wire/payload.h"
@@ -46,13 +49,21 @@ class Receipts {
   void for_each_image(const std::function<void(const Action&, Bytes)>& visit) const;
   bool is_inexact() const { return gate_.inexact_task; }
   std::size_t size() const { return tallies_.size(); }
+  std::size_t cells() const { return cells_; }  // One more than the highest that has a tally.
 
  private:
+  // Cells are looked up in groups, since a map of single ones would take more than kTallyRoom for each.
+  static constexpr std::uint32_t kGroupCells = 128;
+  using Group = std::array<std::uint32_t, kGroupCells>;  // For each, 1 + where its tally is, or 0.
+
+  TaskTally find(std::uint32_t cell) const;  // An empty one if there is none.
   TaskTally& tally_of(std::uint32_t cell);
 
   SegmentId pool_{};
   Gate& gate_;
-  std::deque<TaskTally> tallies_;  // By cell.
+  std::deque<TaskTally> tallies_;          // As they came.
+  std::map<std::uint32_t, Group> groups_;  // By cell / kGroupCells.
+  std::uint32_t cells_ = 0;
 };
 
 }  // namespace ferry
