@@ -54,6 +54,38 @@ TEST(Return, FetchesOnlyWhatChanged) {
   job.on(2, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, MiB, 2)); });
 }
 
+TEST(Return, AnOpenAccessCostsOnlyItsOwnSegment) {
+  Job job({3, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
+  const ferry_segment segment = allocate_and_fill(job), accessed = job.allocate(8);
+  static void* word;
+  job.on(0, [=] { ASSERT_OK(ferry_access_begin({accessed, 0, 0}, 8, FERRY_WRITE, &word)); });
+  job.pause_node(0);
+  job.on(1, [=] {
+    for (int target : {0, 2}) add_pattern({segment, target, 0}, MiB, 1);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  await("new mirrors", [&] { return job.counter(1, &ferry_counters::shards_at_risk) == 0; });
+  const auto sent = [&] {
+    return job.counter(1, &ferry_counters::bytes_sent) + job.counter(2, &ferry_counters::bytes_sent);
+  };
+  const uint64_t before = sent();
+  job.resume(0);
+  await("the way home", [&] { return shards_of(job).empty(); });
+  EXPECT_LT(sent() - before, kPart / 2);
+  job.on(0, [=] {
+    *static_cast<int64_t*>(word) = 7;
+    EXPECT_OK(ferry_access_end(word));
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.crash_node(1);
+  job.on(2, [=] {
+    EXPECT_TRUE(holds_pattern({segment, 0, 0}, MiB, 2));
+    int64_t stored = 0;
+    EXPECT_OK(patiently([&] { return ferry_get(&stored, {accessed, 0, 0}, 8, nullptr); }));
+    EXPECT_EQ(stored, 7);
+  });
+}
+
 TEST(Drain, EmptiesANodeUnderLoadSoThatItAndAnotherMayCrash) {
   Job job({4, 1, {"FERRY_LEASE=10s", "FERRY_EXPEL=10min"}});
   const ferry_segment segment = allocate_and_fill(job);

@@ -1,8 +1,8 @@
 #!/bin/bash
 # K51. A node is paused while one of its ranks has a write access open. When it is back it is sent that rank's whole
 # part again, though nothing has changed. Breaks model.md: it "fetches only what has changed".
-# Cause: core/replication/old_copies.cpp cannot reuse a copy into which a rank may still store.
-# Fix: copy it on the node, and compare that. With the argument `control`, no access is open.
+# Cause: core/replication/old_copies.cpp cannot reuse a segment into which a rank may still store.
+# Fix: none that is simple and safe; the journal says why. With the argument `control`, no access is open.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>

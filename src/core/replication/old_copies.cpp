@@ -9,11 +9,12 @@ OldCopies::~OldCopies() {
 
 void OldCopies::give_up(ShardId shard, std::unique_ptr<Replica> replica, bool may_return) {
   if (!replica) return;
-  if (replica->is_occupied()) {
+  const bool is_occupied = replica->is_occupied();
+  if (may_return && context_.limits.keeps_leftovers && !replica->segments().empty() && replica->gate().is_unlocked())
+    left_over_[shard] = {replica->dismantle(), context_.outbox.now() + context_.view->rules().expel};
+  if (is_occupied) {
     replica->shrink();
     occupied_.push_back(std::move(replica));
-  } else if (may_return && context_.limits.keeps_leftovers && !replica->segments().empty()) {
-    left_over_[shard] = {replica->dismantle(), context_.outbox.now() + context_.view->rules().expel};
   }
 }
 

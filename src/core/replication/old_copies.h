@@ -11,8 +11,8 @@ class OldCopies {
   explicit OldCopies(LaneContext& context) : context_(context) {}
   ~OldCopies();
 
-  // A copy that a local rank is still inside is kept until the rank has left. Any other leaves its segments behind
-  // for a while, if the shard `may_return`.
+  // A copy that a local rank is still inside is kept until the rank has left. If the shard `may_return`, and no rank
+  // is inside a write, the segments without an open access are left behind for a while.
   void give_up(ShardId shard, std::unique_ptr<Replica> replica, bool may_return);
   std::unique_ptr<Leftovers> take_leftovers(ShardId shard);  // Null if there are none.
 

@@ -71,7 +71,7 @@ class Replica {
   [[nodiscard]] bool fill(const wire::LogChunk& chunk, Bytes bytes);
   [[nodiscard]] bool keep_if_equal(const ByteRange& range, const wire::Digest& digest);
   void finish_filling();
-  // For a copy that has been given up, and that no rank is inside.
+  // For a copy that has been given up, and in which no rank holds a lock. It keeps the segments with an open access.
   std::unique_ptr<Leftovers> dismantle();
 
   // ---- Local ranks ----

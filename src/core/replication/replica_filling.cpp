@@ -56,7 +56,13 @@ bool Replica::lay_out(std::span<const wire::TableRow> table, std::uint64_t block
 
 std::unique_ptr<Leftovers> Replica::dismantle() {
   auto leftovers = std::make_unique<Leftovers>(heap_);
+  close_mirror();
+  const std::vector<ByteRange> accessed = accessed_ranges();
   for (const auto& [segment, size] : std::exchange(segments_, {})) {
+    if (std::ranges::count(accessed, segment, &ByteRange::segment) > 0) {
+      segments_[segment] = size;
+      continue;
+    }
     Extent& extent = gate_.extents[slot_of(segment)];
     extent.segment = SegmentId{};
     if (unpopulated_.first_in({segment, 0, size}))
