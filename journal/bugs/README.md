@@ -7,6 +7,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 These are the README's [known issues](../../README.md#known-issues).
 
+- [An agent's queues ignore how little its machine has to spare](agent_memory_is_not_counted.md)
 - [Armci has one copy](armci_has_one_copy.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
@@ -14,11 +15,14 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [Groups grow the agent](groups_grow_the_agent.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [Open access refetches whole part](open_access_refetches_whole_part.md)
-- [A Python block misses a write that only a flag has ordered](python_block_misses_write_behind_flag.md)
+- [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
+- [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
+- [A Python block misses a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
-- [Stranger on path changes data](stranger_on_path_changes_data.md)
+- [A stranger on the path changes data](stranger_on_path_changes_data.md)
+- [Stray call is misread](stray_call_is_misread.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
+- [A task's get has no timeout](task_get_waits_without_timeout.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Two of three members die together](two_members_die_together.md)
 
@@ -26,7 +30,6 @@ These are the README's [known issues](../../README.md#known-issues).
 
 - [Ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
-- [An agent's queues ignored the node's limit on memory](agent_memory_is_not_counted.md)
 - [A paused mirror used up the memory of its primary (K38)](agent_without_memory_exits.md)
 - [Every rank was killed, and every launcher exited with 0](all_ranks_killed_exit_0.md)
 - [An allocation was refused after a pause](alloc_refused_after_pause.md)
@@ -35,6 +38,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
 - [Libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
+- [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
+- [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
+- [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
@@ -51,8 +57,10 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)
+- [Waits that only a person could end did not say so](endless_waits_gave_no_advice.md)
 - [A job hung when its etcd came back empty](etcd_comes_back_empty.md)
 - [An etcd with an old disk confirmed a machine that had been expelled](etcd_comes_back_old.md)
+- [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
 - [An export could replace a user's file](export_replaces_file_without_links.md)
 - [Exports to Zarr and HDF5 were not synced](exports_not_synced.md)
 - [A save that filled the disk at its manifest kept the room](failed_manifest_keeps_its_room.md)
@@ -62,6 +70,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
+- [A folder that misbehaved gave the log two histories](folder_log_forks.md)
+- [A folder that took no more files stopped the job](folder_log_stalls.md)
 - [A firewall's reset ended an agent that others needed](forged_reset_ends_agent.md)
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
@@ -71,6 +81,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
+- [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
@@ -78,6 +89,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
 - [A machine with a wrong MTU expelled healthy nodes](half_failed_machine_expels_others.md)
 - [Two calls on a half-failed node outlasted their timeout](half_failed_node_outwaits_timeout.md)
+- [Strangers' handshakes starve etcd](handshakes_starve_etcd.md)
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
@@ -96,6 +108,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
+- [A launcher that stands by outlives its job](launcher_stands_by_for_ever.md)
 - [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
@@ -103,7 +116,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
 - [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
+- [Python's `locked()` and Fortran's locks and pools waited without limit or message](locks_never_give_up.md)
 - [The log never returned to etcd](log_never_returns_to_etcd.md)
+- [Without a launcher, a long cut from node 0 ended the other agents](long_cut_ends_unlaunched_agents.md)
 - [A long cut of the last holders lost their memory](long_cut_of_last_holders.md)
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
@@ -115,6 +130,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
 - [Many readers never finished](many_readers_never_finish.md)
+- [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
@@ -124,6 +140,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
 - [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
 - [A sum of NaNs had different bits on the two paths](nan_bits_differ_by_path.md)
+- [A neighbour's gets kept a stuck call from timing out](neighbours_gets_stop_the_clock.md)
 - [An outage of the network ended the job](network_outage_ends_the_job.md)
 - [A new mirror without the store stopped healthy memory](new_mirror_loses_store.md)
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
@@ -144,7 +161,6 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
 - [A rank's own write under its access was kept in place and lost in a copy](own_write_under_access_differs.md)
 - [A partial sum that began as a copy of its block was rounded for what the block no longer held](partial_sum_begins_at_stale_copy.md)
-- [A partial sum was rounded though its target would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
 - [A pause made the README's loop fail](pause_fails_call_of_task.md)
 - [A long pause of the log's keeper ended the job (K3)](pause_of_machine_with_log.md)
@@ -160,8 +176,10 @@ These are the README's [known issues](../../README.md#known-issues).
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
+- [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
 - [A buffer that was read after its job crashed the rank](python_buffer_after_session.md)
+- [A collective that was done raised `NoMemory` on one rank](python_catching_up_refuses_done_call.md)
 - [An exception in one rank hung the job](python_exception_hangs_mpi_job.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
@@ -208,18 +226,23 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
 - [Stranger takes next socket name](stranger_takes_next_socket_name.md)
+- [A refused call counted against a group that it was not for](stray_call_refuses_another_group.md)
 - [Stuck last holders lost their memory](stuck_last_holders_lose_data.md)
 - [The surviving holder was expelled by a node that had not noticed the other's crash](survivor_expelled_before_crash_is_noticed.md)
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
-- [A task's calls had no timeout](task_waits_without_timeout.md)
+- [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)
+- [A task's accumulates had no timeout](task_waits_without_timeout.md)
+- [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)
+- [A rank timed out behind its neighbours' ops on other shards](timeout_behind_another_shard.md)
 - [Two accesses had one pointer, and the wrong one was ended](two_accesses_one_pointer.md)
 - [Two launchers depose each other](two_launchers_depose_each_other.md)
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
+- [Importing ferry broke `np.add.at` for other libraries](ufunc_at_breaks_other_libraries.md)
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
