@@ -12,3 +12,5 @@ whose other threads take each mapping as it is freed.
 **Test.** `ARankWithoutMemory.AbandonsAGetAtOnceWithoutMappings`.
 
 **Cost.** Up to about 2,000 mappings of one page, without memory, made once by a rank that gets into registered buffers. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

@@ -14,3 +14,8 @@ timeout (`Silence::extend`).
 so that this was the cause in that run is still an inference.
 
 **Cost.** A call that has waited long for a failover has less time left after the repair. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran the check's seed 253 again, on a crowded machine. Its faults have changed since. No call was late
+while large packets were lost. But on a node with a stuck lane, one accumulate waited for 9.3 s with a timeout of 6 s, until the node was
+expelled. That was seen once, and is not mended. A wait for a free op may watch several shards in turn, and take the difference between their counts of news
+for progress; this was only read.

@@ -17,3 +17,5 @@ The pool is still finite. By its arithmetic, the default one is used up if about
 **Test.** `PausedNodes.LeaveBuffersForAHealthyOne`.
 
 **Cost.** A rank has up to half as many pieces of an odd size under way, and a quarter less when it keeps many nodes busy. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read the change, ran its test, and ran pools through pauses with the least staging memory. Nothing broke.

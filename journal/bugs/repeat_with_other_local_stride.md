@@ -10,3 +10,5 @@ ends with FERRY_ERR_TASK. Only a task that adds to other places should.
 **Test.** `ARepeatedTask.MayAddFromRowsWithAnotherStride`.
 
 **Cost.** Such an accumulate takes one more copy, and the memory for it while the call lasts. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read how a patch is cut, and found no other way for the local side to change the pieces. No new scene was run.

@@ -12,3 +12,5 @@ whatever the means say, a get asks the other holder once the first has been sile
 **Test.** `SealedGet.IsAsPromptAfterAnOutageAsBefore`, in the simulator.
 
 **Cost.** On a link that takes a quarter of a lease for one answer, some gets travel twice. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read the change, and found no fault.

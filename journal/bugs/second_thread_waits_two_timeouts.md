@@ -14,3 +14,5 @@ is progress for it.
 **Test.** `OneClock.ForAThreadThatWaitsBehindAnother`.
 
 **Cost.** None is known. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test. See also [what the check found](half_failed_node_outwaits_timeout.md).

@@ -12,3 +12,5 @@ Each keeps an eighth of the timeout, so that a healthy shard is not blamed at on
 **Test.** `OneClock.ForAnAtomicBehindAWriteThatAFailoverCompletes`.
 
 **Cost.** A call that meets two long delays in turn now times out where it might have succeeded. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read the change, and ran its test. See also [what the check found](half_failed_node_outwaits_timeout.md).

@@ -63,6 +63,21 @@ TEST_P(Shedding, ASlowNodeShedsItsRolesStaysSoWhileIdleAndReturnsOnceMended) {
   EXPECT_EQ(job->view().failovers(), 0u);
 }
 
+// Its agent is kept from running as its first test ends, as on a crowded machine.
+TEST_P(Shedding, ATestThatMeasuredNothingDoesNotPutOffAReturn) {
+  start_six();
+  set_delays(6 * kDelay);
+  ASSERT_EQ(work_for(6), 1);
+  set_delays(kDelay);
+  const auto& test_end = job->agent(n1).memory.header().link.saturate_until;
+  const Instant last = test_end;
+  for (int step = 0; step < 16 * 16 && test_end.load() == last; ++step) pass(kLease / 16);
+  ASSERT_NE(test_end.load(), last);
+  pass(kLease * 5 / 8);
+  job->pause(n1, kLease / 2);
+  EXPECT_EQ(work_for(14), 1);
+}
+
 TEST_P(Shedding, ASlowNodeThatOnlyMirrorsShedsToo) {
   start_six();
   idle_node = n1;

@@ -13,7 +13,7 @@ constexpr std::uint64_t kReadingsForLosses = 16;  // Four leases.
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
 constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3;
-constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16;
+constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16, kMostInquiriesInVain = 4;
 
 // Of an even number, the lower.
 template <class Value>
@@ -157,7 +157,13 @@ void Shedding::on_speed(NodeId from, const wire::Speed& speed) {
 
 void Shedding::end_inquiry(Instant now) {
   const Inquiry inquiry = *std::exchange(inquiry_, std::nullopt);
-  if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) return rest(now);
+  if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) {
+    // It says nothing against the link, and a rest would keep a mended node idle for twice as long.
+    if (!is_shed() || ++inquiries_in_vain_ > kMostInquiriesInVain) return rest(now);
+    next_inquiry_ = now + lease();
+    return;
+  }
+  inquiries_in_vain_ = 0;
   for (const wire::Speed& reference : inquiry.references) reference_rates_.push_back(reference.rate);
   usual_rate_ = median(reference_rates_);
   usual_until_ = now + 4 * rest_in_leases_ * lease();
