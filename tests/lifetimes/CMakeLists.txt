@@ -23,7 +23,7 @@ foreach(story in_turn after_the_repair beside_a_cut beside_resets only_resets cr
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.power_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
 endforeach()
-foreach(story cut killed early power)
+foreach(story cut killed early power idle)
   add_test(NAME lifetimes.last_holders.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/last_holders.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.last_holders.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

@@ -4,6 +4,7 @@
 #   killed  They are killed with their launchers. Their kernel shows that.
 #   early   The same, right after their first barrier, while the calls that are to show it are slow.
 #   power   They lose power, and only the operator can tell.
+#   idle    The same, after node 0 has died. Its launcher must say why it stays.
 set -eu
 if [ $# = 3 ]; then
   unshare --map-root-user --net nft add table ip cut || exit 77
@@ -11,7 +12,7 @@ if [ $# = 3 ]; then
 fi
 ip link set lo up
 cd "$(mktemp -d)"
-trap 'kill -9 $(jobs -pr) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
+trap 'kill -9 $(jobs -pr) 2>/dev/null || true; cat output-*; rm -rf "$PWD"' EXIT
 export FERRY_KEEPERS=one FERRY_MIRROR_WIDTH=1 FERRY_LEASE=1s FERRY_EXPEL=2s
 if [ "$3" = early ]; then
   FERRY_LEASE=2s FERRY_EXPEL=4s
@@ -33,6 +34,14 @@ agent_of() { grep -o '"agent": *[0-9]*' "pids-$1" | grep -o '[0-9]*$'; }
 for machine in 0 1 2; do await $machine "is on node"; done
 [ "$3" = early ] || sleep 2 # The agents have answered each other.
 
+if [ "$3" = idle ]; then
+  kill -9 "$(agent_of 0)"
+  await 1 "node 0 has died"
+  nft 'add table ip cut; add chain ip cut input { type filter hook input priority 0; policy drop; }'
+  kill -9 "${pids[1]}" "${pids[2]}"
+  await 0 "this machine waits for them, until you end its launcher"
+  exit
+fi
 if [[ $3 != killed && $3 != early ]]; then
   # Connections within machine 0 go on. Its launcher has port 7001.
   own=$(ss -Htnp state established | awk -v agent="pid=$(agent_of 0)," -v launcher="pid=${pids[0]}," \
