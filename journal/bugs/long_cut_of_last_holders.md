@@ -18,3 +18,8 @@ random runs have an operator, who speaks only if a shard has no copy but on dead
 **Cost.** Availability. If both holders of some memory lose power, or the machines that keep the log do, the job waits until somebody
 acts; it used to go on or end after five minutes. Transfers time out meanwhile, and collectives wait. The same holds if both are killed
 with their launchers, and no node that watched them is left. Each agent has two more descriptors for each partner. Speed not measured.
+
+**Attack.** A reviewer who did not write it ran long cuts and losses of power without a launcher, and `--gone` for dead and living
+nodes. That showed [the same loss under MPI](long_cut_ends_unlaunched_agents.md), [a living node given up](gone_said_of_a_living_node.md)
+and [waits without advice](endless_waits_gave_no_advice.md). It read that a stranger cannot give the order, and that the simulator's
+operator names only dead nodes. The replaced tests are as strict as the old.

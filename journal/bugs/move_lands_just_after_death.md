@@ -17,3 +17,6 @@ The Spin model of the handover does not have the release.
 
 **Cost.** Such a move stops its shard for two more round trips. If the old mirror falls silent just then, the shard waits for a lease and
 for the store, as for any mirror. The log has two new kinds of event. Speed not measured.
+
+**Attack.** A reviewer who did not write it read the release for late events and silent mirrors. It ran 20,000 new seeds in each of
+four modes of the simulator, and 10,000 of pools, and the scenarios of moves under AddressSanitizer. Nothing showed.

@@ -11,3 +11,6 @@ store again. If no other is left, it answers gets alone, and holds back writes.
 **Test.** `Service.ANewMirrorThatHasLostTheStoreIsReplaced`.
 
 **Cost.** A copy that was nearly made may be begun again elsewhere. Speed not measured.
+
+**Attack.** A reviewer who did not write it read it for a write that is confirmed with one copy, and ran 20,000 new seeds in
+each of four modes of the simulator, and 10,000 of pools. Nothing showed.

@@ -11,3 +11,6 @@ For an expulsion it still is. Two of four that fall silent within one lease stil
 **Test.** `Service.ASecondSilenceIsFailedOverAsQuicklyAsTheFirst`.
 
 **Cost.** A node that loses its partners one by one may move a shard needlessly, which can be undone. Speed not measured.
+
+**Attack.** A reviewer who did not write it read it, and ran 20,000 new seeds in each of four modes of the simulator,
+and 10,000 of pools. Nothing showed.

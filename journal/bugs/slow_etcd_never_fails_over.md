@@ -12,3 +12,6 @@ next collective hung for ever.
 
 **Cost.** The outage of a slow store is noticed later, so more proposals may land late. Moves still wait for a store that answers
 within a lease. Speed not measured.
+
+**Attack.** A reviewer who did not write it ran thousands of the simulator's seeds with a store that answers up to three leases late.
+No stale read or loss showed, but [a blackout could expel a healthy node](slow_store_hides_blackout.md).

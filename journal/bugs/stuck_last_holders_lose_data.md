@@ -17,3 +17,6 @@ every rank finish with right sums once the lane runs. Seeds, faults and limits a
 
 **Cost.** Availability. A job whose last holder stays stuck, even a job of one node, waits until the lane runs or the agent is killed.
 `ferry status` names the lane.
+
+**Attack.** A reviewer who did not write it checked the replaced test, which did demand the loss. It wrote the simulator's new demand,
+and made [the agent say what it waits for](endless_waits_gave_no_advice.md).

@@ -90,6 +90,17 @@ TEST_P(Expelling, ALastHolderThatIsOnlyPausedIsNeverTakenForDead) {
   EXPECT_FALSE(is_lost(r0));
 }
 
+// Three of its answer times are longer than FERRY_EXPEL.
+TEST_P(Expelling, ABlackoutExpelsNobodyThoughTheStoreIsSlow) {
+  start_ring(2, 4 * kLease);
+  job->store.delay_answers(2 * kLease);
+  pass(12 * kLease);
+  sever(n0, n1, 16 * kLease);
+  for (const NodeId node : {n0, n1}) job->store.cut_off(node, 16 * kLease);
+  pass(40 * kLease);
+  EXPECT_EQ(job->view().failures(), 0);
+}
+
 TEST_P(Expelling, BothHoldersOutlastAnyCut) {
   start_ring(6);
   for (const NodeId holder : {n0, n1}) job->isolate(holder, 14 * kExpel), job->store.cut_off(holder, 14 * kExpel);

@@ -51,6 +51,9 @@ void Conductor::apply(std::span<const Event> events) {
 void Conductor::on_confirmed(Instant asked) {
   if (asked > outbox_.now()) return;  // No question of ours, and it would keep this node in the job for too long.
   if (asked > confirmed_at_) answer_times_ = {outbox_.now() - asked, answer_times_[0]};
+  // Answers that come together count as one.
+  const Duration gap = outbox_.now() - std::exchange(answered_at_, outbox_.now());
+  if (gap >= view_.rules().lease / 8) answer_gaps_ = {gap, answer_gaps_[0]};
   confirmed_at_ = std::max(confirmed_at_, asked);
   // A restarted agent's first join was void: it did not know of its predecessors.
   if (!joined_ && join_.epoch != view_.node(self_).joins) {
@@ -135,7 +138,7 @@ void Conductor::poll(Instant now) {
   if (tick) {
     hearing_.poll(now, store_is_up(now));
     failover_.poll(now);
-    expulsions_.poll(now, elapsed, store_is_up(now));
+    expulsions_.poll(now, elapsed, store_is_up(now), store_lag());
     room_offers_.poll(now);
   }
 
@@ -181,9 +184,17 @@ std::uint64_t Conductor::lanes_version() const {
 
 // A store that is slow is up as long as it keeps its pace. One late answer only shows that it, or this node, was away.
 // The next question may have to wait for an answer, so the newest that has one can be twice that old.
+// One that answers late but often is missed as soon as its answers stop.
 bool Conductor::store_is_up(Instant now) const {
   const Duration lease = view_.rules().lease;
-  return now - confirmed_at_ < std::max(lease, lease / 2 + 3 * std::ranges::min(answer_times_));
+  return now - confirmed_at_ < std::max(lease, lease / 2 + 3 * std::ranges::min(answer_times_)) &&
+         now - answered_at_ < lease + store_lag();
+}
+
+// How much longer than a lease it may be silent.
+Duration Conductor::store_lag() const {
+  const Duration pace = std::min(2 * std::ranges::min(answer_gaps_), 3 * std::ranges::min(answer_times_));
+  return std::max(Duration{}, pace - view_.rules().lease / 2);
 }
 
 // A shard that was sent home to a node that does not would serve nothing until it did.

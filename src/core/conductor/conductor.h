@@ -61,6 +61,7 @@ class Conductor {
 
   void apply(std::span<const Event> events);
   std::uint64_t lanes_version() const;
+  Duration store_lag() const;
   bool store_is_up(Instant now) const;
   bool follows_log() const;
   void watch_progress(Instant now, Duration elapsed);
@@ -90,8 +91,8 @@ class Conductor {
 
   std::size_t events_from_store_ = 0;
   bool joined_ = false, done_ = false;
-  Instant confirmed_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
-  std::array<Duration, 2> answer_times_{};  // Of the store's last two answers.
+  Instant confirmed_at_, answered_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
+  std::array<Duration, 2> answer_times_{}, answer_gaps_{};  // Of the store's last two answers, and before them.
   std::uint64_t published_version_ = 0;
   std::uint32_t published_failures_ = 0;
   // Failed nodes whose ranks may still be reading their cache, and until when.

@@ -50,7 +50,7 @@ void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
   others.insert(fellows_.begin(), fellows_.end());
 }
 
-void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
+void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up, Duration store_lag) {
   std::erase_if(absent_, [&](const auto& entry) {
     return !liveness_.is_silent(entry.first, now) || !view_.is_live(entry.first, entry.second.incarnation);
   });
@@ -69,7 +69,7 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up) {
   if (watchdog_.is_hopeless(1 + kExpelsInDoubt) && !has_last_copies(now)) expel(self_, 0);
   for (auto& [node, absence] : absent_) {
     if (absence.question != Absence::asking) absence.unseen += elapsed;
-    judge(node, absence, now);
+    judge(node, absence, now, view_.rules().expel + store_lag);
   }
 }
 
@@ -93,14 +93,14 @@ bool Expulsions::has_last_copies(Instant now) const {
   return view_.is_among_last_holders(self_, unheard);
 }
 
-void Expulsions::judge(NodeId node, Absence& absence, Instant now) {
+void Expulsions::judge(NodeId node, Absence& absence, Instant now, Duration limit) {
   const NodeInfo& info = view_.node(node);
   if (given_up_.contains(node)) return expel(node, kLastResort);
   // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
   if (view_.is_leaving(node) && (info.done || !info.original) && view_.roles_of(node) == 0)
     return expel(node, kSparesOnlyCopies);
 
-  const Duration limit = view_.rules().expel, silence = liveness_.silence(node, now);
+  const Duration silence = liveness_.silence(node, now);
   if (silence < limit) return;
   // If some shard has no copy but on silent nodes, none of its holders goes: that one might be the one that returns.
   const std::vector<NodeId> silent = silent_nodes();

@@ -25,7 +25,8 @@ class Expulsions : ConductorPart {
   void give_up(NodeId node);  // The operator says that it has gone for good. Void if it answers.
   std::vector<NodeId> awaited_holders(Instant now) const;  // The silent that only the operator can give up.
   // `elapsed` leaves out time for which this thread did not run.
-  void poll(Instant now, Duration elapsed, bool store_is_up);
+  // The outage of a slow store shows `store_lag` later. Nobody is expelled sooner, since one fault may explain both.
+  void poll(Instant now, Duration elapsed, bool store_is_up, Duration store_lag);
 
  private:
   struct Absence {
@@ -35,7 +36,7 @@ class Expulsions : ConductorPart {
     Instant spared_until;  // When one of the last holders returns, the others may be about to.
   };
 
-  void judge(NodeId node, Absence& absence, Instant now);
+  void judge(NodeId node, Absence& absence, Instant now, Duration limit);
   bool has_last_copies(Instant now) const;
   bool may_be_needed(NodeId node, Instant now) const;
   bool must_give_way(NodeId node, Instant now) const;
