@@ -77,6 +77,7 @@ KNOWN_RUNS = [
     _usual(*2 * ["fill_all_links"], **_flat(12, 1), lanes=1, pace_us=20_000),
     _usual(*2 * ["write_in_still_pause"], "pause_node", **_flat(2, 3)),
     _large(2, 2, "pause_machine", "reject_machine", own_log=True),
+    _usual(*4 * ["hold_up_failover"], **_flat(4, 2), timeout=1.5, unmirrored=True, unmirrored_input=True),
 ]
 
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.

@@ -17,6 +17,7 @@ struct Options {
   std::size_t expose_bytes = 0;
   std::size_t bulk_mib = 0;
   bool unmirrored = true;
+  bool unmirrored_input = false;
   bool long_accesses = false;
   bool nested_accesses = false;
   bool monotonic = false;

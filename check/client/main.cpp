@@ -78,6 +78,7 @@ int main(int argc, char** argv) {
   app.add_flag("--long-accesses", options.long_accesses, "Keep an access open for seconds, amid large strided writes");
   app.add_flag("--nested-accesses", options.nested_accesses, "Open accesses on the same bytes, and work under them");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
+  app.add_flag("--unmirrored-input", options.unmirrored_input, "Tasks read unmirrored memory, and so can time out");
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
   CLI11_PARSE(app, argc, argv);
 

@@ -20,7 +20,8 @@ Rounds::Rounds(Memory& memory, const Options& options)
       options_(options),
       worker_(mix(options.seed) - ferry_rank()),
       phases_(worker_, std::bind_front(&Rounds::collective, this)),
-      pools_(options.seed, memory.mirrored, std::bind_front(&Rounds::collective, this)),
+      pools_(options.seed, options.unmirrored_input ? memory.unmirrored : memory.mirrored,
+             std::bind_front(&Rounds::collective, this)),
       saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)) {}
 
 ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {

@@ -45,6 +45,7 @@ class Shape:
     ignores_warnings: bool = False  # Ranks work on after SIGTERM.
     large_machines: bool = False  # Each has several nodes, and the job ends on one of them.
     nested_accesses: bool = False
+    unmirrored_input: bool = False  # Of tasks.
     exact_partial_sums: bool = True
     relayed_store: bool = False  # So that it can be slowed.
 
@@ -111,7 +112,7 @@ class Cluster(ExitStack):
         command += [self.build / "bin/ferry-check-client", self.directory]
         command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
-        command += ["--nested-accesses"] * shape.nested_accesses
+        command += ["--nested-accesses"] * shape.nested_accesses + ["--unmirrored-input"] * shape.unmirrored_input
         command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
         settings = {
             f"FERRY_{name.upper()}": f"{round(1000 * getattr(shape, name))}ms" for name in ("lease", "timeout", "expel")
