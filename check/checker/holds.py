@@ -1,8 +1,6 @@
 """When a live rank may have held the mutex that the load keeps too long. Only that lets a lock give up unhindered."""
 
-from .history import DONE, NEVER, SECOND, SLACK, Call, History, group
-
-UNSEEN = SECOND / 4  # A waiter may nap for so long, and miss that the mutex was free.
+from .history import DONE, NEVER, SLACK, Call, History, group
 
 
 class KeptMutexes:
@@ -31,9 +29,7 @@ class KeptMutexes:
                 if before is not None:
                     start = max(start, min(before.left if released else self._let_go_at(before), section.start))
             end = section.end if section.end < NEVER else section.start + section.keep + SLACK
-            if not (released and before.rank == section.rank and section.start - before.end < UNSEEN):
-                since = max(start - skew, section.start - SLACK)
-            yield since, min(end, self._known_dead_at(section.rank)) + skew
+            yield max(start - skew, section.start - SLACK), min(end, self._known_dead_at(section.rank)) + skew
             before = section
 
     def _unrecorded_holds(self, lock):

@@ -55,18 +55,6 @@ class KeptMutex(Story):
         self.give_up(4)
         self.breaks()
 
-    def test_however_late_in_the_lock_it_does_so(self):
-        self.hold(0, 0, 1, 9)
-        self.hold(0, 9.001, 9.002, 20)
-        self.give_up(4)
-        self.breaks()
-
-    def test_but_not_after_a_gap_that_the_lock_must_have_seen(self):
-        self.hold(0, 0, 1, 9)
-        self.hold(0, 9.5, 9.502, 20)
-        self.give_up(4)
-        self.breaks("needless-timeout")
-
     def test_clocks_may_differ_by_the_skew_and_no_more(self):
         self.hold(0, 4.9, 5, 20)
         self.give_up(4)

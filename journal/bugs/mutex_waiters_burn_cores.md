@@ -11,4 +11,5 @@ It does not grow with the wait as such, which would favour newcomers.
 
 **Cost.** A mutex that was held for more than 8 ms may stay free for up to a quarter of that time. Speed was not measured.
 
-**Attack.** A reviewer who did not write it read the change, and ran its test under both sanitizers. They found no fault.
+**Attack.** A reviewer who did not write it read the change, ran its test under both sanitizers, and found no fault. Another ran a holder that locks
+again after a short gap, [which starved the waiter](relocking_rank_starves_waiter.md).

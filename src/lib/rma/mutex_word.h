@@ -1,7 +1,7 @@
 // What a mutex holds while it is locked. A free one is 0.
 //
 // From the highest bit down: a mark, which tells it from ordinary data; a tag of the segment, which tells it from a
-// word that was saved or copied while it was locked; the seat, which tells a rank's threads apart; and the rank.
+// word that was saved or copied while it was locked; the seat, which tells a rank's holds apart; and the rank.
 #pragma once
 
 #include "lib/node/attachment.h"

@@ -18,10 +18,12 @@ Action swap_at(const Target& target, std::size_t offset) {
   return {.segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
 }
 
+constexpr Duration kShortNap = 2ms;
+
 // Every attempt keeps three agents awake for a while. So attempts grow rare where the mutex is kept for long, at the
 // cost of a small part of that time. A timeout still has many of them.
 Duration longest_nap(Duration longest_hold, Duration timeout) {
-  return std::max<Duration>(2ms, std::min<Duration>({longest_hold / 4, timeout / 16, 250ms}));
+  return std::max(kShortNap, std::min<Duration>({longest_hold / 4, timeout / 16, 250ms}));
 }
 
 }  // namespace
@@ -52,8 +54,9 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
   const SegmentId segment = target.segment->id;
   const Duration timeout = attachment_.settings().timeout;
   std::int64_t expected = 0, old;
-  std::optional<Rank> holder;
+  MutexWord hold(0);
   Instant held_since{};
+  bool is_retaken = false;  // The holder's rank has let go and locked again, unseen.
   for (Duration nap = 5us, longest_hold{};;) {
     const Instant asked = Clock::now();
     const Status status = attempt(target, offset, {mine.value(), expected}, old);
@@ -78,14 +81,19 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
 
     expected = 0;
     if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
-    if (std::exchange(holder, found.rank()) != found.rank()) held_since = Clock::now();
+    // Only frequent attempts can get in between one rank's holds. So they begin now, and have a whole timeout.
+    const MutexWord former = std::exchange(hold, found);
+    if (!former.is_locked() || former.rank() != hold.rank())
+      held_since = Clock::now(), is_retaken = false;
+    else if (former.value() != hold.value() && !std::exchange(is_retaken, true))
+      held_since = Clock::now();
     if (asked - held_since >= timeout)
-      return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(*holder)) + " still holds the mutex");
-    Meters::sleeping_on_mutex(target.shard, *holder);
+      return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(hold.rank())) + " still holds the mutex");
+    Meters::sleeping_on_mutex(target.shard, hold.rank());
     // At random, so that waiters do not keep arriving in the same order.
     std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));
     longest_hold = std::max(longest_hold, asked - held_since);
-    nap = std::min(2 * nap, longest_nap(longest_hold, timeout));
+    nap = std::min(2 * nap, is_retaken ? kShortNap : longest_nap(longest_hold, timeout));
   }
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_NO_MEMORY;
@@ -137,7 +145,7 @@ Status Mutexes::ask(ShardId shard) {
 
 // ---- Unlocking ----
 
-// Any thread of the holder may unlock. If none is known to hold the mutex, its word has the last say.
+// Any thread of the holder may unlock. If none is known to hold the mutex, the swap fails.
 Status Mutexes::unlock(const Target& target, std::size_t offset) {
   std::unique_lock lock(mutex_);
   auto at = find_seat(target, offset, Seat::unlocking, true);
@@ -188,7 +196,8 @@ Mutexes::Seats::iterator Mutexes::find_seat(const Target& target, std::size_t of
 }
 
 Mutexes::Seats::iterator Mutexes::take_seat(const Target& target, std::size_t offset, Seat::State state) {
-  for (std::uint32_t number = 0; number < MutexWord::kSeats; ++number) {
+  for (std::uint32_t tries = 0; tries < MutexWord::kSeats; ++tries) {
+    const std::uint32_t number = next_seat_++ % MutexWord::kSeats;
     const auto [at, is_new] =
         seats_.try_emplace({target.segment->id, target.shard, offset, number}, Seat{state, this_thread()});
     if (is_new) return at;

@@ -45,6 +45,7 @@ class Mutexes {
   std::atomic<std::uint32_t> cut_off_ = 0;  // Every shard knows of this many failures.
   std::mutex mutex_;
   Seats seats_;
+  std::uint32_t next_seat_ = 0;  // Numbers go round, so that a waiter can tell one hold from the next.
 };
 
 }  // namespace ferry
