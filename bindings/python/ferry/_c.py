@@ -101,6 +101,7 @@ _PARAMETERS = {
     "init_with": [POINTER(Bootstrap)],
     "finalize": [],
     "fail": [],
+    "excuse_timeout": [],
     "rank": [],
     "size": [],
     "node_of": [c_int],

@@ -11,6 +11,10 @@ extern "C" {
 // find that the rank has failed. Its threads may go on making calls all the while.
 void ferry_fail();
 
+// The thread's last call was a transfer or a wait that timed out, and the program will see nothing of it until it has
+// been repeated with success. So it does not spoil the run of the thread's task.
+void ferry_excuse_timeout();
+
 // As ferry_access_begin, but the access is always a copy, in ordinary memory of the caller's that is aligned as by
 // malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. It puts back only the elements, of
 // `element` bytes each, that a store has changed. So others may work on the rest meanwhile.

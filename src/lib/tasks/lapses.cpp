@@ -13,7 +13,7 @@ void Lapses::begin_run() {
 void Lapses::note_late(Requests& requests, RequestId request) {
   if (run_ == 0 || request == RequestId::none) return;
   requests.mark(request, run_);
-  spoilt_ = true;
+  note_lapse();
 }
 
 void Lapses::abandon_late(Requests& requests) {
