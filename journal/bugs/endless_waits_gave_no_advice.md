@@ -13,3 +13,5 @@ such a launcher.
 `faults.HalfFailure.AStuckLaneThatTheJobMustWaitForIsNamed`.
 
 **Cost.** Each agent that misses such a node prints a line.
+
+**Attack.** A reviewer who did not write it read it, and ran `lifetimes.unlaunched_cuts.holders`. They found no fault.

@@ -10,3 +10,6 @@ with their members of etcd. The third had not seen it, and waited for the log fo
 **Test.** `launcher.Folder.TheLogStaysForAMachineThatHasYetToHearThatNobodySurvived`.
 
 **Cost.** Such a job ends a second later if a machine has died, and `FERRY_EXPEL` later if a launcher is paused.
+
+**Attack.** A reviewer who did not write it read the wait for an end: a launcher that refuses calls is dropped at once, and a paused one after
+`FERRY_EXPEL`. Neither changes the exit status. They ran its test, and no new case.

@@ -10,3 +10,6 @@ agent took the order unseen.
 **Test.** `Expelling.TheOperatorsWordIsVoidForANodeThatAnswers`.
 
 **Cost.** The order may take a lease longer.
+
+**Attack.** A reviewer who did not write it read it only. An order lapses when the node answers or has been replaced, so it cannot strike a later
+agent.

@@ -11,3 +11,6 @@ behind all the handshakes: 3 to 4 s, since the stranger also chose a slow curve.
 **Test.** `StandIn.ACallerWithTheKeyDoesNotWaitForTheHandshakesOfStrangers`.
 
 **Cost.** None measured. A new caller of the job still waits its turn among the strangers: about 0.5 s behind 1,000 of them.
+
+**Attack.** A reviewer who did not write it read the queue for a call that ends while it waits, and for news that is lost between two steps, and found
+neither. They ran its test, and no flood of their own.

@@ -11,3 +11,6 @@ the rest of the job, were then killed. It never ended, and said nothing.
 **Test.** `Folder.ALauncherThatStandsByDoesNotOutliveTheJob`.
 
 **Cost.** One call a second from such a launcher.
+
+**Attack.** A reviewer who did not write it read whether a launcher that stands by could now end during a cut or a pause. It cannot: every other agent
+must refuse its calls. They ran its test, and no new case.

@@ -18,3 +18,7 @@ after a real loss of power, and end once their ranks have.
 
 **Cost.** Availability. If node 0 loses power and MPI does not end the job, collectives wait until somebody does. An agent whose
 ranks had gone earlier then stays until it is killed, and says so. Speed not measured.
+
+**Attack.** A reviewer who did not write it ended three nodes' jobs in seven ways. The agents ended when all ranks were killed: with no cut, in a cut
+that lasted, in one that healed, and with a loss of power on node 0 or on node 2. They also ended when node 0's agent died in a cut that healed. In
+the seventh, [an agent whose rank had gone earlier stayed](rankless_agent_outlives_job.md), as the cost above says.

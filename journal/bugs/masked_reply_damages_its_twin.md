@@ -10,3 +10,6 @@ their checksums. That ends a connection, counts as damage on its link, and has t
 **Test.** `Decoder.AMaskedReplyDoesNotDamageAnotherToTheSameGet` in `links`.
 
 **Cost.** For a few seconds after a reset, a get's bytes are copied once more. Not measured.
+
+**Attack.** A reviewer who did not write it read both orders in which a masked and a plain reply can end. Once either has finished the get, the other
+has nowhere to land. They ran `links`, and wrote no new case.

@@ -12,3 +12,6 @@ under way, and also one that had passed held writes, since such a get follows on
 **Test.** `Service.AGetThatPassesHeldWritesIsNoProgressForThem` and `Service.AGetThatPassesOneWhichAwaitsTheMirrorIsNoProgressForIt`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read which answers now count as progress, and found no stream of later gets that keeps a stuck op from
+timing out. They ran the simulator's scenarios and its plain and mixed seeds, and wrote no new case.

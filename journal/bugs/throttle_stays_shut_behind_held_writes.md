@@ -11,3 +11,6 @@ behind it could not go, and it stood first in the queue of gets. A get that had 
 **Test.** `Service.AGetPassesHeldWritesAfterAReset`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read every change of both throttles' counts, and found them balanced, also across a reset and the end of
+the hold. A get still follows its own rank's writes, merged ones included. They ran the simulator's scenarios and seeds, and wrote no new case.

@@ -12,3 +12,6 @@ sealed gets that may go to either holder can also fill a connection, and do not 
 **Test.** `Overload.AnAnswerToAnOlderOpOnAnotherShardOfTheNodeIsProgress`, and `Overload.AnAnswerToALaterOpOnAnotherShardIsNone` for the other side.
 
 **Cost.** If a node that was answering late falls silent, a timeout can come a quarter of a lease later.
+
+**Attack.** A reviewer who did not write it looked for a call that never times out, by reading. Only ops accepted no later than the stream's oldest
+count, and each counts once, so they found none. They ran the simulator's scenarios and seeds, and wrote no new case.
