@@ -400,8 +400,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
  * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held. So does taking one that was
  * locked when its segment was saved. Any thread of the holder may unlock it.
  * Locking waits while the mutex changes hands. What the caller must do when either call runs out of time:
- *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT has found the same live
- *    rank holding it, or one has had no answer. Nothing is held, now or later: call again, or give up.
+ *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT (up to two, if it relocks)
+ *    has found the same live rank, or one has had no answer. Nothing is held, now or later: call again, or give up.
  *  - ferry_unlock gave that, or FERRY_ERR_TIMEOUT. The mutex may still be held, but must not be relied on: the same
  *    thread must call ferry_unlock until it gives another status. */
 ferry_status ferry_lock(ferry_address mutex);
