@@ -1,6 +1,7 @@
 """A pool of two tasks, which ranks 0 and 1 run."""
 
-from .story import RANKS, Story
+from ..checker.waiting import check_deadlines
+from .story import RANKS, SECOND, History, Settings, Story
 
 
 class Pools(Story):
@@ -43,6 +44,19 @@ class Pools(Story):
         self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0)
         self.end()
         self.breaks("task-handout")
+
+    def rules_of_a_late_get(self, segment):
+        self.call(0, "task_get", 2.5, 30, pool=1, thread=0, task=0, segment=segment, target=3)
+        history = History(self.records, self.faults, Settings(lease=2 * SECOND))
+        return {violation.rule for violation in check_deadlines(history)}
+
+    def test_a_late_get_is_a_known_issue_only_if_its_memory_is_mirrored(self):
+        self.fault("blackout", 2, 70, nodes=[*RANKS])
+        self.assertEqual(self.rules_of_a_late_get("mirrored"), {"task-get-deadline"})
+        self.assertEqual(self.rules_of_a_late_get("unmirrored"), {"task-get-deadline", "deadline"})
+
+    def test_and_only_during_a_fault(self):
+        self.assertEqual(self.rules_of_a_late_get("mirrored"), {"deadline"})
 
     def test_nothing_else_is_added(self):
         self.end(invalid=1)

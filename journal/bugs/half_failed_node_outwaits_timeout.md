@@ -17,5 +17,9 @@ so that this was the cause in that run is still an inference.
 
 **Attack.** A reviewer who did not write it ran the check's seed 253 again, on a crowded machine. Its faults have changed since. No call was late
 while large packets were lost. But on a node with a stuck lane, one accumulate waited for 9.3 s with a timeout of 6 s, until the node was
-expelled. That was seen once, and is not mended. A wait for a free op may watch several shards in turn, and take the difference between their counts of news
-for progress; this was only read.
+expelled. A second reviewer found [its cause](waiter_watches_wrong_shard.md) in the record, and mended it.
+
+In another run, `scripts/check known --only 5`, three gets of one rank took 12 s on a machine that lost its large packets. Their clocks all began
+again at one moment. The node received data in that half second, and older requests of the rank were waiting at the same shard. An answer to the
+oldest is progress, which the check cannot see. An answer to a younger one [counted too at that time](neighbours_gets_stop_the_clock.md), and no
+longer does. The record does not tell which it was, or rule out a third cause.

@@ -17,3 +17,7 @@ names any. The search for cycles follows second tries.
 **Cost.** A rank remembers its last 8 strays, and the groups of the last 256 segments that it freed with a group. Ranks 63 apart count as
 one in a set. A malformed set that names only outsiders is now another group's, as a well-formed one would be. [Two cases
 remain](stray_call_is_misread.md).
+
+**Attack.** A reviewer who did not write it ran six kinds of malformed set, a stale handle, and one that was 300 segments old. Each time the
+waiting member got `FERRY_ERR_ARGUMENT`. A slow member was rightly waited for after 20 strays of both, after 20 in another group, and when the
+waiter had been in another group since their common mistake. Jobs of more than 63 ranks were not run.

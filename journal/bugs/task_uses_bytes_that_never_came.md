@@ -18,3 +18,8 @@ So does one whose reads are made by other threads, if they ignore their statuses
 `TaskBehindAStoppedRank.*` and `TaskWithoutOutputs.*`.
 
 **Cost.** [A task's get can be late](task_get_waits_without_timeout.md) again. A task that tries a failed read again is now run once more too. Speed was not measured.
+
+**Attack.** A reviewer who did not write it paused a node for five timeouts under five kinds of the README's loop, the guide's `survive.c` with and
+without its checks of the accumulates, and `power.py`. All results were right. So was that of `gram.py` on three nodes; on two it raised
+`Timeout`, as its counter is no pool. `hartree_fock.py` was not run. The restored test is the old one word for word. The check's
+`task-get-deadline` had no test, and now has two.

@@ -11,3 +11,6 @@ bad result. It forgot its good ones and doubled its rest, to 16 leases and then 
 **Test.** `Shedding.ATestThatMeasuredNothingDoesNotPutOffAReturn`, in the simulator.
 
 **Cost.** Up to four more speed tests while other nodes do not answer. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read the change. An inquiry that measured nothing adds no verdict, so it cannot bring a slow node
+back, and the extra tests are bounded.

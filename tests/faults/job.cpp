@@ -69,7 +69,8 @@ int Job::serve() {
     Reply reply = {};
     testing::TestPartResultArray failures;
     {
-      const testing::ScopedFakeTestPartResultReporter intercept(&failures);
+      using Reporter = testing::ScopedFakeTestPartResultReporter;
+      const Reporter intercept(Reporter::INTERCEPT_ALL_THREADS, &failures);
       reply.result = reinterpret_cast<Code>(origin_of_code() + command.code)(command.step);
     }
     std::ostringstream text;

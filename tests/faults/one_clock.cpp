@@ -52,6 +52,38 @@ TEST(OneClock, ForAnAtomicBehindAWriteThatAFailoverCompletes) {
   job.resume(1);
 }
 
+// A task's accumulate is deferred behind a put to the paused node's unmirrored memory. Its own destination has moved,
+// and answers a neighbour all the while.
+TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
+  Job job({3, 2, {"FERRY_TIMEOUT=4s", "FERRY_LEASE=500ms", "FERRY_EXPEL=1h"}});
+  const ferry_address sum = {job.allocate(8), 2, 0}, word = {job.allocate(8), 2, 0};
+  const ferry_address unmirrored = {job.allocate(8, {.unmirrored = true}), 2, 0};
+  static ferry_tasks pool;
+  static int64_t task;
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
+  job.pause_node(1);
+  job.on(0, [=] {
+    const int64_t one = 1;
+    put(unmirrored, 1);
+    EXPECT_STATUS(ferry_accumulate(sum, &one, sizeof one, FERRY_INT64, nullptr, nullptr), FERRY_ERR_TIMEOUT);
+  });
+  job.start(0, [=] {
+    const auto put_word = [=] { expect_end_within(6500ms, [=] { return ferry_put(word, &task, 8, nullptr); }); };
+    const std::jthread first(put_word);
+    std::this_thread::sleep_for(200ms);
+    const std::jthread second(put_word);
+  });
+  while (!job.has_finished(0)) job.on(1, [=] { put(word, 1), flush(2), std::this_thread::sleep_for(20ms); });
+  job.finish(0);
+  job.resume(1);
+  job.on_all([=] {
+    EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), 1u);
+  });
+}
+
 // Tells the ranks of that agent what it would if a repair had advanced. No real fault ends a repair at a set time.
 void report_repair_step(pid_t agent, Rank owner) {
   for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent))) {

@@ -27,6 +27,7 @@ void Patience::end_all_tasks() { ++era; }
 
 Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration step, Duration limit) {
   if (limit == Duration::max()) return {};
+  if (call_.awaited != nullptr) *call_.awaited = shard;
   const RankEntry& entry = attachment.memory().entry(owner_of(shard));
   const std::uint32_t news = is_unmirrored(shard) ? 0 : entry.repair_news.load();
   if (!news_ && call_.answered_last != shard) earlier_ = call_.longest_silence;

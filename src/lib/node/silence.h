@@ -6,6 +6,7 @@
 // in.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "lib/node/attachment.h"
@@ -14,9 +15,11 @@ namespace ferry {
 
 class Silence {
  public:
-  // These three are about the calling thread's call.
+  // These are about the calling thread's call.
   static void begin_call() { call_ = {}; }
   static void note_answer(ShardId shard) { call_.answered_last = shard; }
+  static void forget_answer() { call_.answered_last.reset(); }
+  static void show_waits(std::atomic<ShardId>* awaited) { call_.awaited = awaited; }  // To threads that wait for it.
   static void keep_timeout() { call_.keeps_timeout = true; }  // Even in a task, whose sums cannot suffer from that.
 
   // Adds `step`, and returns how much of `limit` is used up. It is progress if this node's queue for the shard moves.
@@ -28,6 +31,7 @@ class Silence {
   struct Call {
     Duration longest_silence;
     std::optional<ShardId> answered_last;
+    std::atomic<ShardId>* awaited;
     bool keeps_timeout;
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};

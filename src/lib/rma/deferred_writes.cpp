@@ -53,7 +53,7 @@ DeferredWrites::Reservation::~Reservation() {
 
 void DeferredWrites::Reservation::defer(const Write& write, const Piece& piece) {
   Entry& entry = entry_.front();
-  entry.destination = write.destination;
+  entry.awaited = entry.destination = write.destination;
   entry.copy.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
   entry.copy.append(std::as_bytes(piece.rows));
   if (write.is_fill()) return;
@@ -90,16 +90,20 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
   for (std::optional<std::uint64_t> awaited;;) {
     const auto entry = std::ranges::find_if(entries_, is_covered);
     if (entry == entries_.end()) return FERRY_OK;
-    if (std::exchange(awaited, entry->piece).value_or(entry->piece) != entry->piece) timeout.restart();
+    const std::optional<std::uint64_t> before = std::exchange(awaited, entry->piece);
+    if (before && before != awaited) timeout.restart();
     if (entry->taken) {
-      if (const Status status = timeout.check(attachment_, entry->destination))
+      if (const Status status = timeout.check(attachment_, entry->awaited.load()))
         return refuse_if_timed_out(status, attachment_, entry->destination);
       changed_.wait_for(lock, timeout.slice());
       continue;
     }
+    if (before == awaited) Silence::forget_answer();  // Another thread has given up on this piece.
     entry->taken = true;
     lock.unlock();
+    Silence::show_waits(&entry->awaited);
     const Status status = issue_next(*entry);
+    Silence::show_waits(nullptr);
     lock.lock();
     entry->taken = false;
     changed_.notify_all();

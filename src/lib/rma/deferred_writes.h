@@ -57,6 +57,8 @@ class DeferredWrites {
     std::uint64_t issued = 0;  // The position of the next piece.
     std::uint64_t piece = 0;   // A number that no other piece has had.
     bool taken = false;        // A thread is issuing that piece.
+    // The shard that it last had to wait for. An earlier write, or want of room, can make that another than its own.
+    std::atomic<ShardId> awaited{};
     // Null where unused. There is room for all of the rank's, since a write that is accepted must not fail here.
     std::array<std::atomic<std::uint64_t>*, LocalRank::kHolds> holds{};
   };
