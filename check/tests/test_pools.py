@@ -1,5 +1,7 @@
 """A pool of two tasks, which ranks 0 and 1 run."""
 
+import copy
+
 from ..checker.waiting import check_deadlines
 from .story import RANKS, SECOND, History, Settings, Story
 
@@ -47,7 +49,7 @@ class Pools(Story):
 
     def rules_of_a_late_get(self, segment):
         self.call(0, "task_get", 2.5, 30, pool=1, thread=0, task=0, segment=segment, target=3)
-        history = History(self.records, self.faults, Settings(lease=2 * SECOND))
+        history = History(copy.deepcopy(self.records), self.faults, Settings(lease=2 * SECOND))
         return {violation.rule for violation in check_deadlines(history)}
 
     def test_a_late_get_is_a_known_issue_only_if_its_memory_is_mirrored(self):
