@@ -23,3 +23,6 @@ A program avoids the cost by keeping long accesses in a small segment of their o
 [`open.open_access_refetches_whole_part`](../../tests/open/open_access_refetches_whole_part.sh) shows the rest, and is expected to fail.
 
 **Cost.** None is known. What is kept for reuse is given up as soon as anybody needs the room.
+
+**Attack.** A reviewer who did not write it read what an old copy can still touch once its segments have gone. That showed
+[a loss of fenced data](old_shadow_overwrites_reused_segment.md), which is mended.

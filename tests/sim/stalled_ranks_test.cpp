@@ -108,6 +108,29 @@ TEST_P(StalledRank, ACopyThatIsGivenUpKeepsOnlyThePagesThatItCanTouch) {
   EXPECT_EQ(allowance(n0) - while_stalled, kPageBytes);
 }
 
+// The access keeps the old copy, but the segment of the write goes to the new one.
+TEST_P(StalledRank, ItsShadowIsNotCopiedIntoASegmentThatHasBeenReused) {
+  start();
+  other.unmirrored = false;
+  job->give_all({alloc, other});
+  all(fence);
+  job->process(r1).give({Order::access, other, r0});
+  run_to(r1, Point::holding);
+  issue(r0, accumulate);
+  run_to(r0, Point::half_applied);
+  complete(r4, accumulate);
+  for (auto& lane : job->agent(n0).lanes) lane.pause_until(kForever);
+  job->process(r0).resume();
+  issue(r4, accumulate);
+  await_move();
+  complete(r4, fence);
+  for (auto& lane : job->agent(n0).lanes) lane.resume();
+  await_return();
+  job->kill(r0);
+  pass(kLease);
+  complete(r4, get);
+}
+
 TEST_P(StalledRank, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
   start_unmirrored();
   stall(Point::half_applied);

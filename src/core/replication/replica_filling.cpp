@@ -57,6 +57,7 @@ bool Replica::lay_out(std::span<const wire::TableRow> table, std::uint64_t block
 std::unique_ptr<Leftovers> Replica::dismantle() {
   auto leftovers = std::make_unique<Leftovers>(heap_);
   close_mirror();
+  drop_finished_shadows();  // That is all. One that stayed would be copied back into the next owner's memory.
   const std::vector<ByteRange> accessed = accessed_ranges();
   for (const auto& [segment, size] : std::exchange(segments_, {})) {
     if (std::ranges::count(accessed, segment, &ByteRange::segment) > 0) {
