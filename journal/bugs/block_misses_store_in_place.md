@@ -11,3 +11,5 @@ store in place changes no version, and in unmirrored memory no write follows it.
 **Test.** `AnOwnCopyCatchesUpWithStoresMadeInPlace`, in `behaviour`.
 
 **Cost.** Each atomic or small read inside a block of unmirrored memory now copies and compares the whole block. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read it, and found nothing.

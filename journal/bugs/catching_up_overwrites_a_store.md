@@ -12,3 +12,5 @@ compared and then copied, which leaves a gap of a few instructions. That gap mat
 **Test.** `AnOwnCopyKeepsAStoreToTheVeryElementThatIsCatchingUp`, in `behaviour`.
 
 **Cost.** An atomic instruction for each element that another rank has changed. Speed was not measured.
+
+**Attack.** A reviewer who did not write it only read it, for stores of the old value and of the new one, and found nothing.

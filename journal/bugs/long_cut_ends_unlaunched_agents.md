@@ -10,7 +10,7 @@ whose ranks have gone must still end with its job, and MPI ends the ranks when a
 ten times `FERRY_EXPEL`, but only one that has not answered since those ranks went. Node 0 now does the same. Without that it would
 stay for ever for two holders that had lost power, since [nobody expels those](long_cut_of_last_holders.md).
 
-What is left has no fix. If all of a node's ranks end during a cut, and the cut lasts ten times `FERRY_EXPEL` beyond that, its agent sees
+[What is left](agent_without_ranks_ends_in_cut.md) has no fix. If all of a node's ranks end during a cut, and the cut lasts ten times `FERRY_EXPEL` beyond that, its agent sees
 exactly what it would at the end of the job, and ends. That counts as a crash of the node.
 
 **Test.** `lifetimes.unlaunched_cuts.cut` fails without the fix, on the loss. `.host` and `.holders` show that agents say what to do
@@ -22,3 +22,6 @@ ranks had gone earlier then stays until it is killed, and says so. Speed not mea
 **Attack.** A reviewer who did not write it ended three nodes' jobs in seven ways. The agents ended when all ranks were killed: with no cut, in a cut
 that lasted, in one that healed, and with a loss of power on node 0 or on node 2. They also ended when node 0's agent died in a cut that healed. In
 the seventh, [an agent whose rank had gone earlier stayed](rankless_agent_outlives_job.md), as the cost above says.
+
+Another reviewer paused node 0's agent for 14 times `FERRY_EXPEL`, while the other nodes' ranks ended. It also cut
+the network for as long, after those ranks had ended. Nothing was lost. What is left showed, also behind a firewall that resets new connections.

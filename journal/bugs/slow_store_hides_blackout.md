@@ -12,3 +12,5 @@ lease, expulsions wait that much longer too.
 **Test.** `Expelling.ABlackoutExpelsNobodyThoughTheStoreIsSlow`. No test has a store that answers only rarely and then fails.
 
 **Cost.** With such a store, an expulsion comes later by up to twice the time between its answers.
+
+**Attack.** A reviewer who did not write it only read it, for answers that come first, in bursts or after a pause, and found nothing.

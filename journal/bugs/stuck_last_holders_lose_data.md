@@ -20,3 +20,6 @@ every rank finish with right sums once the lane runs. Seeds, faults and limits a
 
 **Attack.** A reviewer who did not write it checked the replaced test, which did demand the loss. It wrote the simulator's new demand,
 and made [the agent say what it waits for](endless_waits_gave_no_advice.md).
+
+A second reviewer checked that new demand. In both seeds the only node has a lane stuck for good, so the old one could be met only by losing
+all memory. With an agent that was made to give itself up, both seeds fail the new one. Every other fault is judged as before.

@@ -32,3 +32,8 @@ To set aside the largest room in every job would satisfy the script, and help no
 **Cost.** A full table takes 4.4 bytes more for each cell, which uses up the slack in the 64 that are set aside. One of 4,096 took 257 KiB of
 heap, and the largest 61 bytes a cell. With 6 writers of 4,096 it took 3 KiB. Each write of a task looks its cell up in a small map.
 No format has changed. Speed was not measured.
+
+**Attack.** A reviewer who did not write it compared the table with a plain array, under AddressSanitizer: random receipts for up to 70,000
+cells, resets, and images of images. A million answers agreed. It read that the 1 KiB too much can refuse no write: the table is in the agent's
+own heap, nothing compares it with its room, and a `malloc` that fails draws on the agent's slack. The simulator's audit demands all that it
+did, and also that both copies have equally many tallies.
