@@ -16,5 +16,18 @@ Without faults no change could be seen. 8 nodes with 32 MiB a rank made 418,000 
 (344,000), at `411a5b1`. The latencies of `ferry bench` stayed within their spread, but for a get of a patch within a node, which went from 0.142 to
 0.150 µs. That spread was wide, so a loss of a tenth would not have shown.
 
-Not measured: `libarmci`, real networks, jobs of Halcyon's full size, Python's blocks, which are now copies, and a get of a rank's own
+The later fixes, for overload, the log and timeouts, were compared with `fb4f3ef` in the same way at `1edd8b0`, on 8 nodes.
+
+| | Before | After |
+|---|--:|--:|
+| Operations a second, 32 MiB a rank | 412,000 (336,000) | 388,000 (357,000) |
+| The same with hot blocks summed at home | 349,000 (316,000) | 354,000 (333,000) |
+| The longest stall after a crash, 512 MiB a rank, in s | 0.09 (0.12) | 1.02 (1.11) |
+
+The first row is 6% lower, which is within the spread. Their larger price is in waiting. If both holders of some memory lose power, the job
+[waits for a person](bugs/long_cut_of_last_holders.md), since that looks just like a cut. And where [the log is in the shared folder](bugs/two_machines_lose_their_keeper.md),
+a failover waits for that folder.
+
+Not measured: `libarmci`, real networks, jobs of Halcyon's full size, Python's blocks, which are now copies that catch up, exact sums in a phase without `FERRY_PHASE_EXACT`,
+and a get of a rank's own
 latest write, which now waits for the mirror.

@@ -8,16 +8,19 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the README's [known issues](../../README.md#known-issues).
 
 - [An agent's queues ignore how little its machine has to spare](agent_memory_is_not_counted.md)
+- [Without a launcher, an agent whose ranks end during a long cut ends too](agent_without_ranks_ends_in_cut.md)
 - [Armci has one copy](armci_has_one_copy.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
+- [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Groups grow the agent](groups_grow_the_agent.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A Python block misses a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
+- [Without a launcher, an agent that has no ranks can outlive its job](rankless_agent_outlives_job.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
@@ -151,6 +154,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
+- [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
 - [One warning counted as two](one_warning_counts_twice.md)
@@ -187,6 +191,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
 - [A Python block's store was sent though the rank's put had replaced it](python_store_outlives_own_put.md)
 - [Two ranks drew the same ticket under a Python block](python_store_undoes_atomics.md)
+- [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
@@ -196,6 +201,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
+- [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
@@ -207,6 +213,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A restore that fitted was refused when a second rank failed](restore_refused_after_second_failure.md)
 - [A restore was refused for another thread's lost write](restore_takes_another_threads_loss.md)
 - [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
+- [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
@@ -221,6 +228,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
+- [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
@@ -247,6 +255,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
+- [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
+- [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
