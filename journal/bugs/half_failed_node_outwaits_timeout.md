@@ -22,4 +22,4 @@ expelled. A second reviewer found [its cause](waiter_watches_wrong_shard.md) in 
 In another run, `scripts/check known --only 5`, three gets of one rank took 12 s on a machine that lost its large packets. Their clocks all began
 again at one moment. The node received data in that half second, and older requests of the rank were waiting at the same shard. An answer to the
 oldest is progress, which the check cannot see. An answer to a younger one [counted too at that time](neighbours_gets_stop_the_clock.md), and no
-longer does. The record does not tell which it was, or rule out a third cause.
+longer does. The record does not tell which it was, or rule out a third cause. With both fixes, one more run of each seed broke no promise.
