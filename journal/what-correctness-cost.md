@@ -28,6 +28,5 @@ The first row is 6% lower, which is within the spread. Their larger price is in 
 [waits for a person](bugs/long_cut_of_last_holders.md), since that looks just like a cut. And where [the log is in the shared folder](bugs/two_machines_lose_their_keeper.md),
 a failover waits for that folder.
 
-Not measured: `libarmci`, real networks, jobs of Halcyon's full size, Python's blocks, which are now copies that catch up, exact sums in a phase without `FERRY_PHASE_EXACT`,
-and a get of a rank's own
-latest write, which now waits for the mirror.
+Not measured: `libarmci`, real networks, jobs of Halcyon's full size, Python's blocks, which are now copies that catch up, exact sums in a
+phase without `FERRY_PHASE_EXACT`, and a get of a rank's own latest write, which now waits for the mirror.
