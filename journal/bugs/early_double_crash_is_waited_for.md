@@ -16,3 +16,5 @@ are there before the first barrier ends.
 **Cost.** `ferry_init` takes a few round trips more, or one lease if a partner is silent. Not measured.
 
 **Attack.** A reviewer who did not write it delayed the dial, and the wait came back. That reviewer added the second half of the fix.
+Another tried to make that half hang a start. The dials were dropped for good, alone and while a node was killed or paused. A node was also cut off from
+the start, from TCP alone and from both protocols. All five jobs ended well. Where only the dials are dropped, `ferry_init` takes 5 s.

@@ -18,3 +18,6 @@ A keeper that leaves the folder closes the log where it ends now. If another has
 `launcher.Leaving.AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere`. Nothing tests the syncs, and nothing ran on a real NFS.
 
 **Cost.** A new format for the files. Two syncs for each batch, which took 5 ms together on a busy local disk.
+
+**Attack.** A reviewer who did not write it read the checksums, the digests and the closing of the log, and ran the tests of `store.FolderLog`.
+That found no second history. No new kind of damage was tried.

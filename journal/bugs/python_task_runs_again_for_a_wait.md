@@ -12,3 +12,6 @@ So a run stays spoilt if other code in its thread has passed over a timeout, or 
 **Test.** `Bindings.PythonSilence`, unchanged.
 
 **Cost.** One more function in `for_python.h`, and one more Python call in each transfer. Speed was not measured.
+
+**Attack.** A reviewer who did not write it stopped a node in a task, between two accumulates. The task then made a get, a put, a read of an array, or one or two
+requests that it waited for later. Each task ran once, and each sum was right.

@@ -13,3 +13,6 @@ one long hold, and napped through the gaps.
 
 **Cost.** Behind a rank that relocks, waiters keep the agents busy as they used to, and a lock may take two timeouts to give up. The first gap can still be
 missed: the mean wait above was 0.33 s, where it had been 0.15 s.
+
+**Attack.** A reviewer who did not write it let three threads on each of three ranks count to 13,500 under one mutex, so that the seats' numbers went round.
+Every seventh unlock came from another thread. No step was lost, and an unlock without a lock was refused. Unlocks that time out were only read.

@@ -21,3 +21,9 @@ and outlives this.
 expected to fail, for what remains.
 
 **Cost.** A cut of one lease, and no longer of 4 s, can move the log for good. Each member's launcher calls the others five times a second.
+
+**Attack.** A reviewer who did not write it ran the first script again, with three machines and crashes 2 s apart. The log lived in all three runs. In one,
+the second crash came before the repair, and both holders were waited for. The script for four machines shows what remains, and its control passes.
+
+The fix had also added two waits to `lifetimes.power_cuts.in_turn`. That for the repair is right: the move now comes first, and without it one run in
+three killed both holders of some memory. The other, a sleep of 3 s, was not needed, and has gone.

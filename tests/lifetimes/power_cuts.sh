@@ -85,9 +85,8 @@ if [ "$3" != in_turn ]; then
   exit
 fi
 cut_power 1
-sleep 3
 await '[02]' "taken over its log"
-await_repair
+await_repair  # Before that, the two would take both copies of some memory with them.
 cut_power 2
 touch finish
 wait "${pids[0]}"
