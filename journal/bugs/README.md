@@ -21,6 +21,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A Python block misses a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
 - [Without a launcher, an agent that has no ranks can outlive its job](rankless_agent_outlives_job.md)
+- [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
