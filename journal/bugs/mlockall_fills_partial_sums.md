@@ -10,3 +10,7 @@ memory that nothing used.
 **Test.** `Mlockall.InAPhaseFillsInNoPartialSums`.
 
 **Cost.** Each use of a partial sum takes the window's mutex. Not measured.
+
+**Attack.** A reviewer who did not write it looked for a use that reaches beyond what is mapped, and found none: each lies within one block. A
+program then ran phases of integer and exact sums on two and three nodes, with contiguous and vector accumulates within and across hot blocks, and
+`mlockall` in the middle. It freed a segment in an open phase, and wrote all of the segments that it allocated next. All sums were right.

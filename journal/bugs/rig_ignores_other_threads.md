@@ -10,3 +10,6 @@
 was before [its fix](waiter_watches_wrong_shard.md).
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read the change, which only makes the rig stricter, and ran the tests `OneClock.*`. A thread that
+fails between two steps is still not heard.

@@ -13,3 +13,7 @@ which another has given up keeps the silence that it has sat through.
 **Test.** `OneClock.ForAThreadBehindAWriteThatWaitsForAnotherShard`. It took 7.8 s before, with a timeout of 4 s.
 
 **Cost.** None is known. Speed was not measured.
+
+**Attack.** A reviewer who did not write it put eight threads behind the write, 0.4 s apart, with puts, gets and flushes. Each returned within
+4.1 s, with a timeout of 4 s. One case was only read. If the awaited shard changes, a waiter compares the news of two shards, and may take the
+difference for progress. It still keeps its longest silence when it takes the piece over.
