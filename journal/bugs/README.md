@@ -23,6 +23,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Without a launcher, an agent that has no ranks can outlive its job](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
+- [A stranger can delete the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
