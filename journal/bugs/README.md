@@ -12,10 +12,12 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Armci has one copy](armci_has_one_copy.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
+- [A warned machine that is expelled exits with 0](expelled_leaver_exits_0.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Groups grow the agent](groups_grow_the_agent.md)
+- [A half-failed machine is slow to fail](half_failed_machine_is_slow_to_fail.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
