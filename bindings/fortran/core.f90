@@ -4,7 +4,9 @@ module ferry_core
   use ferry_c_interface
   use ferry_patience
   implicit none
-  private :: patience, begin_wait, bear
+  private :: patience, begin_wait, bear, in_pool, is_borne
+
+  logical, save :: in_pool = .false.  ! Only collectives change it.
 
   ! ferry_at(segment, rank [, offset]), with the offset in bytes and of either integer kind.
   interface ferry_at
@@ -27,6 +29,29 @@ contains
       write (error_unit, '(4a)') 'ferry: ', ferry_status_name(status), ': ', ferry_last_error()
       error stop
     end if
+  end subroutine
+
+  ! A task's accumulates, flushes and fences time out even on mirrored memory. Without `stat`, they wait as its pool does.
+  logical function is_borne(status, stat, wait)
+    integer(c_int), intent(in) :: status
+    integer, optional :: stat
+    type(patience), intent(inout) :: wait
+    is_borne = status == FERRY_ERR_TIMEOUT .and. in_pool .and. .not. present(stat)
+    if (is_borne) call bear(wait, ferry_last_error())
+  end function
+
+  ! One that has timed out is accepted, and only has to be waited for.
+  subroutine report_accumulate(status, stat) bind(c, name='ferry_fortran_report_accumulate')
+    integer(c_int), value :: status
+    integer(c_int), intent(out), optional :: stat
+    type(patience) :: wait
+    if (status == FERRY_ERR_TIMEOUT) then
+      wait = begin_wait()
+      do while (is_borne(status, stat, wait))
+        status = c_fence()
+      end do
+    end if
+    call report(status, stat)
   end subroutine
 
   function from_c(text) result(string)
@@ -89,6 +114,7 @@ contains
   subroutine ferry_finalize(stat)
     integer, intent(out), optional :: stat
     call report(c_finalize(), stat)
+    if (ferry_rank() < 0) in_pool = .false.
   end subroutine
 
   ! Among all ranks, or those in `group`.
@@ -180,6 +206,7 @@ contains
       status = c_tasks_begin(count, outputs, size(outputs), pool)
       if (.not. must_repeat(status, stat, wait)) exit
     end do
+    if (pool%id /= 0) in_pool = .true.
     call report(status, stat)
   end subroutine
 
@@ -207,6 +234,7 @@ contains
       status = c_tasks_end(pool)
       if (.not. must_repeat(status, stat, wait)) exit
     end do
+    if (status == FERRY_OK .or. status > FERRY_ERR_TIMEOUT) in_pool = .false.
     call report(status, stat)
   end subroutine
 
@@ -316,12 +344,26 @@ contains
   subroutine ferry_flush(rank, stat)
     integer, intent(in) :: rank
     integer, intent(out), optional :: stat
-    call report(c_flush(rank), stat)
+    integer(c_int) :: status
+    type(patience) :: wait
+    if (in_pool) wait = begin_wait()
+    do
+      status = c_flush(rank)
+      if (.not. is_borne(status, stat, wait)) exit
+    end do
+    call report(status, stat)
   end subroutine
 
   subroutine ferry_fence(stat)
     integer, intent(out), optional :: stat
-    call report(c_fence(), stat)
+    integer(c_int) :: status
+    type(patience) :: wait
+    if (in_pool) wait = begin_wait()
+    do
+      status = c_fence()
+      if (.not. is_borne(status, stat, wait)) exit
+    end do
+    call report(status, stat)
   end subroutine
 
   subroutine ferry_barrier(stat)

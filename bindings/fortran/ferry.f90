@@ -4,6 +4,7 @@
 !    Only ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
 !    So do the calls of a pool of tasks, which also go on if ranks have failed. The next save then gives FERRY_ERR_NOT_SAVED,
 !    so a program that is to survive passes `stat` to its saves, and repeats them.
+!    While a pool is open, accumulates, flushes and fences wait through timeouts too.
 !    Each of these waits says so at every timeout, and stops the program after FERRY_GIVE_UP.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
 !    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one, but for the faults below.

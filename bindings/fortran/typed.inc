@@ -206,7 +206,7 @@ contains
     ELEMENT, intent(in), target :: scale
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
-    call report(c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, &
+    call report_accumulate(c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, &
       c_loc(scale), request), stat)
   end subroutine
 

@@ -22,6 +22,17 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranGivesUp COMMAND env FERRY_TIMEOUT=300ms FERRY_GIVE_UP=1.5s
     ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- $<TARGET_FILE:fortran_patience_test>)
   set_tests_properties(Bindings.FortranGivesUp PROPERTIES PASS_REGULAR_EXPRESSION "still waits.*gave up" TIMEOUT 120)
+  add_executable(fortran_pause_test fortran_pause_test.f90)
+  target_link_libraries(fortran_pause_test PRIVATE ferry_fortran)
+  foreach(call accumulate vector flush fence next)
+    add_test(NAME Bindings.FortranTaskInAPause.${call} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fortran_pause_test.sh
+      ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry $<TARGET_FILE:fortran_pause_test> ${call})
+    set_tests_properties(Bindings.FortranTaskInAPause.${call} PROPERTIES TIMEOUT 120)
+  endforeach()
+  add_test(NAME Bindings.FortranPoolGivesUp COMMAND env FERRY_TIMEOUT=2s FERRY_GIVE_UP=3s FERRY_EXPEL=10min
+    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- $<TARGET_FILE:fortran_pause_test> next)
+  set_tests_properties(Bindings.FortranPoolGivesUp PROPERTIES
+    PASS_REGULAR_EXPRESSION "still waits: ferry_tasks_next.*gave up" TIMEOUT 120)
 endif()
 
 # The system's interpreter comes first, since that is the one for which its packages are installed.
