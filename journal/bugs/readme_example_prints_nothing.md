@@ -5,7 +5,7 @@
 **Cause.** Only rank 0 printed. `hartree_fock.py` and the Slurm guide chose the first survivor, which could die before it had printed.
 
 **Fix.** They, and `gram.py`, print from a pool of one task, which is run again if its rank dies before it has finished. The examples in C and
-Fortran stop with an error when a rank fails, so they were never silent.
+Fortran stopped with an error when a rank failed, so they were never silent. The one in Fortran [now survives](gram_examples_stop_at_a_fault.md).
 
 **Test.** `Example.PrintsThroughACrash` kills the very rank that is about to print.
 

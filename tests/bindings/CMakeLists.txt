@@ -5,10 +5,18 @@ function(add_example_test name line)
   add_test(NAME Example.${name} COMMAND sh -c "printed=$(\"$@\") && test \"$printed\" = \"$0\"" ${line} ${run} ${ARGN})
 endfunction()
 
+# The same on three nodes, of which the first crashes before the program has begun.
+function(add_example_crash_test name line)
+  add_test(NAME Example.${name} COMMAND sh -c "printed=$(\"$@\") && test \"$printed\" = \"$0\"" ${line}
+    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+    -- sh -c [[test "${FERRY_CONNECT%%@*}" = 0 && kill -KILL 0 || exec "$@"]] sh ${ARGN})
+endfunction()
+
 add_example_test(C "1 + ... + 4 = 10" $<TARGET_FILE:example_sum>)
 
 if(TARGET ferry_fortran)
   add_example_test(Fortran "trace = 3003600" $<TARGET_FILE:example_gram>)
+  add_example_crash_test(FortranSurvives "trace = 3003600" $<TARGET_FILE:example_gram>)
   add_executable(fortran_test fortran_test.f90)
   target_link_libraries(fortran_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.Fortran COMMAND ${run} $<TARGET_FILE:fortran_test>)
@@ -38,6 +46,9 @@ endif()
 # The system's interpreter comes first, since that is the one for which its packages are installed.
 find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_example_test(Python "trace = 3003600" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/gram.py)
+add_example_crash_test(PythonSurvives "trace = 3003600" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/gram.py)
+set_tests_properties(Example.PythonSurvives PROPERTIES
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.Python COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Interface)
 add_test(NAME Bindings.PythonValues COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_values_test.py)
 add_test(NAME Bindings.PythonSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 1
