@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <cstdarg>
 #include <filesystem>
 #include <fstream>
 #include <functional>
@@ -27,10 +28,14 @@ static std::set<ino_t> synced;
 // This rank's syncs fail, this many times, once that file exists.
 static int failing_syncs;
 static std::string syncs_fail_after;
+static bool stops_at_failed_sync;
 
 extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
   take_step();
-  if (failing_syncs > 0 && access(syncs_fail_after.c_str(), F_OK) == 0) return --failing_syncs, errno = EIO, -1;
+  if (failing_syncs > 0 && access(syncs_fail_after.c_str(), F_OK) == 0) {
+    if (stops_at_failed_sync) std::raise(SIGSTOP);
+    return --failing_syncs, errno = EIO, -1;
+  }
   if (struct stat status; fstat(fd, &status) == 0) synced.insert(status.st_ino);
   return syscall(SYS_fsync, fd);
 }
@@ -51,9 +56,28 @@ extern "C" [[gnu::visibility("default")]] int sync_file_range(int fd, off64_t of
 // Whether this rank stops just before it next takes a name off the disk.
 static bool stops_before_removing;
 
+// A name that this rank takes for missing until it opens the folder above, as a client of NFS may.
+static std::string missed_name;
+// NFS may have to send a rename again, and then reports that the old name is missing.
+static bool renames_twice;
+
+extern "C" [[gnu::visibility("default")]] int stat(const char* path, struct stat* status) noexcept {
+  return path == missed_name ? (errno = ENOENT, -1) : fstatat(AT_FDCWD, path, status, 0);
+}
+
+extern "C" [[gnu::visibility("default")]] int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = flags & O_CREAT ? va_arg(rest, mode_t) : 0;
+  va_end(rest);
+  if (!missed_name.empty() && path == missed_name.substr(0, missed_name.rfind('/'))) missed_name.clear();
+  return reinterpret_cast<int (*)(const char*, int, ...)>(dlsym(RTLD_NEXT, "open"))(path, flags, mode);
+}
+
 extern "C" [[gnu::visibility("default")]] int rename(const char* from, const char* to) noexcept {
   if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
   take_step();
+  if (std::exchange(renames_twice, false)) renameat(AT_FDCWD, from, AT_FDCWD, to), missed_name = to;
   return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 
@@ -462,6 +486,52 @@ TEST_F(Saves, LeaveTheEarlierOneWhenTheManifestCannotBeSynced) {
   job.on(3, [] { disk = Disk::full; });
   EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
   expect_restored(job, 10);
+}
+
+// A name whose sync has failed may never reach the disk, unless it is given again.
+TEST_F(Saves, OutlastAPowerCutAfterARankHasDiedInAFailingSync) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.on(0, [path = path] {
+    failing_syncs = 1, stops_at_failed_sync = true;
+    syncs_fail_after = path.text + std::string("/save-2/ferry-2.saved");
+  });
+  job.on(1, [] { fills_disk_by_beginning = true; });
+  start_saving(job, segment);
+  job.await_paused(0);
+  const fs::path manifest = file("save-2/ferry-2.saved");
+  fs::create_hard_link(manifest, file("unsynced"));
+  job.crash_node(0);
+  EXPECT_EQ(finish_alike(job), FERRY_ERR_DISK);
+
+  if (fs::exists(manifest) && fs::equivalent(manifest, file("unsynced")))
+    fs::rename(manifest, file("save-2/ferry-2.begun"));  // The power fails.
+  expect_restored(job, 10);
+}
+
+TEST_F(Saves, LeaveTheEarlierOneWhenTheManifestsRenameOnlySeemsToFail) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  job.on(0, [] { renames_twice = true; });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  expect_restored(job, 10);
+}
+
+// Somebody on this machine has looked for the manifest while the save was being written.
+TEST_F(Saves, AreFoundByAMachineThatHasMissedTheManifestBefore) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  job.on(0, [path = path] {
+    const ferry_saved* saved;
+    EXPECT_PRED1(is_done, ferry_save_all(nullptr, 0, "state", 5, path.text));
+    missed_name = path.text + std::string("/save-1/ferry-1.saved");
+    EXPECT_PRED1(is_done, ferry_saved_open(path.text, FERRY_SAVED_OPTIONAL, &saved));
+    EXPECT_NE(saved, nullptr);
+    ferry_saved_close(saved);
+  });
 }
 
 TEST_F(Saves, GiveTheirRoomBackWhenTheDiskFillsAtTheManifest) {

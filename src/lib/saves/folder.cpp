@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <random>
 
 #include "lib/saves/file.h"
 
@@ -47,6 +48,9 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
   return entries;
 }
 
+// An NFS client remembers for up to a minute that a name was missing, unless its folder is opened again.
+void refresh(const fs::path& folder) { const Fd opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
+
 // Of a name that is exactly the prefix and a number.
 std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& prefix) {
   const std::string name = path.filename();
@@ -84,12 +88,15 @@ std::set<std::uint64_t> SaveFolder::numbers() const {
 // A job may be saving meanwhile. The save only moves up, so a search upwards meets it, unless it moves to a new folder.
 // A folder that cannot be searched may be the save, so reading it reports that, unless a higher one is saved.
 std::uint64_t SaveFolder::newest_save() const {
+  for (fs::path above; const fs::path& name : path_) refresh(above /= name);
   if (!fs::exists(path_)) return 0;
   for (;;) {
     const std::set<std::uint64_t> listed = numbers();
     std::uint64_t newest = 0;
-    for (const std::uint64_t number : listed)
+    for (const std::uint64_t number : listed) {
+      refresh(folder_of(number));
       if (std::error_code error; fs::exists(manifest(number), error) || error) newest = number;
+    }
     if (numbers() != listed) continue;
     // A program that is told that there is none begins from nothing.
     for (const std::uint64_t number : listed)
@@ -154,16 +161,38 @@ void SaveFolder::commit(std::uint64_t attempt, Bytes bytes) const {
   folder.sync();
 }
 
-void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
-  bool has_kept_one = false;
+// After a sync has failed, a second one may succeed and write nothing. Only a new file under that name is sure to
+// count.
+void SaveFolder::commit_again(std::uint64_t attempt) const {
+  const File old = File::open(manifest(attempt));
+  std::vector<std::byte> bytes(old.size());
+  old.read(0, bytes);
+  const fs::path copy = proof(attempt, "copy-") += std::to_string(std::random_device()());
+  try {
+    File file = File::write(copy, bytes.size(), O_CREAT | O_EXCL);
+    file.append_lazily(bytes);
+    file.sync();
+    fs::rename(copy, manifest(attempt));
+  } catch (const std::exception&) {
+    unlink(copy.c_str());
+    throw;
+  }
+  sync_folder(folder_of(attempt));
+}
+
+void SaveFolder::remove_obsolete(std::uint64_t attempt, Commit state) const noexcept try {
+  std::uint64_t kept = 0;
+  bool is_on_disk = false;  // Whoever committed it may have died before or in the sync.
   const std::set<std::uint64_t> listed = numbers();
   for (const std::uint64_t other : std::vector(listed.rbegin(), listed.rend())) {
     if (other > attempt) continue;
-    if (!has_kept_one && fs::exists(manifest(other))) {
-      sync_folder(folder_of(other));  // Whoever committed it may have failed before this.
-      has_kept_one = true;
+    const bool is_saved = fs::exists(manifest(other));
+    if (kept == 0 && is_saved) {
+      kept = other;
+      is_on_disk = other == attempt && state == Commit::has_returned;
     } else if (other < attempt) {
-      discard(other, has_kept_one);
+      if (is_saved && !std::exchange(is_on_disk, true)) commit_again(kept);
+      discard(other, is_on_disk);
     }
   }
 } catch (const std::exception&) {
@@ -172,17 +201,19 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt) const noexcept try {
 
 // Its folder stays, since it has the highest number.
 void SaveFolder::make_room(std::uint64_t attempt) const noexcept try {
-  remove_obsolete(attempt);
+  remove_obsolete(attempt, Commit::unknown);
   if (empty_out(attempt, false)) fs::resize_file(proof(attempt, "discarded"), 0);
 } catch (const std::exception&) {
   // The next attempt finds the disk as full as before, and says so.
 }
 
-// After a sync has failed, a second one may succeed and write nothing. So a manifest whose sync failed must not stay,
-// or the next attempt would discard the earlier save for it. Its parts stay until no power cut can bring it back.
+// Only a rename shows whether the manifest is in place, since NFS may have hidden the success of the first.
+// Its parts stay until no power cut can bring it back.
 // The room is given back now, since the next attempt needs some before it can tidy up.
 void SaveFolder::withdraw(std::uint64_t attempt) const noexcept try {
-  if (fs::exists(manifest(attempt))) fs::rename(manifest(attempt), proof(attempt, "discarded"));
+  std::error_code error;
+  fs::rename(manifest(attempt), proof(attempt, "discarded"), error);
+  if (error && error != std::errc::no_such_file_or_directory) return;
   const bool was_in_place = fs::exists(proof(attempt, "discarded"));
   if (was_in_place) sync_folder(folder_of(attempt));
   remove_parts(attempt);
@@ -193,8 +224,10 @@ void SaveFolder::withdraw(std::uint64_t attempt) const noexcept try {
 
 void SaveFolder::remove_parts(std::uint64_t attempt) const {
   std::error_code ignored;
+  const std::string copy = proof(attempt, "copy-").filename();
   for (const fs::path& entry : entries_of(folder_of(attempt)))
-    if (number_in(entry, "rank-") && fs::is_regular_file(fs::symlink_status(entry, ignored)))
+    if ((number_in(entry, "rank-") || number_in(entry, copy)) &&
+        fs::is_regular_file(fs::symlink_status(entry, ignored)))
       fs::remove(entry, ignored);
   fs::remove(proof(attempt, "identity"), ignored);
 }

@@ -2,6 +2,7 @@
 //
 //   PATH/save-7/ferry-7.saved      the manifest
 //   PATH/save-7/ferry-7.identity   a random number, which the manifest repeats
+//   PATH/save-7/ferry-7.copy-N     the manifest once more, for a moment, after a crash
 //   PATH/save-7/rank-0 ...         one rank's parts
 //
 // Every attempt to save has a new folder with a higher number. The name of one file in it is the attempt's state:
@@ -48,7 +49,8 @@ class SaveFolder {
   void commit(std::uint64_t attempt, Bytes manifest) const;
   // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
   // three at any later time, so a round of the collective must have shown that `attempt` was the job's latest.
-  void remove_obsolete(std::uint64_t attempt) const noexcept;
+  enum class Commit { unknown, has_returned };  // That of `attempt`, on any rank.
+  void remove_obsolete(std::uint64_t attempt, Commit state) const noexcept;
   void make_room(std::uint64_t attempt) const noexcept;  // Also removes this one's parts, unless it is saved.
   void withdraw(std::uint64_t attempt) const noexcept;   // One that has failed, even if its manifest is in place.
 
@@ -57,6 +59,7 @@ class SaveFolder {
   std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
   std::set<std::uint64_t> numbers() const;  // Of everything called save-N, with a proof or without.
   bool has_lost_manifest(std::uint64_t attempt) const;
+  void commit_again(std::uint64_t attempt) const;
   void remove_parts(std::uint64_t attempt) const;                  // And the identity.
   bool empty_out(std::uint64_t attempt, bool is_outranked) const;  // Gives false if it stays.
   void discard(std::uint64_t attempt, bool is_outranked) const;

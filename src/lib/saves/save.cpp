@@ -80,7 +80,8 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
 
     status = steps.together([&] {
       if (!steps.is_first()) return;
-      folder.remove_obsolete(attempt.number);  // What a crash left behind may keep this attempt from fitting.
+      // What a crash left behind may keep this attempt from fitting.
+      folder.remove_obsolete(attempt.number, SaveFolder::Commit::unknown);
       folder.write_identity(attempt.number, attempt.identity);
     });
     if (status != FERRY_OK) return give_up(status);
@@ -106,7 +107,8 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
       if (steps.is_first()) folder.commit(attempt.number, manifest.encode());
     });
     if (status != FERRY_OK) return give_up(status);
-    if (!steps.must_deal_again()) return steps.by_first([&] { folder.remove_obsolete(attempt.number); });
+    if (!steps.must_deal_again())
+      return steps.by_first([&] { folder.remove_obsolete(attempt.number, SaveFolder::Commit::has_returned); });
   }
 }
 
