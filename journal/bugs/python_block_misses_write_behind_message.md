@@ -1,18 +1,33 @@
-# Open: a Python block misses a write that was ordered outside ferry
+# Open: a Python block misses a write that was ordered outside ferry, if NumPy does not see the store
 
-**How it showed.** What stays of [python_block_misses_write_behind_flag](python_block_misses_write_behind_flag.md). Rank 1 assigns 5 to an
-element of rank 0's tile, fences, and says so by a file or a message of MPI's. Rank 0 stores 0, which its copy still has. The element
-stays 5. So it does if rank 0 learns of the write from a get of more than 4 KiB.
+**How it showed.** What stayed of [python_block_misses_write_behind_flag](python_block_misses_write_behind_flag.md). Rank 1 assigned 5 to an
+element of rank 0's tile, fenced, and said so by a file or a message of MPI's. Rank 0 stored 0, which its copy still had. The element
+stayed 5. With `tile[0] += 1` it became 1, and not 6.
 
-**Cause.** Rank 0 makes no call in which its block could catch up. At the block's end its memory is, byte for byte, that of a rank which
+**Cause.** Rank 0 made no call in which its block could catch up. At the block's end its memory was, byte for byte, that of a rank which
 has stored nothing. For that rank 5 is the right answer.
 
-**Fix.** None. Catching up was carried as far as ferry's own flags. These other ways were thought through, and not built:
+**Fix,** of most of it. The use of the array is now that call. A block that writes is a subclass of ndarray, and so are its views
+(`block_array.py`). Each subscript, ufunc, method and function of NumPy's first gets the elements that it may touch
+(`ferry_access_refresh_part`). That holds for remote parts too, and after a failover. A view that outlasts its block now refuses stores, which
+used to vanish.
 
-- **A block in place** [loses fenced sums in a pause](python_block_misses_a_store.md), with no element that two ranks write.
+**Still open:** a store through `np.asarray(tile)`, a buffer or a pointer, as by compiled code, with no other use of the tile since the
+message. These have no hook. Other ways were thought through, and not built:
+
+- **A block in place** [loses fenced sums in a pause](python_block_misses_a_store.md), with no element that two ranks write. It is what C
+  has, and is right there only because `ferry.h` bars other ranks from those bytes. Of the two it is the greater harm. Whether it strikes
+  is up to a fault, and no call avoids it. What is left here needs two writers of one element, and any call or use between them mends it.
 - **A block in place that puts back only what differs from its beginning** fails this very case. The element goes from 0 to 5 to 0, so the
   mirror keeps the 5. It also takes other ranks' writes for its own stores, and after a pause puts them over later ones.
 - **Protecting the copy's pages** shows which page was stored to, but not which element, and only the first time.
-- **A subclass of ndarray that notes its stores** sees none made through `np.asarray`, BLAS or compiled code.
+- **A thread that keeps catching up** may be slower than the message, and would make the loss a matter of chance.
+- **Writers that update the copy themselves** would be exact while the block's node serves it. After a failover they could not reach it.
 
-**Test.** [`open.python_block_misses_write_behind_message`](../../tests/open/python_block_misses_write_behind_message.sh), which is expected to fail.
+**Test.** `test_a_block_sees_what_was_written_before_a_message`, `test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not` and
+`test_a_store_that_cannot_catch_up_is_refused`, in `python_test.py`. The rest is
+[`open.python_block_misses_write_behind_message`](../../tests/open/python_block_misses_write_behind_message.sh), which is expected to fail.
+
+**Cost.** Each use is a get of the bytes that it spans, or of the whole view for a method or a list of indices. That is skipped for a mirrored part
+on the rank's node which nobody has written. `tile[1, 2] += 1` took 22 µs there on a crowded machine, so loops over single elements are about a hundred
+times slower. While the part is silent a use waits in `local_tiles()` and in a pool, and otherwise raises `Unreachable`. One more function in `for_python.h`.

@@ -157,6 +157,7 @@ class Interface(unittest.TestCase):
                     segment[writer].put_at([0, 1, 2, 3, 599_999], 5)
                     ferry.barrier()
                     assert_array_equal(read, [0, 5])
+                    array = np.asarray(array)  # This one does not catch up by itself.
                     array[0] = 0
                     array[1] += 1
                     array[-1] = 0
@@ -166,7 +167,7 @@ class Interface(unittest.TestCase):
         with ferry.alloc(2, np.int64) as segment:
             mutex, count = segment[0][0], segment[0][1:]
             with contextlib.ExitStack() as stack:
-                array = stack.enter_context(count.access(write=True))
+                array = np.asarray(stack.enter_context(count.access(write=True)))
                 ferry.barrier()
                 with mutex.locked():
                     array += 1
@@ -198,9 +199,49 @@ class Interface(unittest.TestCase):
                         flags[self.next] = 1
                         while self.me == 0 and not read(flag):
                             pass
+                        array = np.asarray(array)
                         array[0] = 0
                         array[1] += 1
                     assert_array_equal(segment[owner], [0, 6])
+
+    def test_a_block_sees_what_was_written_before_a_message(self):
+        message = ferry._c.lib["ferry_barrier"]  # The package sees nothing of this one.
+        uses = ["x[1, 2] = 0", "x[1][::-2] = 0", "x[[0, 1], [1, 1]] = 0", "x[1, 2] += 1", "x[:, 1] += 1", "x *= 0",
+                "x[0, 0] = x[2, 1]", "x[0] = x[2]", "x[...] = x + 1", "x.T.fill(0)", "x.real = 0", "x.flat[3] = 0",
+                "x.reshape(-1)[-1] = 0", "np.copyto(x, 0)", "np.add.at(x, (0, 0), 1)", "np.dot(np.eye(3), 0 * x, out=x)",
+                "x[0, 0] = np.concatenate([x[1], x[2]]).sum()", "x[0, 0] = int(x[1, 1, ...])", "x[0, 0] = sum(x[1])"]
+        for mirrored in True, False:
+            for owner, written in (self.me, self.next), (self.next, (self.me + 2) % 4):
+                with ferry.alloc((3, 4), mirrored=mirrored) as segment:
+                    for use in uses:
+                        segment[written].put(0)
+                        ferry.barrier()
+                        with segment[owner].access(write=True) as array:
+                            ferry.barrier()
+                            message()
+                            segment[written].put(5)
+                            message()
+                            exec(use, {"np": np, "x": array})
+                        exec(use, {"np": np, "x": (model := np.full((3, 4), 5.0))})
+                        assert_array_equal(segment[owner], model, use)
+                        ferry.barrier()
+
+    def test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not(self):
+        with ferry.alloc((3, 4)) as segment:
+            with segment[self.me].access(write=True) as array:
+                views, copies = [array[1], array.T, array[2]], [array.copy(), np.zeros_like(array), array + 0, array[[1]]]
+            self.assertRaises(ValueError, views[0].__setitem__, 0, 1)
+            self.assertRaises(ValueError, views[1].fill, 1)
+            self.assertRaises(ValueError, np.add.at, views[2], 0, 1)
+            self.assertEqual({(type(copy), copy.flags.writeable) for copy in copies}, {(np.ndarray, True)})
+
+    def test_a_store_that_cannot_catch_up_is_refused(self):
+        with ferry.alloc(2) as segment:
+            with segment[self.next].access(write=True) as array:
+                with mock.patch.object(ferry._c.lib, "ferry_access_refresh_part", return_value=ferry.errors.UNREACHABLE):
+                    self.assertRaises(ferry.Unreachable, array.__setitem__, 0, 1)
+                array[1] = 2
+            assert_array_equal(segment[self.next], [0, 2])
 
     def test_a_block_without_memory_to_catch_up_has_no_collective_refused(self):
         def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh):

@@ -1,12 +1,12 @@
 #!/bin/bash
 # Under local_tiles(write=True), rank 1 assigns 5 to an element of rank 0's tile, fences, and says so without ferry: here by a file, but a
-# message of MPI's is the same. Rank 0 then stores 0 there. After the block the element is 5. The guide asks for a call of ferry's between
-# the two, but at fb4f3ef, whose blocks were in place, none was needed.
-# Cause: a block is a copy that catches up only in such calls, and storing the value that it has leaves no trace.
-# Fix: none is known that does not lose other writes; the journal says why. With the argument `control`, rank 0 reads an element between.
+# message of MPI's is the same. Rank 0 then stores 0 there through np.asarray(tile), as compiled code would. After the block the element
+# is 5. The guide asks for a call of ferry's between the two, but at fb4f3ef, whose blocks were in place, none was needed.
+# Cause: a block is a copy. A plain ndarray has no hook in which it could catch up, and storing the value that it has leaves no trace.
+# Fix: none is known that does not lose other writes; the journal says why. With the argument `control`, rank 0 stores into the tile itself.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.py <<'END'
-import os, sys, time, ferry
+import os, sys, time, ferry, numpy as np
 def wait_for(name):
     while not os.path.exists(name):
         time.sleep(0.01)
@@ -21,9 +21,7 @@ with a.local_tiles(write=True) as [(_, tile)]:
     else:
         os.mkdir("begun")
         wait_for("written")
-        if sys.argv[1:]:
-            a[3]
-        tile[0] = 0
+        (tile if sys.argv[1:] else np.asarray(tile))[0] = 0
 if ferry.rank() == 0:
     print("RIGHT" if a[0] == 0 else f"DEFECT: {a[0]}, not 0")
 ferry.finalize()

@@ -151,6 +151,7 @@ _PARAMETERS = {
     "rank_failed": [c_int],
     "access_begin_copy": [Address, c_size_t, c_size_t, c_int, c_void_p],
     "access_refresh": [c_void_p, c_int],
+    "access_refresh_part": [c_void_p, c_size_t, c_size_t],
     "access_end": [c_void_p],
     "pointer": [Address, _pointer],
     "lock": [Address],

@@ -5,48 +5,49 @@ its node were paused and its memory taken over, its end would undo what other ra
 
 A copy must see the other ranks' writes, though: a store of the value that it still had would leave no trace. So it
 catches up wherever ranks order their work, which is in every collective, on taking a mutex, and on reading a flag.
+One that writes also does whenever NumPy uses it: see block_array.py.
 """
 
 import contextlib
-import time
 
 import numpy as np
 
 from ._c import COLLECTIVES, lib
 from .attempts import Attempts
-from .errors import NO_MEMORY, TIMEOUT, UNREACHABLE, check, with_message
-from .patience import Patience
+from .block_array import BlockArray, open_copies
+from .errors import TIMEOUT, UNREACHABLE, check, with_message
+from .patience import persist_even_without_memory
 from .read_only import read_only
 
 FLAG_BYTES = 4096  # A longer read is taken for data. To catch up after each would fetch a block once for every tile.
-
-_open: dict = {}  # By id: the arrays of open accesses, which the library may still write to.
 
 
 @contextlib.contextmanager
 def block(address, shape, dtype, write, *, patient):
     """A `patient` block waits out a silent node, and leaves it to the next fence to confirm its stores."""
     array = np.empty(shape, dtype)  # A view of it may outlast the block, so NumPy must own the memory.
+    shown = array.view(BlockArray)
     beginning = Attempts(lib.ferry_access_begin_copy, address, array.nbytes, array.itemsize or 1, bool(write),
                          array.ctypes.data)
     ending = Attempts(lib.ferry_access_end, array.ctypes.data)
     try:
-        _open[id(array)] = array
+        open_copies[id(array)] = array, patient
         check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
         after_read(array)
-        yield array if write else read_only(array)
+        yield shown if write else read_only(array)
     finally:
         if beginning.is_done:
             ending.insist_while(None, UNREACHABLE)
         read_only(array)
-        _open.pop(id(array), None)
+        shown.flags.writeable = False
+        open_copies.pop(id(array), None)
         if beginning.is_done and not (patient and ending.status == TIMEOUT):
             check(ending.status)
 
 
 def after_read(values):
     """After a get or an atomic has fetched them."""
-    if _open and values.nbytes <= FLAG_BYTES:
+    if open_copies and values.nbytes <= FLAG_BYTES:
         catch_up(thorough=False, but=values)
 
 
@@ -55,17 +56,14 @@ def catch_up(*, thorough=True, but=None):
 
     The caller's own work is done by now, so no refusal may be raised in its name: the program would do it again.
     """
-    for array in [array for array in list(_open.values()) if array is not but]:
-        patience = Patience()
-        while (status := lib.ferry_access_refresh(array.ctypes.data, thorough)) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
-            patience.bear()
-            time.sleep(0.01)
+    for array in [array for array, _ in list(open_copies.values()) if array is not but]:
+        persist_even_without_memory(lib.ferry_access_refresh, array.ctypes.data, thorough)
 
 
 def _then_catching_up(collective):
     def call(*arguments):
         status = collective(*arguments)
-        if _open and status not in (UNREACHABLE, TIMEOUT):
+        if open_copies and status not in (UNREACHABLE, TIMEOUT):
             status = with_message(status)
             catch_up()
         return status

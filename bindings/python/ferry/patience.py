@@ -10,7 +10,7 @@ import re
 import time
 
 from ._c import lib, open_pools
-from .errors import TIMEOUT, UNREACHABLE, GaveUp
+from .errors import NO_MEMORY, TIMEOUT, UNREACHABLE, GaveUp
 
 _UNITS = {"us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600}
 
@@ -41,6 +41,14 @@ def persist(call, *arguments):
     while (status := call(*arguments)) in (UNREACHABLE, TIMEOUT):
         patience.bear()
     return status
+
+
+def persist_even_without_memory(call, *arguments):
+    """For calls that the program has not made, and so could not make again."""
+    patience = Patience()
+    while call(*arguments) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
+        patience.bear()
+        time.sleep(0.01)
 
 
 def persist_in_a_pool(call, *arguments):

@@ -10,12 +10,16 @@ from .ufunc_at import ADVICE, guard
 class ReadOnlyArray(np.ndarray):
     """In all else an ndarray. Its views are of this type too, but what is computed from it is a plain one."""
 
+    def _plain(self):
+        return self.view(np.ndarray)
+
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
-        if method == "at" and isinstance(inputs[0], ReadOnlyArray) and not inputs[0].flags.writeable:
+        operands = list(map(_plain, inputs))
+        if method == "at" and isinstance(inputs[0], ReadOnlyArray) and not operands[0].flags.writeable:
             raise ValueError(ADVICE)
         out = options.get("out", ())
         options = {name: tuple(map(_plain, out)) if name == "out" else _plain(value) for name, value in options.items()}
-        result = getattr(ufunc, method)(*map(_plain, inputs), **options)
+        result = getattr(ufunc, method)(*operands, **options)
         return out[0] if len(out) == 1 else result
 
     def __repr__(self):
@@ -32,7 +36,7 @@ def read_only(values):
 
 
 def _plain(values):
-    return values.view(np.ndarray) if isinstance(values, ReadOnlyArray) else values
+    return values._plain() if isinstance(values, ReadOnlyArray) else values
 
 
 def _on_plain(operation):

@@ -131,7 +131,7 @@ def _encode(value: Any, stored: list) -> Any:
         return ["complex", [value.real, value.imag]]
     if kind is bytes:
         return ["bytes", base64.b64encode(value).decode()]
-    if kind in (np.ndarray, ReadOnlyArray) or isinstance(value, np.generic):
+    if kind is np.ndarray or isinstance(value, (ReadOnlyArray, np.generic)):
         np.save(file := io.BytesIO(), np.array(value, order="C"), allow_pickle=False)
         return ["scalar" if isinstance(value, np.generic) else "array", base64.b64encode(file.getvalue()).decode()]
     raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")

@@ -22,11 +22,11 @@ _guarded: weakref.WeakValueDictionary = weakref.WeakValueDictionary()  # By id: 
 def guard(values):
     """From now on no read-only view of the same memory is stored into."""
     if FLAG_IS_IGNORED:
-        root = _root_of(values)
+        root = root_of(values)
         _guarded[id(root)] = root
 
 
-def _root_of(values):
+def root_of(values):
     while isinstance(base := _base_of(values), np.ndarray):
         values = base
     return values
@@ -66,7 +66,7 @@ class _Checked:
 
     def __call__(self, /, *arguments, **options):
         for target in (arguments if hasattr(self, "__self__") else arguments[1:])[:1]:
-            if isinstance(target, np.ndarray) and not target.flags.writeable and id(_root_of(target)) in _guarded:
+            if isinstance(target, np.ndarray) and not target.flags.writeable and id(root_of(target)) in _guarded:
                 raise ValueError(ADVICE)
         # Warnings are filtered by the line that they come from, so the call is made as if from the caller's.
         caller = sys._getframe().f_back or sys._getframe()

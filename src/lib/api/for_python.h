@@ -27,5 +27,8 @@ ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t elem
 // Unless it is `thorough`, it fetches nothing from a mirrored part on this node that has not been written since the
 // last time.
 ferry_status ferry_access_refresh(void* copy, int thorough);
+
+// The same, and not thorough, but it may leave out the elements that have no byte between these offsets in the copy.
+ferry_status ferry_access_refresh_part(void* copy, size_t from, size_t to);
 }
 #pragma GCC visibility pop

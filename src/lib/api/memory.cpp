@@ -56,6 +56,12 @@ ferry_status ferry_access_refresh(void* copy, int thorough) {
                 [&](Client& client) { return Lapses::mine().must_not_fail(client.accesses.refresh(copy, thorough)); });
 }
 
+ferry_status ferry_access_refresh_part(void* copy, size_t from, size_t to) {
+  return in_job(__func__, [&](Client& client) {
+    return Lapses::mine().must_not_fail(client.accesses.refresh(copy, false, from, to));
+  });
+}
+
 ferry_status ferry_access_end(void* pointer) {
   return in_job(__func__, [&](Client& client) { return client.accesses.end(pointer); });
 }

@@ -58,6 +58,14 @@ PartRange PartRange::of(const Target& target, const Patch& patch) {
   return range;
 }
 
+// A large part is taken for the whole, since only that can be known to be `unwritten` the next time.
+PartRange Access::to_refresh(std::size_t from, std::size_t to) const {
+  to = std::min(to, range.size());
+  from = std::min(from, to);
+  if (to - from >= range.size() / 2) return range;
+  return range.within(range.begin + from / element * element, range.begin + (to + element - 1) / element * element);
+}
+
 // Other threads may be storing meanwhile, so only an element that somebody else has changed is written. A store that
 // has come since share_stores is left for the next one to find.
 void Access::catch_up(const PartRange& some, const std::byte* latest) {

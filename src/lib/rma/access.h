@@ -73,7 +73,8 @@ struct Access {
     }
   }
 
-  // These two are for an access with an `element`.
+  // These three are for an access with an `element`.
+  PartRange to_refresh(std::size_t from, std::size_t to) const;   // Whole elements, with those bytes of the copy.
   void catch_up(const PartRange& some, const std::byte* latest);  // After share_stores. `some` is whole elements.
   void forget_stores(std::uint64_t from, std::uint64_t to);       // Of the elements that lie wholly in there.
 

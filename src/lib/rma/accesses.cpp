@@ -128,13 +128,13 @@ Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, std::lis
 
 // ---- Catching up ----
 
-Status Accesses::refresh(void* room, bool thorough) {
+Status Accesses::refresh(void* room, bool thorough, std::size_t from, std::size_t to) {
   constexpr std::size_t kStepBytes = 4 << 20;
   std::optional<Turn> turn;
   std::list<Access>::iterator access;
   if (const Status status = find_in_turn(room, turn, access)) return status;
   if (access->element == 0) return explain(FERRY_ERR_ARGUMENT, "that access is no copy in the caller's memory");
-  const PartRange& range = access->range;
+  const PartRange range = access->to_refresh(from, to);
   const Segment* segment = rma_.segments.find(range.segment);
   if (segment == nullptr || segment->accumulating) return FERRY_OK;
   if (segment->lost.meet(owner_of(range.shard), range.begin, range.size()))
@@ -161,7 +161,7 @@ Status Accesses::refresh(void* room, bool thorough) {
     show_stores(some, patch);
     access->catch_up(some, latest.data());
   }
-  if (read) earlier.emplace(*read);
+  if (read && range == access->range) earlier.emplace(*read);
   return FERRY_OK;
 }
 

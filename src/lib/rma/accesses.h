@@ -24,7 +24,7 @@ class Accesses {
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
                void* room = nullptr, std::size_t element = 0);
   Status end(void* pointer);
-  Status refresh(void* room, bool thorough);
+  Status refresh(void* room, bool thorough, std::size_t from = 0, std::size_t to = SIZE_MAX);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
   // Calls write(const Patch&) with a source that the write itself cannot change. With `packed` that is a copy.
