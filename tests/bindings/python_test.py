@@ -1,9 +1,11 @@
 """Every rank runs the same tests in the same order. Name one class on the command line."""
 import contextlib
 import inspect
+import itertools
 import logging
 import os
 import pathlib
+import shutil
 import signal
 import sys
 import threading
@@ -15,6 +17,34 @@ import ferry
 import numpy as np
 from ferry import survival
 from numpy.testing import assert_array_equal
+
+
+def is_interrupted(call, is_due):
+    """Raises in the call as a signal's handler would, before the first bytecode for whose frame is_due() holds."""
+    def interrupt(frame, event, _):
+        frame.f_trace_opcodes = True
+        if event == "opcode" and is_due(frame):
+            raise KeyboardInterrupt
+        return interrupt
+
+    try:
+        sys.settrace(interrupt)
+        call()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+    return False
+
+
+def after_steps(steps, *files):
+    count = itertools.count()
+    return lambda frame: frame.f_code.co_filename.endswith(files) and next(count) == steps
+
+
+def after_saying(*words):
+    """Once a call of the library has left a message with these words."""
+    return lambda _: all(word.encode() in ferry._c.lib.ferry_last_error() for word in words)
 
 
 class Interface(unittest.TestCase):
@@ -312,6 +342,24 @@ class Interface(unittest.TestCase):
             interrupted(lambda: half.access(write=True))
             segment.seal()
 
+    def test_a_reading_that_was_interrupted_anywhere_has_no_holes(self):
+        self.enterContext(mock.patch.object(ferry.reading, "WINDOW", 1))
+        with ferry.zeros(3, tile=(1,)) as a:
+            for steps in itertools.count(self.me, 4):
+                a.fill(value := steps - self.me + 1)  # No earlier block, whose memory this one may get, has had that value.
+                reading = a.get(wait=False)
+                is_done = not is_interrupted(reading.wait, after_steps(steps, "reading.py", "tiling.py"))
+                assert_array_equal(reading.wait(), [value] * 3)
+                if ferry.agree(is_done):
+                    break
+
+    def test_an_interruption_hides_no_inexact_sum(self):
+        with ferry.alloc(1, sums="exact", quantum=1) as segment:
+            for name in "fence", "barrier":
+                segment[self.me].accumulate(2.0**60)
+                self.assertTrue(is_interrupted(getattr(ferry, name), after_saying("exact", name)))
+                self.assertRaises(ferry.Inexact, ferry.barrier)
+
     def test_errors(self):
         with ferry.alloc(4, np.int64) as segment:
             self.assertRaisesRegex(ferry.ArgumentError, "99", lambda: segment[99])
@@ -356,6 +404,22 @@ class Survival(unittest.TestCase):
                 ferry.allreduce(1)
             self.assertEqual((caught.exception.result, ferry.failed_ranks()), (2, [1]))
             assert_array_equal(segment[1], [2, 2, 2])
+
+
+class InterruptedSurvival(unittest.TestCase):
+    def test_an_interruption_hides_no_failure(self):
+        path = "python-interrupted-save"
+        with ferry.session():
+            segment = ferry.alloc(3, mirrored=False)
+            agent = stop_node_of_rank_1()
+            self.addCleanup(shutil.rmtree, path, ignore_errors=True)
+            request = segment[1].get(wait=False)
+            os.killpg(agent, signal.SIGKILL)
+            self.assertTrue(is_interrupted(request.wait, after_saying("FERRY_ERR_LOST")))
+            self.assertRaises(ferry.Lost, request.wait)
+            self.assertTrue(is_interrupted(ferry.barrier, after_saying("FERRY_ERR_RANKS_FAILED")))
+            self.assertTrue(is_interrupted(lambda: ferry.save(path, step=1), after_saying("FERRY_ERR_NOT_SAVED")))
+            self.assertRaises(ferry.NotSaved, ferry.save, path, step=1)
 
 
 class Failing(unittest.TestCase):

@@ -1,6 +1,7 @@
 """ferry.h in ctypes, which releases the GIL for the length of each call."""
 
 import ctypes
+import itertools
 import operator
 import os
 import pathlib
@@ -175,7 +176,27 @@ def _after_ending_pools(collective):
     return call
 
 
+# A signal that comes during a call has its handler run as soon as that returns. If the handler raises, nobody sees the
+# status. Some are given only once, so these functions are told of it instead.
+on_unheard_status: list = []
+
+
+def _passing_on_unheard_status(call):
+    def heard(*arguments):
+        statuses = []
+        try:
+            statuses.extend(itertools.starmap(call, [arguments]))  # No bytecode runs in between.
+            return statuses[0]
+        except BaseException:
+            for status, tell in itertools.product(statuses, on_unheard_status):
+                tell(status)
+            raise
+    return heard
+
+
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
                "save_all", "restore", "tasks_begin", "barrier", "allreduce")
+for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
+    setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:
     setattr(lib, "ferry_" + _name, _after_ending_pools(getattr(lib, "ferry_" + _name)))

@@ -7,8 +7,9 @@ those warnings until its end. What it cannot raise then is postponed: the next f
 import functools
 import warnings
 
-from ._c import COLLECTIVES, lib
-from .errors import OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, Unprotected, held, status_of, with_message
+from ._c import COLLECTIVES, lib, on_unheard_status
+from .errors import (OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, NotSaved, RanksFailed, Unprotected, class_of, held,
+                     status_of, with_message)
 
 _postponed: dict = {}  # By class: what the library has reported, and the program has not heard of.
 
@@ -55,6 +56,18 @@ def with_postponed(status, outranked=(OK, UNPROTECTED)):
     if status in outranked and (warning := _postponed.pop(Lost, None) or _postponed.pop(Inexact, None)):
         return with_message(status_of(warning), str(warning))
     return status
+
+
+def _keep_unheard(status):
+    """Failed ranks cannot be reported again, as the other ranks may have heard. But the next save can be refused."""
+    kind = class_of(status)
+    if kind in (Inexact, Lost):
+        postpone(kind(with_message(status).message))
+    elif kind in (RanksFailed, NotSaved):
+        lib.ferry_refuse_next_save()
+
+
+on_unheard_status.append(_keep_unheard)
 
 
 def _reporting_postponed(call):

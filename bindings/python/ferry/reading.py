@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import itertools
 from typing import Any
 
 import numpy as np
@@ -24,8 +25,8 @@ class Reading(NoValue):
     def __init__(self, array, selection, empty=np.empty):
         self._array = array  # Keeps it from being freed as unused.
         self._selection, self._block = selection, empty(selection.block_shape, array.dtype)
-        self._pieces, self._under_way = array._pieces(selection), collections.deque()
-        self._next = next(self._pieces, None)
+        self._under_way, self._started = collections.deque(), 0
+        self._rest = None  # The pieces after those that were started, unless an exception may have dropped some.
         self._start_more()
 
     def wait(self) -> Any:
@@ -46,9 +47,13 @@ class Reading(NoValue):
 
     def _start_more(self):
         """Whether any get is under way. One that raises is kept, so a block with a hole in it is never returned."""
-        while self._next is not None and len(self._under_way) < WINDOW:
-            remote, part = self._next
-            self._under_way.append(survival.started(remote._get_into, self._block[part]))
-            self._under_way[-1]._may_be_a_flag = False  # Only the whole may.
-            self._next = next(self._pieces, None)
+        rest, self._rest = self._rest, None
+        if rest is None:
+            rest = itertools.islice(self._array._pieces(self._selection), self._started, None)
+        for remote, part in itertools.islice(rest, WINDOW - len(self._under_way)):
+            request = survival.started(remote._get_into, self._block[part])
+            request._may_be_a_flag = False  # Only the whole may.
+            self._under_way.append(request)
+            self._started += 1
+        self._rest = rest
         return bool(self._under_way)

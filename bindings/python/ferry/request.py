@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import collections
 import ctypes
+import itertools
 from typing import Any
 
 from . import _c, blocks, lost_stores
 from ._c import lib
-from .errors import TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, check
+from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, check
 from .patience import Patience, persist_in_a_pool
 from .values import NoValue
 
@@ -22,6 +24,7 @@ class Request(NoValue):
         self._local = local
         self._returns = returns
         self._may_be_a_flag = returns  # Until the open blocks have heard of it.
+        self._last_status = collections.deque([OK], maxlen=1)
         self._failure = None
 
     def wait(self) -> Any:
@@ -42,6 +45,7 @@ class Request(NoValue):
         if self._handle.id:
             if self._returns:
                 self._failure = StateError("the request was abandoned, and has no result")
+            self._last_status.append(OK)
             check(lib.ferry_abandon(self._handle))
 
     def _advance(self, call, *arguments):
@@ -50,7 +54,8 @@ class Request(NoValue):
             raise self._failure
         try:
             if self._handle.id:
-                check(persist_in_a_pool(_excused, call, self._handle, *arguments))
+                persist_in_a_pool(_excused, self._noting_status, call, self._handle, *arguments)
+            check(self._last_status[0])
         except Timeout as timeout:
             timeout.request = self
             raise
@@ -62,6 +67,11 @@ class Request(NoValue):
         if self._may_be_a_flag and not self._handle.id:
             blocks.after_read(self._local)
             self._may_be_a_flag = False
+
+    def _noting_status(self, call, *arguments):
+        """No signal's handler can come between the call and the note, as attempts.py explains."""
+        self._last_status.extend(itertools.starmap(call, [arguments]))
+        return self._last_status[0]
 
     def __del__(self, abandon=lib.ferry_abandon):
         if self._handle.id:
