@@ -10,7 +10,7 @@ digest of all the batches that its writer had read. An entry without a right sea
 that meets a batch whose writer had read another log, or a key that was written twice before it could read it, takes nothing more and ends
 the job. Machine 0 signs its decision too, with the machines' tickets, so an earlier run cannot be passed off as this one. The key that
 launchers leave in etcd is now good only for looking; an order needs the secret. Whoever can write to etcd can still stall a job, or end it
-with status 1 by deleting its keys: no signature can prevent that.
+with status 1 by [spoiling its keys](stranger_deletes_log_in_etcd.md): no signature can prevent that.
 
 **Test.** `EtcdLog.TakesNoEventFromAStranger`, `IsNotReadInAnOrderThatAStrangerHasChosen` and `IsNotReadWithABatchLeftOut`;
 `EtcdMeeting.ADecisionWithoutTheSecretIsNotObeyed`; `Status.AsksEveryMachineThroughEtcd`.

@@ -102,8 +102,15 @@ EtcdClient::EtcdClient(EtcdAccess access, std::size_t preferred)
 
 EtcdClient::~EtcdClient() = default;
 
-EtcdClient::Listing EtcdClient::get(const std::string& key, std::int64_t as_of_revision) {
-  return listing_of(call("kv/range", {{"key", to_base64(key)}, {"revision", std::to_string(as_of_revision)}}));
+EtcdClient::Listing EtcdClient::get(const std::string& key) {
+  return listing_of(call("kv/range", {{"key", to_base64(key)}}));
+}
+
+bool EtcdClient::had_keys(const std::string& prefix, std::int64_t as_of_revision) {
+  Json request = range_of(prefix);
+  request["revision"] = std::to_string(as_of_revision);
+  request["count_only"] = true;
+  return number(call("kv/range", request), "count") > 0;
 }
 
 EtcdClient::Listing EtcdClient::list(const std::string& prefix, std::int64_t from_revision) {
@@ -125,10 +132,8 @@ bool EtcdClient::create(const std::string& key, const std::string& value, std::i
   request["compare"].push_back(creation(key, "EQUAL"));
   request["success"].push_back(Json{{"request_put", put_request(key, value, lease)}});
   request["failure"].push_back(Json{{"request_range", {{"key", to_base64(key)}, {"count_only", true}}}});
-  if (!after.empty()) {
-    request["compare"].push_back(creation(after, "GREATER"));
-    request["success"].push_back(Json{{"request_put", put_request(marker, key, lease)}});
-  }
+  if (!after.empty()) request["compare"].push_back(creation(after, "GREATER"));
+  if (!marker.empty()) request["success"].push_back(Json{{"request_put", put_request(marker, key, lease)}});
   const Json reply = call("kv/txn", request);
   return reply.value("succeeded", false) || reply.contains("/responses/0/response_range/count"_json_pointer);
 }
@@ -237,6 +242,7 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const int code = error.value("code", 0);
     if (code == kGrpcNotFound && message.find("lease") != message.npos) throw EtcdError(Kind::no_lease, message);
     if (message.find("has been compacted") != message.npos) throw EtcdError(Kind::compacted, message);
+    if (message.find("space exceeded") != message.npos) fail(Kind::full, message);
     const bool refused = code == kGrpcPermissionDenied || message.find("authentication") != message.npos ||
                          message.find("user name") != message.npos;
     fail(refused ? Kind::refused : Kind::unavailable, message);
@@ -304,13 +310,13 @@ void EtcdClient::read_watch() {
     if (!line.contains("result")) return watch_.reset();
     const Json& result = line["result"];
     std::vector<Entry> puts;
-    bool deleted = false;
+    std::set<std::string> deleted;
     for (const Json& event : result.value("events", Json::array())) {
-      deleted |= event.value("type", "PUT") == "DELETE";
-      if (!deleted) puts.push_back(entry_of(event.value("kv", Json::object())));
+      const Entry entry = entry_of(event.value("kv", Json::object()));
+      event.value("type", "PUT") == "DELETE" ? void(deleted.insert(entry.key)) : puts.push_back(entry);
     }
     if (!puts.empty()) watcher_.on_puts(puts);
-    if (deleted) watcher_.on_delete();
+    if (!deleted.empty()) watcher_.on_delete(deleted);
     if (result.contains("compact_revision")) watcher_.on_compacted();
     ended = result.contains("compact_revision") || result.value("canceled", false);
   }

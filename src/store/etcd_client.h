@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -28,6 +29,7 @@ struct EtcdError : std::runtime_error {
     refused,      // Credentials or certificates are wrong.
     no_lease,     // The request names a lease that has ended.
     compacted,    // It names a revision that has been forgotten.
+    full,         // It would take room, and etcd has reached its quota.
   };
   EtcdError(Kind kind, const std::string& message) : runtime_error(message), kind(kind) {}
   Kind kind;
@@ -52,9 +54,9 @@ class EtcdClient {
     bool is_learner;
   };
   struct Watcher {
-    std::function<void(const std::vector<Entry>&)> on_puts;  // Whole revisions, in order.
-    std::function<void()> on_delete;
-    std::function<void()> on_compacted;  // The watch could not start that far back.
+    std::function<void(const std::vector<Entry>&)> on_puts;            // Whole revisions, in order.
+    std::function<void(const std::set<std::string>& keys)> on_delete;  // After the puts that came with it.
+    std::function<void()> on_compacted;                                // The watch could not start that far back.
   };
 
   // Starts with member `preferred` (modulo their number), so that many clients spread out.
@@ -63,11 +65,12 @@ class EtcdClient {
 
   // Each tries once. If the member does not answer in time, it moves on to the next, ends the watch, and throws
   // EtcdError. Reads are linearizable.
-  Listing get(const std::string& key, std::int64_t as_of_revision = 0);
+  Listing get(const std::string& key);
+  bool had_keys(const std::string& prefix, std::int64_t as_of_revision);
   Listing list(const std::string& prefix, std::int64_t from_revision = 0);
   std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.
   // Does nothing if `key` exists, so a try that arrives late is harmless. With `after`, that key must exist, and
-  // `marker` is set to `key` in the same revision. Returns whether `key` exists now.
+  // any `marker` is set to `key` in the same revision. Returns whether `key` exists now.
   bool create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after = "",
               const std::string& marker = "");
   void erase(const std::string& key);

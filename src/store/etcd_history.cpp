@@ -1,6 +1,7 @@
 #include "store/etcd_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ferry {
 
@@ -20,8 +21,10 @@ bool EtcdHistory::is_no_batch(const Entry& entry) const {
 std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& entries, std::int64_t up_to) {
   std::vector<Entry> fresh;
   for (const Entry& entry : entries) {
+    has_seen_probe_ |= entry.key == probe_;
     if (entry.revision <= revision_ || keys_.contains(entry.key) || is_no_batch(entry)) continue;
     is_tampered_with_ = is_tampered_with_ || entry.is_rewritten || !seals_.take(entry.value);
+    has_ended_ |= !is_tampered_with_ && EtcdSeals::events_of(entry.value).empty();
     if (!is_tampered_with_) fresh.push_back(entry);
     keys_.insert(entry.key);
   }
@@ -56,22 +59,34 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   return Finding::intact;
 }
 
-// A job that has ended must stay so. The head is put back only where the store shows that it never had it.
+// A job that has ended must stay so. The head is put back here only if the store shows that it never had the log.
 EtcdHistory::Finding EtcdHistory::without_head(std::int64_t store_revision) {
   try {
-    if (store_revision >= revision_ && !etcd_.get(run_.head(), revision_).entries.empty()) return Finding::ending;
+    if (store_revision >= revision_ && etcd_.had_keys(run_.log(), revision_)) return Finding::ending;
   } catch (const EtcdError& error) {
     if (error.kind != EtcdError::Kind::compacted) throw;
     return Finding::removed;
   }
-  try {
-    etcd_.create(run_.head(), "", run_.lease);
-  } catch (const EtcdError& error) {
-    if (error.kind != EtcdError::Kind::no_lease) throw;
-    etcd_.grant_lease(EtcdRun::kLeaseLife, run_.lease);
-    etcd_.create(run_.head(), "", run_.lease);
-  }
+  create_with_lease(run_.head());
   return Finding::put_back;
+}
+
+void EtcdHistory::create_with_lease(const std::string& key) try {
+  etcd_.create(key, "", run_.lease);
+} catch (const EtcdError& error) {
+  if (error.kind != EtcdError::Kind::no_lease) throw;
+  etcd_.grant_lease(EtcdRun::kLeaseLife, run_.lease);
+  etcd_.create(key, "", run_.lease);
+}
+
+void EtcdHistory::send_probe() {
+  has_seen_probe_ = false;
+  create_with_lease(probe_ = run_.log() + random_name());
+}
+
+void EtcdHistory::put_back_head() {
+  has_seen_probe_ = false;
+  etcd_.create(run_.head(), "", run_.lease, std::exchange(probe_, ""));
 }
 
 void EtcdHistory::put_back(std::size_t first) {
@@ -79,6 +94,16 @@ void EtcdHistory::put_back(std::size_t first) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
     if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;
   }
+}
+
+void end_run(EtcdClient& etcd, const EtcdRun& run) {
+  const std::string key = run.log() + random_name();
+  try {
+    etcd.put(key, EtcdSeals(Secret(run.signing_key, run.prefix)).seal(key, ""), run.lease);
+  } catch (const EtcdError& error) {
+    if (error.kind != EtcdError::Kind::full) throw;  // Nobody can put anything back there.
+  }
+  etcd.revoke_lease(run.lease);
 }
 
 }  // namespace ferry

@@ -18,8 +18,8 @@ class EtcdHistory {
   enum class Finding {
     intact,    // The store has all of this history, and perhaps more.
     put_back,  // It had lost some, and must be asked again.
-    ending,    // The run has been removed, and a watch can still show its last events.
-    removed,   // It has been removed, and they are gone.
+    ending,    // The run's keys have been deleted, and a watch can still show its last events.
+    removed,   // They have been deleted, and those are gone.
     forked,    // The store had lost some, and has gone on without them.
   };
   struct Tip {
@@ -39,13 +39,22 @@ class EtcdHistory {
   std::string seal(const std::string& key, const std::string& events) const { return seals_.seal(key, events); }
   bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more.
 
+  bool has_ended() const { return has_ended_; }  // It has the batch of end_run().
+  bool has(const std::string& key) const { return keys_.contains(key); }
+
   // Takes the entries, in the order of their revisions, and returns the batches among them that are new. What no
   // machine of the job has written is passed over.
   std::vector<Entry> extend(const std::vector<Entry>& entries, std::int64_t up_to = 0);
   // Compares it with the store. If that is intact, `news` is for extend(). Throws EtcdError.
   Finding compare(EtcdClient::Listing& news);
+  // For keys that were deleted though the run had not ended. A probe is a key that is no batch. Once a watch has shown
+  // it, this has all that came before, and the head may be put back. That fails if the probe has gone again.
+  void send_probe();
+  bool has_seen_probe() const { return has_seen_probe_; }
+  void put_back_head();
 
  private:
+  void create_with_lease(const std::string& key);
   bool is_no_batch(const Entry& entry) const;
   Finding without_head(std::int64_t store_revision);
   void put_back(std::size_t first);
@@ -56,7 +65,13 @@ class EtcdHistory {
   std::vector<Entry> batches_;
   std::set<std::string> keys_;  // Of those.
   std::int64_t revision_;
-  bool is_tampered_with_ = false;
+  bool is_tampered_with_ = false, has_ended_ = false;
+  std::string probe_;
+  bool has_seen_probe_ = false;
 };
+
+// Removes the run's keys, after a batch without events. No stranger can write that, so it tells the end of the job
+// from any other deletion. Throws EtcdError.
+void end_run(EtcdClient& etcd, const EtcdRun& run);
 
 }  // namespace ferry

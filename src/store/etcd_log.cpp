@@ -59,6 +59,7 @@ class EtcdLog final : public EventLog {
     while (!stop.stop_requested() && !removed_) {
       try {
         follow();
+        undo_deletion();
         send_batch();
         read_head();
         answer();
@@ -80,7 +81,7 @@ class EtcdLog final : public EventLog {
       etcd_.change_member();
     }
     if (!is_ending_ && (is_in_doubt_ || !held_.empty() || is_long_away())) compare();
-    if (etcd_.is_watching() || Clock::now() < next_watch_ || is_in_doubt_) return;
+    if (etcd_.is_watching() || Clock::now() < next_watch_ || (is_in_doubt_ && !is_ending_)) return;
     next_watch_ = Clock::now() + kPause;
     is_watch_trusted_ = is_ending_;
     etcd_.watch(run_.log(), history_.revision() + 1,
@@ -89,8 +90,37 @@ class EtcdLog final : public EventLog {
                        held_.insert(held_.end(), entries.begin(), entries.end());
                        if (is_watch_trusted_) deliver(std::exchange(held_, {}));
                      },
-                 .on_delete = [this] { (is_watch_trusted_ ? removed_ : is_in_doubt_) = true; },
+                 .on_delete = [this](const auto& keys) { on_delete(keys); },
                  .on_compacted = [this] { is_in_doubt_ = true, is_ending_ = false; }});
+  }
+
+  // Single batches cannot be put back in their order.
+  void on_delete(const std::set<std::string>& keys) {
+    if (!is_watch_trusted_)
+      is_in_doubt_ = true;
+    else if (keys.contains(run_.head()))
+      await_end(0s);
+    else
+      removed_ |= std::ranges::any_of(keys, [this](const std::string& key) { return history_.has(key); });
+  }
+
+  // The watch goes on, and shows whether the job has ended.
+  void await_end(Duration before_probing) {
+    is_ending_ = true;
+    next_probe_ = Clock::now() + before_probing;
+    readings_.clear();
+  }
+
+  void undo_deletion() {
+    if (!is_ending_ || removed_) return;
+    if (history_.has_seen_probe()) {
+      logger_->warn("somebody has deleted the job's log in etcd");
+      is_ending_ = false, is_in_doubt_ = true;
+      history_.put_back_head();
+    } else if (Clock::now() >= next_probe_) {
+      next_probe_ = Clock::now() + kLongestLag;
+      history_.send_probe();
+    }
   }
 
   // Afterwards a watch is trusted only if it had spoken before, and so is on the store that was compared.
@@ -113,10 +143,10 @@ class EtcdLog final : public EventLog {
     if (finding == Finding::forked) {
       logger_->error(
           "etcd has lost part of the job's log, and other machines have gone on without that; ending the job");
-      etcd_.revoke_lease(run_.lease);
+      end_run(etcd_, run_);
     }
     removed_ |= finding == Finding::removed || finding == Finding::forked;
-    is_ending_ = finding == Finding::ending;
+    if (finding == Finding::ending) await_end(kLongestLag);
     is_in_doubt_ = false;
     if (finding != Finding::intact) return;
     deliver(news.entries, news.revision);
@@ -145,6 +175,7 @@ class EtcdLog final : public EventLog {
     }
     if (history_.is_tampered_with() && !std::exchange(removed_, true))
       logger_->error("somebody has changed the job's log in etcd; ending the job");
+    removed_ |= history_.has_ended();
     if (!events.empty()) listener_.on_events(events);
   }
 
@@ -195,7 +226,7 @@ class EtcdLog final : public EventLog {
       const EtcdHistory::Tip tip = history_.tip();
       const auto head = etcd_.get(run_.head()).entries;
       if (is_ending_)
-        readings_.push_back({INT64_MAX, {}, Clock::now() + kLongestLag});  // The watch is about to report the removal.
+        readings_.push_back({INT64_MAX, {}, Clock::now() + kLongestLag});  // In case the watch hangs.
       else if (head.empty() || !tip.may_lead_to(head.front()))
         is_in_doubt_ = true;
       else
@@ -221,6 +252,7 @@ class EtcdLog final : public EventLog {
 
   Duration time_to_spare() {
     if (removed_ || has_batch_landed_ || !held_.empty() || (is_in_doubt_ && !is_ending_)) return 0s;
+    if (is_ending_ && (history_.has_seen_probe() || Clock::now() >= next_probe_)) return 0s;
     Instant until = next_read();
     const std::lock_guard lock(mutex_);
     if ((batch_.empty() ? !unsent_.empty() : !is_batch_sent_) && !is_ending_) until = std::min(until, next_send_);
@@ -250,7 +282,7 @@ class EtcdLog final : public EventLog {
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;
   Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
-  Instant next_send_, refused_since_ = kNever;
+  Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false;
 
   std::mutex mutex_;

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "store/etcd_history.h"
+
 namespace ferry {
 namespace {
 
@@ -74,7 +76,11 @@ class EtcdPlace final : public MeetingPlace {
     spdlog::debug("{}", error.what());  // If it had not started, the others miss this machine's nodes, and say so.
   }
 
-  void remove_run(const std::string& run) override { ferry::remove_run(access_, run_named(job_, run), kTidyLimit); }
+  void remove_run(const std::string& name) override {
+    EtcdRun run = run_named(job_, name);
+    run.signing_key = signing_key_;
+    ferry::remove_run(access_, run, kTidyLimit);
+  }
 
   // Returns the revision.
   std::int64_t put(const std::string& key, const std::string& value, const EtcdRun& run) {
@@ -165,7 +171,7 @@ bool remove_run(const EtcdAccess& access, const EtcdRun& run, Duration limit) {
   EtcdClient etcd(access, 0);
   for (const Instant until = Clock::now() + limit; Clock::now() < until; std::this_thread::sleep_for(kRetryEvery)) {
     try {
-      etcd.revoke_lease(run.lease);
+      end_run(etcd, run);
       return true;
     } catch (const EtcdError& error) {
       if (error.kind == EtcdError::Kind::no_lease) return true;

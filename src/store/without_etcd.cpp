@@ -22,7 +22,8 @@ EtcdDoor::~EtcdDoor() = default;
 struct EtcdClient::Transfer {};
 EtcdClient::EtcdClient(EtcdAccess, std::size_t) : multi_(nullptr, nullptr) { refuse(); }
 EtcdClient::~EtcdClient() = default;
-EtcdClient::Listing EtcdClient::get(const std::string&, std::int64_t) { refuse(); }
+EtcdClient::Listing EtcdClient::get(const std::string&) { refuse(); }
+bool EtcdClient::had_keys(const std::string&, std::int64_t) { refuse(); }
 EtcdClient::Listing EtcdClient::list(const std::string&, std::int64_t) { refuse(); }
 std::int64_t EtcdClient::put(const std::string&, const std::string&, std::int64_t) { refuse(); }
 bool EtcdClient::create(const std::string&, const std::string&, std::int64_t, const std::string&, const std::string&) {

@@ -1,7 +1,7 @@
 #!/bin/bash
-# K42's rest. With --etcd http://..., a stranger who knows no secret deletes the job's keys, and the job ends.
-# Cause: a signature shows that the log has been changed, but cannot bring it back.
-# Fix: none in ferry; give etcd passwords or certificates. With the argument `control`, the stranger only reads.
+# K42's rest. With --etcd http://..., a stranger who knows no secret deletes one batch of the job's log, and the job ends.
+# Cause: etcd orders the batches by the time of their writing, so one alone cannot be put back in its place.
+# Give etcd passwords or certificates. With the argument `control`, the stranger only reads.
 [ -n "$IN_NAMESPACE" ] || { unshare -n true || exit 2; IN_NAMESPACE=1 exec unshare -n "$0" "$@"; }
 ip link set lo up || exit 2
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
@@ -25,7 +25,8 @@ etcd=$!
 timeout -s KILL 28 ferry run --job deleted --machines 1 --machine 0 --nodes 2 --etcd http://127.0.0.1:2379 \
   --secret-file secret -- ./test >log 2>&1 &
 await '[ -e began ]'; verb=del; [ $# = 0 ] || verb=get
-ETCDCTL_API=3 etcdctl $verb --prefix /ferry/ >/dev/null || touch failed
+export ETCDCTL_API=3
+etcdctl $verb "$(etcdctl get --prefix --keys-only /ferry/ | grep /log/ | grep -v /head | head -1)" >/dev/null || touch failed
 wait $!; status=$?; kill -KILL $etcd; wait 2>/dev/null
 [ -e failed ] && exit 2
 [ $status = 0 ] && grep RIGHT log && exit 0

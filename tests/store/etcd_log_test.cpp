@@ -221,9 +221,31 @@ TEST_F(EtcdLog, TakesNoEventFromAStranger) {
   const Event forged = numbered(7, 0);
   stranger.put(run.log() + "forged-0", std::string(reinterpret_cast<const char*>(&forged), sizeof forged), run.lease);
   stranger.put(genuine.key + "0", genuine.value, run.lease);
+  stranger.put(run.log() + "brief", "", run.lease);
+  stranger.erase(run.log() + "brief");
   for (Recorder& client : clients) EXPECT_EQ(client.confirm(), 30u);
   write_and_check(10);
   EXPECT_EQ(Recorder(log_on(0)).confirm(), 60u);
+}
+
+TEST_F(EtcdLog, IsPutBackIfAStrangerDeletesIt) {
+  write_and_check(10);
+  etcd.control("del --prefix /ferry/");
+  write_and_check(10);
+  write_and_check(10, [&] { etcd.control(fmt::format("lease revoke {:x}", run.lease)); });
+  EXPECT_EQ(find_running_job(etcd.access(), {.job = "job", .limit = 1min}).run.prefix, run.prefix);
+  Recorder late(log_on(0));
+  late.confirm();
+  EXPECT_EQ(late.events(), clients[0].events());
+
+  // One that has missed it all must not stop at the first deletion, and bring the job back.
+  ASSERT_TRUE(remove_run(etcd.access(), run, 1min));
+  await("everybody to notice", [&] { return removals == 4; });
+  Recorder sleeper(log_on(0));
+  await("the sleeper to notice", [&] { return sleeper->confirm(Clock::now()), removals == 5; });
+  EXPECT_EQ(sleeper.events(), clients[0].events());
+  EXPECT_FALSE(sleeper.has_confirmation_since({}));
+  EXPECT_TRUE(etcd.keys().empty());
 }
 
 // Writing a key again moves it to the end of the log, as a later reader sees it.
