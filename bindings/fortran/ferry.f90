@@ -17,7 +17,8 @@
 !    to components that was set in another procedure may arrive with a wrong address, so it gives FERRY_ERR_ARGUMENT:
 !    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size.
 !    The fourth is silent: an associate name for such a pointer, or for a section of it, stands for the wrong elements, in
-!    plain Fortran too. No call can tell, so it moves those. Never make such a name.
+!    plain Fortran too. No call can tell, so it moves those. Never make such a name. The same goes for a name or a pointer
+!    for a section of a name for components, and for components of a polymorphic array: pass the components themselves.
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.
 !  - A save's state is an array of bytes, and its segments count from 1, as in the array that was saved (saves.f90).
 module ferry

@@ -189,6 +189,13 @@ contains
     call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, count_of(values), stat)
   end subroutine
 
+  ! A count that no memory could hold gives a size that the library refuses, and not one that has wrapped around.
+  pure integer(c_size_t) function bytes_of(count)
+    integer(c_size_t), intent(in) :: count
+    integer(c_size_t), parameter :: too_many = 2_c_size_t**58
+    bytes_of = merge(count, too_many, count >= 0 .and. count < too_many)*element_bytes
+  end function
+
   ! Sets `count` elements to `element`, which also says what type they have.
   subroutine typed_fill(to, count, element, request, stat)
     type(ferry_address), intent(in) :: to
@@ -196,7 +203,7 @@ contains
     ELEMENT, intent(in), target :: element
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
-    call report(c_fill(to, count*element_bytes, TYPE_CODE, c_loc(element), request), stat)
+    call report(c_fill(to, bytes_of(count), TYPE_CODE, c_loc(element), request), stat)
   end subroutine
 
   ! `scale` also says what type the pieces hold.
@@ -218,7 +225,7 @@ contains
     integer, intent(out), optional :: stat
     type(c_ptr) :: memory
     memory = c_null_ptr
-    call report(c_access_begin(at, count*element_bytes, access, memory), stat)
+    call report(c_access_begin(at, bytes_of(count), access, memory), stat)
     nullify (values)
     if (c_associated(memory)) call c_f_pointer(memory, values, [count])
   end subroutine
@@ -237,11 +244,14 @@ contains
     integer(c_size_t), intent(in) :: count
     ELEMENT, pointer, contiguous, intent(out) :: values(:)
     integer, intent(out), optional :: stat
-    type(c_ptr) :: memory
-    memory = c_null_ptr
-    call report(c_pointer(at, memory), stat)
+    type(c_ptr) :: memory, last
+    integer(c_int) :: status
+    status = c_pointer(at, memory)
+    if (status == FERRY_OK .and. count /= 0) &  ! Only to check the last byte.
+      status = c_pointer(ferry_address(at%segment, at%rank, at%offset + bytes_of(count) - 1), last)
+    call report(status, stat)
     nullify (values)
-    if (c_associated(memory)) call c_f_pointer(memory, values, [count])
+    if (status == FERRY_OK) call c_f_pointer(memory, values, [count])
   end subroutine
 
   subroutine typed_buffer_alloc(count, values, stat)
@@ -250,7 +260,7 @@ contains
     integer, intent(out), optional :: stat
     type(c_ptr) :: memory
     memory = c_null_ptr
-    call report(c_buffer_alloc(count*element_bytes, memory), stat)
+    call report(c_buffer_alloc(bytes_of(count), memory), stat)
     nullify (values)
     if (c_associated(memory)) call c_f_pointer(memory, values, [count])
   end subroutine

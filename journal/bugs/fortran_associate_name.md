@@ -1,4 +1,4 @@
-# An associate name for a dummy pointer to components has the wrong elements (K22)
+# Open: an associate name for a dummy pointer to components has the wrong elements (K22)
 
 **How it showed.** With gfortran 12, a procedure is given a pointer `p` to `atoms%charge`, and says `associate (q => p(2:3))` or
 `associate (q => p)`. A put of `q` sends other components with `stat` 0, and a get overwrites them.
@@ -13,6 +13,15 @@ interface, since `q` already is those other elements before any call. Nor does a
 all gave the same descriptor.
 
 `ferry.f90` no longer claims that any associate name will do, and it and the guide name the case. Pass the components themselves.
+
+**Attack.** A reviewer who did not write it put some 40 more kinds of section, at `-O0` and `-O2`, in the hope of one that the module could tell.
+Each was either right, refused, or wrong in plain Fortran too, before any call. The wrong ones are further cases of the compiler's fault:
+
+- `associate (q => a%charge)`, where `a` is polymorphic and its elements are of an extended type;
+- `associate (u => q(2:3))` inside `associate (q => atoms%charge)`, and `p => p(2:3)` after `p => atoms%charge`;
+- such a dummy pointer passed on to a `target` of assumed shape, and `atoms%charge` passed to `class(*)` or sliced under `select rank`.
+
+Passing the components themselves was right every time, also those of polymorphic arrays.
 
 **Test.** None can pass with this compiler.
 

@@ -406,13 +406,17 @@ contains
   subroutine direct_access()
     type(ferry_segment) :: unmirrored
     integer, pointer, contiguous :: values(:)
-    integer :: copy(3)
+    integer :: copy(3), status
     call ferry_access_begin(there, 3_int64, FERRY_WRITE, values)
     values = [4, 5, 6]
     call ferry_access_end(values)
     call ferry_get(copy, there)
     call expect(all(copy == [4, 5, 6]) .and. .not. associated(values), 'direct access')
     call ferry_alloc(12_int64, unmirrored, mirrored=.false.)
+    call ferry_pointer(ferry_at(unmirrored, me, 4), 3_int64, values, stat=status)
+    call expect(status == FERRY_ERR_BOUNDS .and. .not. associated(values), 'a pointer that reaches beyond the part')
+    call ferry_fill(ferry_at(unmirrored, me), 2_int64**62 + 1, 7, stat=status)
+    call expect(status /= FERRY_OK, 'a count whose bytes overflow')
     call ferry_pointer(ferry_at(unmirrored, me), 3_int64, values)
     values = me
     call ferry_barrier()

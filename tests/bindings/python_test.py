@@ -605,6 +605,19 @@ class Communicator(unittest.TestCase):
         with ferry.session(self):
             self.assertEqual(ferry.allreduce(7), 7)
 
+    def test_a_segment_of_an_earlier_job_does_not_pass_for_empty(self):
+        with ferry.session(self):
+            segment = ferry.alloc(1)
+        self.assertRaises(ferry.StateError, list, segment)
+
+    def test_a_scalar_that_numpy_would_not_assign_is_refused(self):
+        with ferry.session(self):
+            a = ferry.zeros(2, np.int64)
+            for value in np.float64("nan"), np.uint64(2**63), np.ma.masked:
+                self.assertRaises((ValueError, OverflowError), a.__setitem__, 0, value)
+                self.assertRaises((ValueError, OverflowError), a.fill, value)
+            assert_array_equal(a, [0, 0])
+
     def test_a_buffer_of_an_earlier_job_frees_nothing_of_this_one(self):
         with ferry.session(self):
             old = ferry.buffer(512)

@@ -16,7 +16,7 @@ from .late_warnings import after_the_work
 from .reading import Reading
 from .selection import Selection
 from .tiling import blocks_of
-from .values import NoValue
+from .values import NoValue, assigned
 
 BLOCK = 1 << 22  # Elements of a result that a rank works on at a time.
 PANEL = 1 << 20  # Elements of each factor that a product fetches at a time.
@@ -104,7 +104,7 @@ class Arithmetic(NoValue):
 
     def assign(self, values: Any) -> None:
         """Does self[...] = values once, where `values` may be a global array too."""
-        values = values if isinstance(values, Arithmetic) else np.asarray(values, self.dtype)
+        values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
         self._require_room(values)
         self._compute(_describe("assign", values), lambda block: _parts([values], block)[0])
 

@@ -20,7 +20,7 @@ from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection
 from .tiling import Tiling, even_tile
-from .values import converted, unmasked
+from .values import assigned, converted, unmasked
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 
@@ -97,7 +97,7 @@ class GlobalArray(Arithmetic):
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
         statements.refuse_writing_back(values, (self._name, *selection.ranges))
-        block = selection.block_of(np.asarray(_local(values), self.dtype))
+        block = selection.block_of(assigned(_local(values), self.dtype))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.put, block[part]))
 
@@ -155,7 +155,7 @@ class GlobalArray(Arithmetic):
 
     def fill(self, value: complex) -> None:
         """Sets every element."""
-        element = np.asarray(value, self.dtype).reshape(())
+        element = assigned(value, self.dtype).reshape(())
         self._share_out(("fill", survival.fingerprint(element)), lambda holder: survival.finished(
             survival.started(self._part(holder).fill, element)))
 

@@ -39,7 +39,7 @@ class Segment(NoValue):
         return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
 
     def __iter__(self) -> Iterator[RemoteArray]:
-        return (self[rank] for rank in range(lib.ferry_size()))
+        return (self[rank] for rank in range(lib.ferry_size() or 1))  # Outside a job the first one raises.
 
     def seal(self) -> None:
         """Collective. From now on writes are refused, and each node may cache what it reads."""

@@ -118,6 +118,17 @@ def converted(values, dtype):
     return result
 
 
+def assigned(values, dtype):
+    """What an ndarray of that type stores for them. It checks NumPy's scalars, which np.asarray() would only cast."""
+    if values is np.ma.masked:
+        raise ValueError("a masked element has no value")
+    if not isinstance(values, np.generic):
+        return np.asarray(values, dtype)
+    element = np.empty(1, dtype)
+    element[0] = values
+    return element.reshape(())
+
+
 def unmasked(values):
     """For the terms of a sum, to which np.asarray would add the elements that a mask hides."""
     if isinstance(values, np.ma.MaskedArray):
