@@ -1,10 +1,20 @@
-# Open: a half-failed machine is slow to fail
+# A half-failed machine was slow to fail
 
-**How it showed.** In the check, `known --only 5`, now and then. A machine of four nodes lost its large packets. One flush took 9.3 s with a
-timeout of 6 s. One node's mirrored memory could not be read for 16.5 s, where 13 leases of 1 s are promised. Nothing was lost.
+**How it showed.** In the check, `known --only 5`, in most runs. A machine of four nodes lost its large packets, and calls took 9 to 12 s with a
+timeout of 6 s. Once, a node's mirrored memory could not be read for 16.5 s, where 13 leases of 1 s are promised. Nothing was lost.
 
-**Cause.** Not found. [Three causes of late calls](half_failed_node_outwaits_timeout.md) have been mended, and this was seen after them.
+**Cause.** Traces of the agents showed two.
 
-**Fix.** None yet.
+1. A trial's probe goes first on each new connection, but was sent only once in a round. The two connections to a node often time out together, and
+   the second reset then left a connection without a probe. An old, small request got through there. That began the timeout of every call behind it
+   again, and the path's stall too.
+2. A stall counts only while pings pass on the conductor's connection. A large message of a collective jammed that connection, and was sent again as
+   soon as there was a new one, so half of the time or more went uncounted. If the path had passed a trial in the lease before, it got none for that
+   message. With allreduces of 16 KiB, 2 of 4 such faults took over 13 s. That this was the cause of the 16.5 s is an inference: that record is gone.
 
-**Test.** [`open.half_failed_machine_is_slow_to_fail`](../../tests/open/half_failed_machine_is_slow_to_fail.sh) runs that job, and is expected to fail.
+**Fix.** A round has up to four probes (`PathProber::on_reset`). A large message is always followed by a trial, a lease later at most, and no Arrive
+or Outcome is repeated while that stands still (`PathMonitor::jammed`). Four runs with those allreduces then took 8.4 to 10.0 s.
+
+**Test.** The simulator's `Half.NoSmallRequestSlipsPastTheProbeWhenResetsComeTogether` and `WholeMachines.AndLosesItsShardsInTimeDuringALargeCollective`.
+
+**Cost.** A collective whose message was lost waits for a lane's probe to pass. Speed was not measured.

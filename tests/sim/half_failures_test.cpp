@@ -69,6 +69,19 @@ TEST_P(Half, PackedRepliesPassAndHideNoLaterLoss) {
   EXPECT_NE(has_failed(r0), has_failed(r3));
 }
 
+// Its answer would begin the stall again, and the timeout of every call that waits behind it.
+TEST_P(Half, NoSmallRequestSlipsPastTheProbeWhenResetsComeTogether) {
+  start_ring();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.out = false});
+  issue(r0, get, r3);
+  await([&] { return job->agent(n3).memory.entry(n0).on_trial != 0; });
+  pass(kLease + seed() * kLease / 40);  // To any moment in a round.
+  for (int reset = 0; reset < 2; ++reset) job->network.reset(n3, n0, true), pass(kLease / 32);
+  issue(r3, fetch_add);
+  pass(kLease);
+  EXPECT_FALSE(is_idle(r3));
+}
+
 TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {
   start_ring();
   job->half_fail(n0, loses_large, Cluster::kForGood, {.out = false});

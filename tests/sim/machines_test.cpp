@@ -100,6 +100,17 @@ TEST_P(WholeMachines, OneThatLosesLargePacketsTakesTheBlame) {
   expect_loss_of_only({1});
 }
 
+// The repeats of a collective must leave room for pings, or no time is counted against the paths.
+TEST_P(WholeMachines, AndLosesItsShardsInTimeDuringALargeCollective) {
+  start_machines(3, 4, 40 * kLease);
+  const std::uint32_t sick = seed() % 3;
+  for (int round = 0; round < 20; ++round) job->give_all({.what = allreduce, .padding = 512});
+  pass(kLease / 8);  // A trial has just been passed.
+  machines->half_fail(sick, Cluster::Half::loses_large, Cluster::kForGood, {});
+  pass(12 * kLease);
+  for (const NodeId node : machines->nodes_of(sick)) EXPECT_FALSE(job->view().is_primary_or_mirror(node));
+}
+
 TEST_P(WholeMachines, OneOfTwoThatHasLostTheStoreIsExpelledInTheEnd) {
   start_machines(2, 2);
   machines->lose_store(1, Cluster::kForGood);

@@ -71,7 +71,7 @@ Collectives::Team* Collectives::hear_of(NodeId from, const wire::Round& round, s
 bool Collectives::repeat_outcome(NodeId to, Team& team, const wire::Round& round) {
   if (round.number == 0 || round.number != team.finished) return false;
   const Series id{round.era, round.team};
-  if (std::uint64_t& serial = team.outcome_serials[to]; round.heard >= serial)
+  if (std::uint64_t& serial = team.outcome_serials[to]; round.heard >= serial && !jammed_.contains(to))
     serial = send<wire::Outcome>(to, id, team.finished, team.outcome.encode());
   else
     send<wire::Query>(to, id, team.finished + 1);
@@ -103,8 +103,9 @@ void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload)
   const Series id{round.era, round.team};
   Team* team = hear_of(from, round, round.number - 1);
   if (team == nullptr || repeat_outcome(from, *team, round) || round.number != team->finished + 1) return;
-  if (query.lacks_arrival && round.failures == team->tree.failures && round.heard >= team->arrive_serial)
-    team->arrived = false;
+  const bool is_lost =
+      query.lacks_arrival && round.failures == team->tree.failures && round.heard >= team->arrive_serial;
+  if (is_lost && !jammed_.contains(from)) team->arrived = false;
   open_for_query(id, *team, round.failures, payload);
 }
 

@@ -10,7 +10,7 @@
 //
 // Any message may be lost, so whoever has waited for a while sends small queries. An Arrive or an Outcome may be large,
 // and is sent again only to a node which lacks it though it has heard that message or a later one. So it is not on its
-// way.
+// way. Nor is it sent again to a node that large messages do not reach just now.
 //
 // A rank is in one collective at a time, so when a round of the whole job finishes, no survivor is in a group's round.
 // Those rounds therefore divide time into eras. A group's series begins anew in each, and the last is forgotten. And a
@@ -47,6 +47,7 @@ class Collectives : ConductorPart {
   void add_partners(std::set<NodeId>& partners) const;
   // Those that have been sent much more than a ping, since the last call, and the most that each was sent.
   std::map<NodeId, std::size_t> take_large_receivers() { return std::exchange(large_receivers_, {}); }
+  void set_jammed(std::set<NodeId> nodes) { jammed_ = std::move(nodes); }  // As PathMonitor::jammed.
 
  private:
   static constexpr std::uint32_t kNobody = UINT32_MAX;
@@ -136,6 +137,7 @@ class Collectives : ConductorPart {
   std::map<SegmentId, Table> tables_;
   std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.
   std::map<NodeId, std::size_t> large_receivers_;
+  std::set<NodeId> jammed_;
   std::uint64_t last_serial_ = 0;
   std::map<NodeId, std::uint64_t> heard_;  // As wire::Round::heard.
 };

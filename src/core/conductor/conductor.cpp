@@ -154,6 +154,7 @@ void Conductor::poll(Instant now) {
 void Conductor::watch_progress(Instant now, Duration elapsed) {
   for (const auto& [node, bytes] : collectives_.take_large_receivers()) paths_.on_large_message(node, bytes, now);
   paths_.poll(now, elapsed);
+  collectives_.set_jammed(paths_.jammed(now));
   watchdog_.poll(now, elapsed);
   if (paths_.take_new_trials()) watchdog_.call_roll(now);
 

@@ -9,7 +9,8 @@ PathMonitor::Path& PathMonitor::path(NodeId node) {
 void PathMonitor::poll(Instant now, Duration elapsed) {
   std::erase_if(paths_, [&](const auto& entry) {
     const auto& [node, path] = entry;
-    const bool at_rest = !path.is_in_question() && now >= std::max(path.asked_at + rest(), examine_until_);
+    const bool at_rest =
+        !path.is_in_question() && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
     if (view_.is_live(node, path.incarnation) && !at_rest) return false;
     memory_.entry(node).blocked = false;
     liveness_.set_stalled(node, 0);
@@ -39,12 +40,16 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   liveness_.set_stalled(node, std::ranges::max(path.stalled) / sixteenth());
   if (now - path.reported_at >= rest()) path.reported = {};
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
+  path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
   path.passed = !is_blocked(node) && (path.passed || open == 0);
   if (path.was_blocked && !is_blocked(node)) mending_until_ = now + rest();
   entry.blocked = path.was_blocked = is_blocked(node);
 
+  // The fault may have begun just after the last trial, so the next one is only put off.
+  if (path.untried_bytes != 0 && ask_for_trials(node, path.untried_bytes, now, lease())) path.untried_bytes = 0;
+
   // A large message that is stuck holds up the pings behind it, and then no time is counted.
-  const bool holds_up_pings = open != 0 && now - path.open_since >= lease() / 2 && now - path.large_at < lease();
+  const bool holds_up_pings = open != 0 && now - path.open_since >= lease() / 2 && now - path.large_at < 2 * lease();
   if (stalled_for(node) >= lease() || holds_up_pings) examine_self(now);
 
   // The fault may spare all but the largest messages. Those are dear, so they are tried only when it has lasted.
@@ -73,26 +78,34 @@ bool PathMonitor::take_report(NodeId from, std::uint32_t stalled, Instant now) {
 
 void PathMonitor::on_large_message(NodeId to, std::size_t bytes, Instant now) {
   if (!view_.is_live(to)) return;
-  path(to).large_at = now;
-  ask_for_trials(to, std::min<std::size_t>(bytes, kMaxPayload), now, lease());
+  Path& known = path(to);
+  known.large_at = now;
+  known.untried_bytes = std::max<std::uint32_t>(known.untried_bytes, std::min<std::size_t>(bytes, kMaxPayload));
 }
 
-// A trial that was passed says nothing about larger messages.
-void PathMonitor::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap) {
+// A trial that was passed says nothing about larger messages. Returns false if it is too soon for another.
+bool PathMonitor::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap) {
   Path& known = path(node);
   NodeEntry& entry = memory_.entry(node);
   const bool tried_lately = known.asked_at != Instant{} && now - known.asked_at < least_gap;
-  if (known.open_since != kNever || (tried_lately && bytes <= std::max(entry.wanted_probe.load(), 1u))) return;
+  if (known.open_since != kNever || (tried_lately && bytes <= std::max(entry.wanted_probe.load(), 1u))) return false;
   entry.wanted_probe = bytes;
   known.asked_at = known.open_since = now;
   entry.on_trial |= 1;  // The first lane stands for all. Watchdog finds one that is stuck.
-  new_trials_ = true;
+  return new_trials_ = true;
 }
 
 std::set<NodeId> PathMonitor::on_trial() const {
   std::set<NodeId> nodes;
   for (const auto& [node, path] : paths_)
     if (path.is_in_question()) nodes.insert(node);
+  return nodes;
+}
+
+std::set<NodeId> PathMonitor::jammed(Instant now) const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, path] : paths_)
+    if (path.still_since <= now - lease() / 4) nodes.insert(node);
   return nodes;
 }
 

@@ -35,6 +35,9 @@ class PathMonitor : ConductorPart {
   bool take_new_trials() { return std::exchange(new_trials_, false); }  // If so, the lanes must be called.
 
   std::set<NodeId> on_trial() const;  // These must be pinged.
+  // Those to whom a trial has stood still for a round, whether or not pings passed. A large message on the conductor's
+  // connection would only hold those up, and with them the verdict.
+  std::set<NodeId> jammed(Instant now) const;
   bool is_stalling(NodeId node) const { return stalled_for(node) >= lease() / 2; }
   bool is_blocked(NodeId node) const { return stalled_for(node) >= stall_limit(view_.rules()); }
   bool is_mostly_blocked() const { return mostly_blocked_; }
@@ -47,8 +50,10 @@ class PathMonitor : ConductorPart {
     Incarnation incarnation;
     std::array<Duration, kMaxLanes> stalled{};  // By lane.
     Instant open_since = kNever;                // Some lane has had a trial open since then.
+    Instant still_since = kNever;               // Some lane's has stood still since then.
     Instant asked_at;                           // When the conductor last asked for trials.
     Instant large_at;                           // When it last sent a large message.
+    std::uint32_t untried_bytes = 0;            // The largest that no trial has followed yet.
     Duration reported{};                        // The longest stall at the other end,
     Instant reported_at;                        // and when we heard of it.
     std::uint32_t reported_bytes = 0;           // Of the probes with which the other end examines itself.
@@ -63,7 +68,7 @@ class PathMonitor : ConductorPart {
   Duration sixteenth() const { return lease() / 16; }
   void follow(NodeId node, Path& path, Instant now, Duration elapsed);
   bool take_report(NodeId from, std::uint32_t stalled, Instant now);
-  void ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap);
+  bool ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap);
   void examine_self(Instant now) { examine_until_ = now + 2 * lease(); }
 
   Liveness& liveness_;

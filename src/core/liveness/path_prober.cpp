@@ -5,6 +5,7 @@ namespace {
 
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4;
+constexpr std::uint32_t kProbesInRound = 4;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
 }  // namespace
@@ -43,6 +44,7 @@ void PathProber::on_round(const Survey& survey) {
     if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
+    trial.resets_in_round = 0;
     if (trial.lost)
       send_probe(node, trial);
     else
@@ -73,16 +75,15 @@ void PathProber::on_echo(NodeId from, Bytes payload) {
   close(from);
 }
 
-// The probe goes first on the new connection, ahead of all that is sent again. But a dial may fail at once,
-// so it is sent from here only once in a round, or the lane would spin.
+// The probe goes first on the new connection, ahead of all that is sent again. A small request that got past it would
+// be taken for progress. Either of the two connections to a node ends with a reset, and they often time out together.
+// But a dial may fail at once, so a round has only a few of these probes, or the lane would spin.
 void PathProber::on_reset(NodeId node) {
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
   trial.lost = trial.was_reset = true;
-  if (trial.resent_in == context_.round) return;
-  trial.resent_in = context_.round;
-  send_probe(node, trial);
+  if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
 
 void PathProber::open(NodeId node, std::size_t largest_request) {

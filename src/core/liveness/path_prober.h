@@ -38,7 +38,7 @@ class PathProber {
     std::size_t bytes;      // Of its probe.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
     std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last counted as movement.
-    std::uint64_t resent_in = 0;
+    std::uint32_t resets_in_round = 0;
     bool lost = false, was_reset = false;
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
