@@ -128,6 +128,19 @@ std::uint64_t Patch::bytes_in_rows() const {
   return bytes;
 }
 
+std::pair<std::uint64_t, std::uint64_t> Patch::hull_of_rows() const {
+  std::uint64_t begin = UINT64_MAX, end = 0;
+  for (const ferry_piece& piece : pieces_) {
+    if (piece.bytes == 0) continue;
+    begin = std::min(begin, offset_ + piece.offset);
+    end = std::max(end, offset_ + piece.offset + piece.bytes);
+  }
+  if (shape_ == nullptr || is_empty(*shape_)) return {begin, end};
+  end = offset_ + shape_->count[0];
+  for (int d = 1; d < shape_->dimensions; ++d) end += (shape_->count[d] - 1) * shape_->remote_stride[d];
+  return {offset_, end};
+}
+
 std::uint64_t Patch::runs() const {
   if (is_vector_) return pieces_.size();
   if (shape_ != nullptr && is_empty(*shape_)) return 0;

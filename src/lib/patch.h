@@ -145,6 +145,10 @@ class Patch {
 
   // Only for a patch that passed the check.
   std::uint64_t bytes() const { return is_one_row() ? bytes_ : Patch(*this).bytes_in_rows(); }
+  // From its first byte in the target to past its last. If it has none, the end is not beyond the beginning.
+  std::pair<std::uint64_t, std::uint64_t> remote_hull() const {
+    return is_one_row() ? std::pair(offset_, offset_ + bytes_) : Patch(*this).hull_of_rows();
+  }
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
   bool rows_may_overlap_locally() const;
@@ -206,6 +210,7 @@ class Patch {
   bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
   Status check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const;
   std::uint64_t bytes_in_rows() const;
+  std::pair<std::uint64_t, std::uint64_t> hull_of_rows() const;
   void cut_rows(const std::function<bool(const Piece&)>& emit) const;
 
   std::byte* local_ = nullptr;

@@ -1,4 +1,5 @@
 // Several accesses to the same bytes, and the rank's own transfers under them. The results are the same on every path.
+#include <atomic>
 #include <map>
 #include <thread>
 
@@ -198,6 +199,37 @@ TEST_P(OnEveryPath, ThreadsThatOpenTheSameBytesKeepTheirOwnStores) {
   }
   for (std::thread& thread : threads) thread.join();
   EXPECT_OK(ferry_seal(segment));
+  expect_model();
+}
+
+// Each kind of write has a word of its own, and the other thread stores to none of them.
+TEST_P(OnEveryPath, AnAccessThatBeginsDuringAnotherThreadsWriteKeepsIt) {
+  constexpr int64_t kRounds = 100, kOne = 1;
+  expose(32);
+  std::atomic<int64_t> asked = 0, ended = 0;
+  std::thread opener([&] {
+    for (int64_t round = 1; round <= 4 * kRounds; ended = round++, ended.notify_one()) {
+      while (asked < round) std::this_thread::yield();
+      void* data = nullptr;
+      EXPECT_OK(ferry_access_begin(at(0), 32, FERRY_WRITE, &data));
+      EXPECT_OK(ferry_access_end(data));
+    }
+  });
+  int missed = 0;
+  for (int64_t round = 1; round <= kRounds; ++round)
+    for (size_t word = 0; word < 4; ++word) {
+      const int64_t before = asked++;
+      for (size_t turns = below(3); turns > 0; --turns) std::this_thread::yield();
+      EXPECT_OK(word == 0   ? ferry_accumulate(at(0), &kOne, 8, FERRY_INT64, nullptr, nullptr)
+                : word == 1 ? ferry_fetch_add(at(8), FERRY_INT64, 1, nullptr, nullptr)
+                : word == 2 ? ferry_put(at(16), &round, 8, nullptr)
+                            : ferry_fill(at(24), 8, FERRY_INT64, &round, nullptr));
+      ended.wait(before);
+      missed += get<int64_t>(at(8 * word)) != round;
+      std::memcpy(&model[8 * word], &round, 8);
+    }
+  opener.join();
+  EXPECT_EQ(missed, 0);
   expect_model();
 }
 

@@ -97,7 +97,8 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::put, &to, patch.bytes());
-  if (client.accesses.may_cover(target, patch)) return put_under_access(client, target, patch);
+  const Accesses::Bypass bypass(client.accesses, target, patch);
+  if (!bypass) return put_under_access(client, target, patch);
   if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
     return FERRY_OK;
   const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
@@ -114,8 +115,8 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   const Bytes element(value ? static_cast<const std::byte*>(value) : kZero.data(), size_of(type));
   if (const Status status = check(target, Patch(element.data(), to.offset, bytes), element.size(), 1)) return status;
   const Metered metered(CallKind::put, &to, bytes);
-  if (client.accesses.may_cover(target, Patch(element.data(), to.offset, bytes)))
-    return fill_under_access(client, target, to.offset, bytes, element);
+  const Accesses::Bypass bypass(client.accesses, target, Patch(element.data(), to.offset, bytes));
+  if (!bypass) return fill_under_access(client, target, to.offset, bytes, element);
   return accepted(client, target, client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
 
@@ -131,7 +132,8 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   if (model.has(Action::exact))
     model.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
   const Scale factor = scale_of(type, scale);
-  if (client.accesses.may_cover(target, patch) && !target.segment->accumulating && !target.segment->in_pool)
+  const Accesses::Bypass bypass(client.accesses, target, patch);
+  if (!bypass && !target.segment->accumulating && !target.segment->in_pool)
     return accumulate_under_access(client, target, patch, model, factor);
   PartialSums* partial_sums = target.segment->partial_sums.get();
   if (partial_sums != nullptr && !partial_sums->may_hold(type)) partial_sums = nullptr;
@@ -181,9 +183,10 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
                       .verb = verb,
                       .type = std::uint8_t(type)};
   RequestId id{};
-  Status status = client.accesses.may_cover(target, Patch(&operands, at.offset, action.bytes))
-                      ? client.accesses.atomic(target, action, operands, old, id)
-                      : client.rma.writer.atomic(target, action, operands, old, id);
+  Accesses::Bypass bypass(client.accesses, target, Patch(&operands, at.offset, action.bytes));
+  Status status = bypass ? client.rma.writer.atomic(target, action, operands, old, id)
+                         : client.accesses.atomic(target, action, operands, old, id);
+  bypass.end();
   if (old != nullptr) Lapses::mine().must_not_fail(status);
   if (request) request->id = raw(id);
   if (request || id == RequestId::none) return status;

@@ -47,17 +47,6 @@ bool replace_element(std::byte* at, const std::byte* old, const std::byte* lates
 
 }  // namespace
 
-PartRange PartRange::of(const Target& target, const Patch& patch) {
-  PartRange range{target.shard, target.segment->id, UINT64_MAX, 0};
-  patch.cut([&](const Piece& piece) {
-    const ByteRange some = piece.range(range.segment);
-    range.begin = std::min(range.begin, some.begin);
-    range.end = std::max(range.end, some.end);
-    return true;
-  });
-  return range;
-}
-
 // A large part is taken for the whole, since only that can be known to be `unwritten` the next time.
 PartRange Access::to_refresh(std::size_t from, std::size_t to) const {
   to = std::min(to, range.size());

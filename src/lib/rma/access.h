@@ -14,7 +14,10 @@ struct PartRange {
   SegmentId segment{};
   std::uint64_t begin = 0, end = 0;
 
-  static PartRange of(const Target& target, const Patch& patch);  // From its first byte to its last.
+  static PartRange of(const Target& target, const Patch& patch) {
+    const auto [begin, end] = patch.remote_hull();
+    return {target.shard, target.segment->id, begin, end};
+  }
   std::size_t size() const { return end > begin ? end - begin : 0; }
   PartRange within(std::uint64_t from, std::uint64_t to) const {
     return {shard, segment, std::max(begin, from), std::min(end, to)};

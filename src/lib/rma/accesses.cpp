@@ -4,9 +4,11 @@ namespace ferry {
 
 // ---- Turns ----
 
-Accesses::Turn::Turn(Accesses& accesses, const PartRange& range) : accesses_(accesses), range_(range) {
+Accesses::Turn::Turn(Accesses& accesses, const PartRange& range, bool opens)
+    : accesses_(accesses), range_(range), opens_(opens) {
   const std::lock_guard lock(accesses_.mutex_);
   earlier_ = std::exchange(accesses_.last_turn_, this);
+  if (opens_) ++accesses_.count_;
 }
 
 Accesses::Turn::~Turn() {
@@ -14,6 +16,7 @@ Accesses::Turn::~Turn() {
   Turn** link = &accesses_.last_turn_;
   while (*link != this) link = &(*link)->earlier_;
   *link = earlier_;
+  if (opens_) --accesses_.count_;
   accesses_.turn_ended_.notify_all();
 }
 
@@ -31,14 +34,21 @@ Status Accesses::Turn::await() {
   }
 }
 
+bool Accesses::Turn::opens_any_of(const PartRange& range) const {
+  for (const Turn* turn = this; turn != nullptr; turn = turn->earlier_)
+    if (turn->opens_ && turn->range_.overlaps(range)) return true;
+  return false;
+}
+
 // ---- Beginning ----
 
 Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
                        void* room, std::size_t element) {
   std::list<Access> entry;  // Made first, since nothing may fail once a hold is taken.
   Access& access = entry.emplace_back(Access{target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
-  Turn turn(*this, access.range);
+  Turn turn(*this, access.range, true);
   if (const Status status = turn.await()) return status;
+  if (const Status status = plain_writes_.await(attachment_, access.range)) return status;
   if (room != nullptr) {
     const std::lock_guard lock(mutex_);
     if (std::ranges::count(open_, room, &Access::start) > 0)
@@ -224,9 +234,9 @@ bool Accesses::is_writing(SegmentId segment) {
                              [&](const Access& access) { return access.range.segment == segment && access.writes(); });
 }
 
-bool Accesses::covers(Target target, Patch patch, bool only_for_writing) {
-  const PartRange range = PartRange::of(target, patch);
+bool Accesses::covers(PartRange range, bool only_for_writing) {
   const std::lock_guard lock(mutex_);
+  if (!only_for_writing && last_turn_ != nullptr && last_turn_->opens_any_of(range)) return true;
   return std::ranges::any_of(open_, [&](const Access& access) {
     return (access.writes() || !only_for_writing) && access.range.overlaps(range);
   });

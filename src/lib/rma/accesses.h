@@ -13,6 +13,7 @@
 #include <condition_variable>
 
 #include "lib/rma/outcome.h"
+#include "lib/rma/plain_writes.h"
 
 namespace ferry {
 
@@ -42,10 +43,28 @@ class Accesses {
 
   // ---- The rank's own transfers ----
 
-  // Whether the target's side of the patch may lie under any access, or under a write access.
-  bool may_cover(const Target& target, const Patch& patch) { return count_ > 0 && covers(target, patch, false); }
+  // If it is true, the target's side of the patch lies under no access, and none begins there while this exists.
+  // Otherwise a write to it must come through `write` or `atomic`.
+  class Bypass {
+   public:
+    Bypass(Accesses& accesses, const Target& target, const Patch& patch) {
+      const PartRange range = PartRange::of(target, patch);
+      call_ = accesses.plain_writes_.enter(range);
+      if (accesses.count_ > 0 && accesses.covers(range, false)) end();
+    }
+    Bypass(const Bypass&) = delete;
+    ~Bypass() { end(); }
+    explicit operator bool() const { return call_ != nullptr; }
+    void end() {
+      if (call_ != nullptr) std::exchange(call_, nullptr)->leave();
+    }
+
+   private:
+    PlainWrites::Call* call_;
+  };
+  // Whether the target's side of the patch may lie under a write access.
   bool may_cover_with_stores(const Target& target, const Patch& patch) {
-    return count_ > 0 && covers(target, patch, true);
+    return count_ > 0 && covers(PartRange::of(target, patch), true);
   }
 
   // If they are accepted, every write access shows them when they return, and nothing lands there later. So it is with
@@ -60,14 +79,16 @@ class Accesses {
   // begins or ends during it, and mutex_ need not be held while waiting for a target.
   class Turn {
    public:
-    Turn(Accesses& accesses, const PartRange& range);
+    Turn(Accesses& accesses, const PartRange& range, bool opens = false);
     Turn(const Turn&) = delete;
     ~Turn();
-    Status await();  // Gives FERRY_ERR_UNREACHABLE if an earlier call is stuck.
+    Status await();                                   // Gives FERRY_ERR_UNREACHABLE if an earlier call is stuck.
+    bool opens_any_of(const PartRange& range) const;  // It or an earlier one. This needs mutex_.
 
    private:
     Accesses& accesses_;
     const PartRange range_;
+    const bool opens_;  // It is the beginning of an access.
     Turn* earlier_;
   };
 
@@ -90,15 +111,16 @@ class Accesses {
   // This needs mutex_ too.
   void show_stores(const PartRange& range, const Patch& patch);
 
-  bool covers(Target target, Patch patch, bool only_for_writing);
+  bool covers(PartRange range, bool only_for_writing);
 
   const Attachment& attachment_;
   Rma& rma_;
   std::mutex mutex_;
   std::condition_variable turn_ended_;
   Turn* last_turn_ = nullptr;
-  std::list<Access> open_;  // Oldest first. Two have the same pointer only if they read the same range.
-  std::atomic<std::size_t> count_ = 0;
+  std::list<Access> open_;              // Oldest first. Two have the same pointer only if they read the same range.
+  std::atomic<std::size_t> count_ = 0;  // Of those, and of the turns that open one.
+  PlainWrites plain_writes_;
 };
 
 }  // namespace ferry
