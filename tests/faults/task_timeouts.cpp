@@ -101,6 +101,25 @@ TEST_P(TaskInAPause, FailsThePoolIfItsNextRunDiffers) {
   });
 }
 
+TEST_P(TaskInAPause, MayDifferInAStrideThatIsNotUsed) {
+  job.on(0, [sum = sum] {
+    const int64_t term = 1;
+    const ferry_shape shape{2, {8, 1}, {0, 8}, {0, 8}};
+    const ferry_status status = ferry_accumulate_strided(sum, &term, &shape, FERRY_INT64, nullptr, nullptr);
+    EXPECT_TRUE(status == FERRY_OK || status == FERRY_ERR_TIMEOUT) << ferry_last_error();
+  });
+  job.on(0, [input = input] { EXPECT_STATUS(ferry_get(&first, input, 8, nullptr), FERRY_ERR_UNREACHABLE); });
+  job.resume(1);
+  job.on(0, [sum = sum] {
+    const int64_t term = 1;
+    const ferry_shape shape{2, {8, 1}, {0, 8}, {0, 12345}};
+    ASSERT_TRUE(next());
+    EXPECT_OK(add(sum, 1000));
+    EXPECT_OK(ferry_accumulate_strided(sum, &term, &shape, FERRY_INT64, nullptr, nullptr));
+  });
+  expect_end(job, sum, 1001, 1);
+}
+
 ferry_status get_first(ferry_address from) { return ferry_get(&first, from, 8, nullptr); }
 ferry_status wait_for_first(ferry_address from) {
   static ferry_request request;
