@@ -11,8 +11,7 @@ with more nodes.
 **Fix.** A buffer is rounded up to a power of two of pages, and aligned to that. A quarter of the pool is kept for shards that have nothing under
 way. Half of that, and the last word of pages, is only for nodes that have nothing under way.
 
-The pool is still finite. By its arithmetic, the default one is used up if about seven nodes are silent at once, and the rank has pieces of more than
-128 KiB stuck at each. A larger `FERRY_STAGING` raises that.
+That left the same bug for about seven silent nodes: see [many_paused_nodes_use_up_buffers](many_paused_nodes_use_up_buffers.md).
 
 **Test.** `PausedNodes.LeaveBuffersForAHealthyOne`.
 

@@ -412,7 +412,7 @@ TEST(StoppedAgent, ASmallWriteWithinTheNodeOvertakesNoEarlierOneToItsTarget) {
 
 // A buffer of 33 pages leaves no room for one of 32 beside it. And each node may take half of what the last has left.
 TEST(PausedNodes, LeaveBuffersForAHealthyOne) {
-  for (const auto& [nodes, ranks_per_node] : {std::pair(4, 3), std::pair(7, 2)}) {
+  for (const auto& [nodes, ranks_per_node] : {std::pair(4, 3), std::pair(7, 2), std::pair(14, 1)}) {
     Job job({nodes, ranks_per_node, {"FERRY_TIMEOUT=200ms", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
     const ferry_segment segment = job.allocate(MiB, {.unmirrored = true});
     const int healthy = job.ranks() - ranks_per_node;

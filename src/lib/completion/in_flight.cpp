@@ -7,6 +7,11 @@
 #include "lib/node/meters.h"
 
 namespace ferry {
+namespace {
+
+constexpr std::uint64_t kSleepsBeforeAsking = 4;  // Among healthy nodes, room has usually come by then.
+
+}  // namespace
 
 InFlight::InFlight(const Attachment& attachment)
     : attachment_(attachment),
@@ -25,15 +30,21 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   // A buffer that has just come back is still in the processor's cache, which is worth a look at a short list.
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
   std::optional<OpSlot> slot = take_slot(shard, bytes, use);
-  for (std::uint64_t oldest_before = 0; !slot;) {
+  bool has_answered = false;
+  for (std::uint64_t oldest_before = 0, sleeps = 0; !slot; ++sleeps) {
     poll();
     // Any op may make room, and the oldest of this shard is the likeliest.
     const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
     const std::uint64_t oldest = same != tracked_.end() ? (*same)->serial : 0;
     if (const auto before = std::exchange(oldest_before, oldest); before != 0 && before != oldest)
-      Silence::note_answer(shard);
-    slot = take_slot(shard, bytes, use);
+      Silence::note_answer(shard), has_answered = true;
+    slot = take_slot(shard, bytes, use, has_answered);
     if (slot) break;
+    const bool may_ask = oldest == 0 && !has_answered && use == OpUse::ordinary && sleeps >= kSleepsBeforeAsking;
+    if (may_ask && ask_for_sign_of_life(shard)) {
+      oldest_before = last_serial_;
+      continue;
+    }
     const PendingOp& awaited = same != tracked_.end() ? **same : *tracked_.front();
     const Status status = timeout.check(attachment_, awaited.slot.shard);
     if (status == FERRY_ERR_TIMEOUT)
@@ -45,30 +56,47 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     sleep_on(lock, awaited, 1ms);
   }
 
-  if (slot->index >= records_.size()) records_.resize(slot->index + 1);
-  pending = &records_[slot->index];
-  pending->slot = *slot;
-  pending->op = &pool_.op(*slot);
-  pending->buffer = pool_.buffer(*slot);
-  pending->destination = shard;
-  pending->rows.clear();
-  pending->handler = nullptr;
-  pending->transport = nullptr;
-  pending->local_warning = FERRY_OK;
-
-  Op& op = *pending->op;
-  op.state.store(Op::pending, std::memory_order_relaxed);
-  op.shard = shard;
-  op.payload = attachment_.memory().place_of(pending->buffer);
-  op.result = {};
-  op.checksum = 0;
+  pending = &prepare(*slot);
   return FERRY_OK;
 }
 
+PendingOp& InFlight::prepare(const OpSlot& slot) {
+  if (slot.index >= records_.size()) records_.resize(slot.index + 1);
+  PendingOp& pending = records_[slot.index];
+  pending.slot = slot;
+  pending.op = &pool_.op(slot);
+  pending.buffer = pool_.buffer(slot);
+  pending.destination = slot.shard;
+  pending.rows.clear();
+  pending.handler = nullptr;
+  pending.transport = nullptr;
+  pending.local_warning = FERRY_OK;
+
+  Op& op = *pending.op;
+  op.state.store(Op::pending, std::memory_order_relaxed);
+  op.shard = slot.shard;
+  op.payload = attachment_.memory().place_of(pending.buffer);
+  op.result = {};
+  op.checksum = 0;
+  return pending;
+}
+
+// Every shard can give a tally, whichever segments it has. Nobody wants this one.
+bool InFlight::ask_for_sign_of_life(ShardId shard) {
+  const std::optional<OpSlot> slot = take_slot(shard, sizeof(TaskTally), OpUse::ordinary);
+  if (!slot) return false;
+  PendingOp& pending = prepare(*slot);
+  pending.op->action = {.bytes = sizeof(TaskTally), .verb = Verb::get, .flags = Action::receipts};
+  pending.op->landing = pending.op->payload;
+  attachment_.submit(*pending.op, attachment_.channel_of(shard));
+  track(pending, PendingOp::Kind::get, RequestId::none);
+  return true;
+}
+
 // The lock is held from here until the op is tracked. So one that is still untracked was left by a call that threw.
-std::optional<OpSlot> InFlight::take_slot(ShardId shard, std::size_t bytes, OpUse use) {
+std::optional<OpSlot> InFlight::take_slot(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered) {
   if (const auto left = std::exchange(untracked_, {})) pool_.give_back(*left);
-  untracked_ = pool_.take(shard, bytes, use);
+  untracked_ = pool_.take(shard, bytes, use, has_just_answered);
   return untracked_;
 }
 

@@ -62,7 +62,9 @@ class InFlight {
   WriteErrors& write_errors() { return write_errors_; }
 
  private:
-  std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes, OpUse use);
+  std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered = false);
+  PendingOp& prepare(const OpSlot& slot);
+  bool ask_for_sign_of_life(ShardId shard);
   bool has_any(const Counts& counts, ShardId shard);
   void reap();
   void finish(PendingOp& pending);

@@ -51,7 +51,15 @@ void OpPool::renew_lendable_page() {
   staged_ = 0;
 }
 
-std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) {
+std::size_t OpPool::kept_for_the_idle(const OpSlot& slot, std::size_t of_node, std::size_t of_shard,
+                                      bool has_just_answered) const {
+  if (of_shard > 0) return whole_weight_ / 4;
+  if (of_node > 0) return whole_weight_ / 8;
+  const bool needs_no_answer = weight(slot) == least_weight_ || slot.use == OpUse::sealed_get;
+  return has_just_answered || needs_no_answer ? 0 : kMaxPayload / kPageBytes + whole_weight_ / 16;
+}
+
+std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered) {
   renew_lendable_page();
   consider_huge_page(bytes);
   OpSlot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::bit_ceil(std::uint32_t((bytes - 1) / kPageBytes + 1)),
@@ -60,7 +68,7 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use) 
               .use = use};
   const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
   const std::size_t need = weight(slot), of_node = by_node_.of(node_account), of_shard = by_shard_.of(shard_account);
-  const std::size_t for_the_idle = of_shard > 0 ? whole_weight_ / 4 : of_node > 0 ? whole_weight_ / 8 : 0;
+  const std::size_t for_the_idle = kept_for_the_idle(slot, of_node, of_shard, has_just_answered);
   const std::size_t kept = use == OpUse::sealed_get ? 0 : kept_for_sealed_gets_;
   const std::size_t slack = use == OpUse::undo ? 0 : std::max(of_node + of_shard, for_the_idle) + kept;
   if (need + slack > free_weight_) return std::nullopt;

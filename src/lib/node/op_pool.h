@@ -2,6 +2,8 @@
 //
 // A target may take only a share of what is left, and so may a node. A quarter is kept for shards with nothing under
 // way, and half of that, with the last word of pages, for such nodes. So others find room while several nodes stall.
+// That half soon goes to nodes that turn out to be silent. So its end is for small ops, and for a shard that has just
+// answered one.
 // A buffer has a power of two of pages, and is aligned to that, so that what is left is not in useless scraps.
 // Sealed gets go on while a holder is silent and all else for it is stuck. So their shares are counted apart, and the
 // last sixteenth of the pool is theirs alone. An op that undoes a stuck one cannot wait for that, so it may exceed the
@@ -33,7 +35,7 @@ class OpPool {
   OpPool(const NodeMemory& memory, std::uint32_t local_rank);
 
   // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.
-  std::optional<OpSlot> take(ShardId shard, std::size_t bytes, OpUse use);
+  std::optional<OpSlot> take(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered);
   void give_back(const OpSlot& slot);
 
   Op& op(const OpSlot& slot) const { return ops_[slot.index]; }
@@ -44,6 +46,8 @@ class OpPool {
  private:
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const OpSlot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
+  std::size_t kept_for_the_idle(const OpSlot& slot, std::size_t of_node, std::size_t of_shard,
+                                bool has_just_answered) const;
   bool take_pages(OpSlot& slot, std::size_t words);  // From the first so many.
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
