@@ -518,6 +518,21 @@ class Silence(unittest.TestCase):
         pool.close()
         self.assertEqual(total[0], 2)
 
+    def test_a_task_whose_block_waits_is_run_once(self):
+        total, counter = ferry.zeros(1), survival.collective(ferry.alloc, 1, np.int64, mirrored=False)
+        for silent_step in "beginning", "store":
+            pool, runs = ferry.tasks(1, outputs=[total]), 0
+            for _ in pool if ferry.rank() == 0 else ():
+                runs += 1
+                if (runs, silent_step) == (1, "beginning"):
+                    self.silence()
+                with counter[1].access(write=True) as count:
+                    if (runs, silent_step) == (1, "store"):
+                        self.silence()
+                    count += 1
+            pool.close()
+        self.assertEqual(survival.finished(survival.started(counter[1].get)), [2])
+
 
 def stop_node(agent):
     os.killpg(agent, signal.SIGSTOP)

@@ -46,7 +46,7 @@ def persist(call, *arguments):
 def persist_even_without_memory(call, *arguments):
     """For calls that the program has not made, and so could not make again."""
     patience = Patience()
-    while call(*arguments) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
+    while excused(call, *arguments) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
         patience.bear()
         time.sleep(0.01)
 
@@ -54,6 +54,18 @@ def persist_even_without_memory(call, *arguments):
 def persist_in_a_pool(call, *arguments):
     """A pool needs no recovery code, and an exception would hand a task back to ranks that meet the same silence."""
     return persist(call, *arguments) if open_pools else call(*arguments)
+
+
+def excused(call, *arguments):
+    """In a pool a call that times out is repeated, or raises. So the task need not be run again for it."""
+    status = call(*arguments)
+    excuse(status)
+    return status
+
+
+def excuse(status):
+    if status in (UNREACHABLE, TIMEOUT) and open_pools:
+        lib.ferry_excuse_timeout()
 
 
 def _seconds(setting, default):

@@ -10,7 +10,7 @@ from typing import Any
 from . import _c, blocks, lost_stores
 from ._c import lib
 from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, check
-from .patience import Patience, persist_in_a_pool
+from .patience import Patience, excused, persist_in_a_pool
 from .values import NoValue
 
 
@@ -54,7 +54,7 @@ class Request(NoValue):
             raise self._failure
         try:
             if self._handle.id:
-                persist_in_a_pool(_excused, self._noting_status, call, self._handle, *arguments)
+                persist_in_a_pool(excused, self._noting_status, call, self._handle, *arguments)
             check(self._last_status[0])
         except Timeout as timeout:
             timeout.request = self
@@ -78,21 +78,13 @@ class Request(NoValue):
             abandon(self._handle)
 
 
-def _excused(call, *arguments):
-    """In a pool a call that times out is repeated, or raises. So the task need not be run again for it."""
-    status = call(*arguments)
-    if status in (UNREACHABLE, TIMEOUT) and _c.open_pools:
-        lib.ferry_excuse_timeout()
-    return status
-
-
 def run(call, arguments, local, *, returns, wait):
     """Issues an operation on the array `local`, and returns its result, or its Request if `wait` is false."""
     lost_stores.raise_any()
     request = Request(local, returns)
     handle = None if wait and not returns else request._handle  # A write has been copied once it is accepted.
     patience = Patience() if _c.open_pools else None  # As in persist_in_a_pool.
-    while (status := _excused(call, *arguments, handle)) == UNREACHABLE and patience:
+    while (status := excused(call, *arguments, handle)) == UNREACHABLE and patience:
         patience.bear()
     # Being accepted is all that a request promises. A task's writes are confirmed before it counts.
     if status != TIMEOUT or (handle is None and not patience):
