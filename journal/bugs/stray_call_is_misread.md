@@ -8,7 +8,15 @@ a group of all the job's ranks, the others wait until that rank makes another co
 looks just like one that has made a mistake and has gone on. Rounds of the whole job cannot finish without a rank, since every rank counts
 them.
 
-**Fix.** None. [What a stray tells of its group](stray_call_refuses_another_group.md) is used already. Beyond that, each guess is wrong in
-one of the two cases. What is left to try is to keep the refused call waiting, for its group or for a timeout.
+**Fix.** In part. A malformed set that names every rank, such as one with a rank twice, now meets the whole job and refuses the call there,
+as a bad handle does. One that leaves a rank out still cannot: it may have been meant for a smaller group, and would then put the job's
+collectives out of step.
 
-**Test.** [`open.stray_call_is_misread`](../../tests/open/stray_call_is_misread.sh), which is expected to fail.
+The first case cannot be mended. Its calls are the very ones of [the member that had gone on](group_waits_for_refused_member.md), until
+the moment at which the others must either return or go on waiting. To keep the refused call waiting for its group does not help, since it
+would then refuse the same right call, only sooner.
+
+**Test.** `faults.AGroup.OfAllRanksDoesNotWaitForAMemberWhoseSetHasOneTooMany`. For what is left,
+[`open.stray_call_is_misread`](../../tests/open/stray_call_is_misread.sh), which is expected to fail.
+
+**Cost.** A call with such a set no longer returns before the other ranks have made theirs.

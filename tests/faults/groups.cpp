@@ -50,6 +50,18 @@ TEST(AGroup, DoesNotWaitForAMemberWhoseCallWasRefused) {
   }
 }
 
+// Such a group's rounds are those of the whole job, for which no agent can answer in a rank's place.
+TEST(AGroup, OfAllRanksDoesNotWaitForAMemberWhoseSetHasOneTooMany) {
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  for (const int extra : {1, 2, -1}) {
+    job.on_all([=] {
+      EXPECT_STATUS(ferry_rank() == 0 ? allocate_among({0, 1}) : allocate_among({1, extra, 0}), FERRY_ERR_ARGUMENT);
+    });
+    job.on_all([=] { EXPECT_STATUS(allocate_among({0, 1, extra}), FERRY_ERR_ARGUMENT); });
+    job.on_all([] { EXPECT_OK(allocate_among({0, 1})); });
+  }
+}
+
 // Rank 1 is on the waiter's node, and rank 2 is not.
 TEST(AGroup, DoesNotWaitForAMemberWithAStaleHandle) {
   Job job({.nodes = 2, .ranks_per_node = 2, .settings = {"FERRY_TIMEOUT=1s"}});

@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "faults/load.h"
 #include "faults/steps.h"
@@ -81,6 +82,30 @@ TEST_F(BlackHole, TheEndOfAPhaseDoesNotHang) {
   lose_large_packets(job.port(2));
   expect_expulsion(job, 2, [=] { return ferry_accumulate_end(segment); });
   job.on_all([=] { EXPECT_TRUE(holds_pattern({segment, 2, 0}, 64 * KiB, 80)); });
+}
+
+// No node is better off than another, so nothing moves. The README's loop makes none of these calls twice.
+TEST_F(BlackHole, BetweenAllNodesOnlyDelaysAPool) {
+  Job job({3, 1, {"FERRY_LEASE=1s", "FERRY_TIMEOUT=1s", "FERRY_EXPEL=10min"}});
+  const ferry_address sums = {job.allocate(64 * KiB), 1, 0}, other = {job.allocate(64 * KiB), 1, 0};
+  static ferry_tasks pool;
+  static int64_t task;
+  const auto in_an_outage = [&](ferry_address to, auto step) {
+    for (int node = 0; node < 3; ++node) lose_large_packets(job.port(node));
+    job.on(0, [=] { add_pattern(to, 64 * KiB, 1); });
+    job.start_all(step);
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+    mend();
+    job.finish_all();
+  };
+  in_an_outage(other, [=] { ASSERT_OK(ferry_tasks_begin(1, &sums.segment, 1, &pool)); });
+  job.on(0, [] { EXPECT_OK(ferry_tasks_next(pool, &task)); });
+  in_an_outage(sums, [] {
+    ASSERT_OK(ferry_tasks_next(pool, &task));
+    EXPECT_EQ(task, -1);
+  });
+  in_an_outage(other, [] { ASSERT_OK(ferry_tasks_end(pool)); });
+  job.on(1, [=] { EXPECT_TRUE(holds_pattern(sums, 64 * KiB, 1)); });
 }
 
 TEST_F(BlackHole, ALargeCollectiveDoesNotHang) {

@@ -101,6 +101,20 @@ Status name_group(Client& client, const int* ranks, int count) {
   return require(client.group.runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps");
 }
 
+bool names_every_rank(const int* ranks, int count) {
+  const std::span members(ranks, ranks != nullptr ? std::max(count, 0) : 0);
+  for (int rank = 0; rank < ferry_size(); ++rank)
+    if (std::ranges::find(members, rank) == members.end()) return false;
+  return true;
+}
+
+Status refuse_in_whole_job(Client& client, Status refusal) {
+  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
+    rounds.refuse(refusal);
+    return rounds.run();
+  });
+}
+
 void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
   if (segment.in_pool) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is an output of a pool; end that first"));
 }
@@ -192,10 +206,7 @@ Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
     note_stray(client, handle);
     return refusal;
   }
-  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
-    rounds.refuse(refusal);
-    return rounds.run();
-  });
+  return refuse_in_whole_job(client, refusal);
 }
 
 // Stores in place reach the mirror only when their access ends, which is a put. So nothing may bar puts before then.
@@ -267,6 +278,7 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
                                ferry_segment* segment) {
   return in_job(__func__, [&](Client& client) {
     if (const Status refusal = name_group(client, ranks, count)) {
+      if (names_every_rank(ranks, count)) return refuse_in_whole_job(client, refusal);
       note_stray(client, ranks, count);
       return refusal;
     }

@@ -141,6 +141,7 @@ using namespace ferry;
 
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
   return in_job(__func__, [&](Client& client) {
+    Silence::outlast_outages();
     Pool::Plan plan{.count = std::uint64_t(count)};
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
@@ -162,6 +163,7 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   if (task != nullptr) *task = -1;
   return with_pool(__func__, pool, [&](Client&, Pool& open) {
     const Patience patience;
+    Silence::outlast_outages();
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
 }
@@ -191,6 +193,7 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) 
 ferry_status ferry_tasks_end(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client& client, Pool& open) {
     const Patience patience;
+    Silence::outlast_outages();
     if (const Status status = open.leave()) return status;
     return collective(client, client.world, signature_of("end of tasks"),
                       [&](Rounds& rounds) { return end_pool(client, rounds); });

@@ -16,6 +16,14 @@ bool store_may_be_paused(const Attachment& attachment) {
   return now >= until && now - attachment.settings().expel < until;
 }
 
+// Such an outage need not show in the view: nothing moves while all links are equally bad. But a timeout below a lease
+// asks for an error even before anything could have moved.
+Duration longest_outage(const Attachment& attachment, ShardId shard) {
+  const Settings& settings = attachment.settings();
+  const bool has_two_copies = !is_unmirrored(shard) && attachment.memory().shape().nodes > 1;
+  return has_two_copies && settings.timeout >= settings.lease ? settings.expel : Duration{};
+}
+
 }  // namespace
 
 Patience::Patience() { ++patience; }
@@ -40,6 +48,7 @@ Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration s
   }
   const bool is_patient = patience > 0 || (era_of_task == era && !call_.keeps_timeout);
   if (is_patient && !is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
+  if (call_.outlasts_outages) return length_ - std::min(length_, longest_outage(attachment, shard));
   if (patience > 0) return length_;
   call_.longest_silence = std::max(call_.longest_silence, length_);
   if (has_seen_repair_ && entry.awaits_holder) return length_;

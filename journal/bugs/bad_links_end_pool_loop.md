@@ -1,0 +1,18 @@
+# An outage of all links ended the README's loop
+
+**How it showed.** Three nodes with default settings lost every large packet for 24 s. On each rank `ferry_tasks_next` timed out, which ended
+the README's loop, and so did `ferry_tasks_end`. The program looked at neither status, and printed a sum of 0.
+
+**Cause.** A pool's calls waited only for memory that the view says awaits a holder. While all links are equally bad, no memory moves, and
+the view says nothing.
+
+**Fix.** The calls that begin a pool, give its tasks and end it wait `FERRY_EXPEL` beyond their timeout for any mirrored memory. So an outage
+that would not expel a node does not end the loop either. The README's loop now also keeps the status of the end.
+
+They still time out as before on unmirrored memory, in a job of one node, and if `FERRY_TIMEOUT` is below a lease. A program that meets those
+must make the call again, as `ferry.h` says.
+
+**Test.** `faults.BlackHole.BetweenAllNodesOnlyDelaysAPool`.
+
+**Cost.** With default settings such a call can take 40 s, not 10, before it gives an error. Python and Fortran say that they wait only then,
+and count it as one timeout towards `FERRY_GIVE_UP`. Speed was not measured.
