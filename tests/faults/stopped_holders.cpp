@@ -185,6 +185,12 @@ TEST(StoppedHolder, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
     for (uint64_t value = 1; value < 100; ++value) {
       put(same_stripe, value);
       ASSERT_EQ(*static_cast<volatile uint64_t*>(word), value) << "a put within the node returned before it was made";
+      ferry_request request;
+      int64_t old = 0;
+      EXPECT_OK(ferry_fetch_add(same_stripe, FERRY_INT64, 100, &old, &request));
+      ASSERT_EQ(*static_cast<volatile uint64_t*>(word), value + 100) << "and so did an atomic";
+      EXPECT_OK(ferry_wait(&request));
+      EXPECT_EQ(uint64_t(old), value);
     }
   });
   wake(job);
@@ -199,12 +205,13 @@ TEST(StoppedHolder, OnUnmirroredMemoryOnlyItsOwnBytesWait) {
 TEST(StoppedHolder, AWriteWithinTheNodeSaysSoIfAPausedAgentHasNotMadeIt) {
   Job job(ring(2));
   const ferry_address memory = {job.allocate(MiB, {.unmirrored = true}), 0, 0}, word = beyond(memory, kBytes);
-  for (const uint64_t form : {1, 2, 3}) {
+  for (const uint64_t form : {1, 2, 3, 4}) {
     stop_inside_a_write(job, memory);
     job.pause_agent(0);
     job.on(0, [=] {
       ferry_request request{};
       expect_timeout(FERRY_ERR_TIMEOUT, [&] {
+        if (form == 4) return ferry_swap(word, FERRY_INT64, form, nullptr, &request);
         if (form == 3) return ferry_fill(word, sizeof form, FERRY_INT64, &form, nullptr);
         return ferry_put(word, &form, sizeof form, form == 2 ? &request : nullptr);
       });

@@ -81,14 +81,18 @@ thread_local RequestId interrupted_atomic;
   return get_by_pieces(client, target, patch, request);
 }
 
-// A write is copied before its call returns, so its request is complete at once. That holds even if some of it was
-// deferred, so a caller with a request is not told of that timeout. A flush waits for the rest. But where the caller
-// may go on to load the bytes through a pointer, FERRY_OK says that they are there.
-Status accepted(const Client& client, const Target& target, Status status, ferry_request* request) {
-  if (status != FERRY_ERR_TIMEOUT || request == nullptr) return status;
+// The caller may go on to load such bytes through a pointer. So FERRY_OK from a write says that they are there.
+bool has_only_copy_here(const Client& client, const Target& target) {
   const NodeShape& node = client.attachment.memory().shape();
   const bool has_one_copy = is_unmirrored(target.shard) || node.nodes == 1;
-  return has_one_copy && client.attachment.holders_of(target.shard)[0] == node.node ? status : FERRY_OK;
+  return has_one_copy && client.attachment.holders_of(target.shard)[0] == node.node;
+}
+
+// A write is copied before its call returns, so its request is complete at once. That holds even if some of it was
+// deferred, so a caller with a request is not told of that timeout. A flush waits for the rest.
+Status accepted(const Client& client, const Target& target, Status status, ferry_request* request) {
+  if (status != FERRY_ERR_TIMEOUT || request == nullptr) return status;
+  return has_only_copy_here(client, target) ? status : FERRY_OK;
 }
 
 Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_request* request) {
@@ -189,9 +193,10 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   bypass.end();
   if (old != nullptr) Lapses::mine().must_not_fail(status);
   if (request) request->id = raw(id);
-  if (request || id == RequestId::none) return status;
+  if (id == RequestId::none || (request && !has_only_copy_here(client, target))) return status;
   if (status != FERRY_ERR_TIMEOUT) status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
-  if (status != FERRY_ERR_TIMEOUT) return status;
+  if (request && status != FERRY_ERR_TIMEOUT) request->id = 0;
+  if (request || status != FERRY_ERR_TIMEOUT) return status;
   client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
   if (old != nullptr) Lapses::mine().note_late(client.rma.requests, id);
   return status;
