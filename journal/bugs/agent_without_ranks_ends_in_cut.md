@@ -1,12 +1,18 @@
-# Open: without a launcher, an agent whose ranks end during a long cut ends too
+# Without a launcher, an agent whose ranks ended during a long cut ended too
 
 **How it showed.** Three nodes ran as under MPI. Nothing got through, and the ranks of nodes 1 and 2 ended meanwhile. Ten times `FERRY_EXPEL`
-later both agents ended. When the cut was over, rank 0 got `FERRY_ERR_LOST` for fenced data. If it is node 0's agent that ends, the job does.
+later both agents ended. When the cut was over, rank 0 got `FERRY_ERR_LOST` for fenced data. If it was node 0's agent that ended, the job did.
 
-**Cause.** MPI ends a job's ranks when a machine loses power, and nobody else will end its agents. So `OrphanDetector` takes a node that has not
-answered since its own ranks went for the cause of that. This is what is left of [a wider bug](long_cut_ends_unlaunched_agents.md).
+**Cause.** MPI ends a job's ranks when a machine loses power, and may leave their agents. So `OrphanDetector` took a node that had not
+answered since its own ranks went for the cause of that. This was what was left of [a wider bug](long_cut_ends_unlaunched_agents.md).
 
-**Fix.** None. The agent sees the same in both cases: a silence, and then the end of its ranks. To stay would keep the data, but leave an agent
-and its memory on every machine of each job that ends by a loss of power. A longer `FERRY_EXPEL` moves the limit, and under a launcher there is none.
+**Fix.** The end of its ranks no longer tells an agent that the job has ended. The end of `mpirun` or `srun` on its machine does, and shows in that
+nobody reads the agent's standard error any more. Only then does it give up a node that has been silent for ten times `FERRY_EXPEL`.
+How the ranks ended would not do, since a rank may crash in a cut. Nor would what the agent holds, which is nearly always one of two copies.
 
-**Test.** [`open.agent_without_ranks_ends_in_cut`](../../tests/open/agent_without_ranks_ends_in_cut.sh), which is expected to fail.
+**Test.** `lifetimes.unlaunched_cuts.deserted` fails without the fix, and the script that first showed the bug now passes. `.host` and `.holders`
+used to demand that agents end with their ranks alone, which is this bug. They now end a stand-in for `mpirun` as well. After a real loss of
+node 0, with `FERRY_EXPEL=1s`, the last agent ended within 13 s of Open MPI's job and 1 s of MPICH's.
+
+**Cost.** After a loss of power, [agents stay until they are killed](rankless_agent_outlives_job.md) if something else started the ranks, or
+if the ranks' standard error goes to a file. Speed not measured.

@@ -10,8 +10,7 @@ whose ranks have gone must still end with its job, and MPI ends the ranks when a
 ten times `FERRY_EXPEL`, but only one that has not answered since those ranks went. Node 0 now does the same. Without that it would
 stay for ever for two holders that had lost power, since [nobody expels those](long_cut_of_last_holders.md).
 
-[What is left](agent_without_ranks_ends_in_cut.md) has no fix. If all of a node's ranks end during a cut, and the cut lasts ten times `FERRY_EXPEL` beyond that, its agent sees
-exactly what it would at the end of the job, and ends. That counts as a crash of the node.
+That still lost data if all of a node's ranks ended during a long cut. [It was mended later](agent_without_ranks_ends_in_cut.md).
 
 **Test.** `lifetimes.unlaunched_cuts.cut` fails without the fix, on the loss. `.host` and `.holders` show that agents say what to do
 after a real loss of power, and end once their ranks have.

@@ -1,14 +1,17 @@
-# Open: without a launcher, an agent that has no ranks can outlive its job
+# Open: without any launcher, an agent can outlive a job that a loss of power has ended
 
 **How it showed.** Node 1's rank died, and the job went on. Later node 0 lost power, and the job ended. Node 1's agent stayed until it was
 killed. It said so, and how. It used to end after ten times `FERRY_EXPEL`.
 
-**Cause.** It is the price of the fix for [long_cut_ends_unlaunched_agents](long_cut_ends_unlaunched_agents.md). An agent learns of the job's end from node 0, or from
-the end of its own ranks. This one has neither.
+**Cause.** It is the price of the fixes for [long_cut_ends_unlaunched_agents](long_cut_ends_unlaunched_agents.md) and
+[agent_without_ranks_ends_in_cut](agent_without_ranks_ends_in_cut.md). A machine without power looks like one that is cut off.
 
-**Fix.** None that loses no data. The agent sees exactly what it would in a long cut, after which the job may need its copies. Any limit on its
-wait would let a cut of that length destroy them.
+**Fix.** In part. Under `mpirun` or `srun` the agent now ends, once that has stopped reading its standard error. What is left is a job whose ranks
+were started in another way, or write their errors to a file. There the agent sees exactly what it would in a long cut, after which the job may
+need its copies, whenever its own ranks went. Any limit on its wait would let a cut of that length destroy them. The end of the ranks' parent is
+no evidence either, since a wrapper ends with its rank.
 
-**Test.** [`open.rankless_agent_outlives_job`](../../tests/open/rankless_agent_outlives_job.sh), which is expected to fail.
+**Test.** `lifetimes.unlaunched_cuts.rankless` fails without the fix. [`open.rankless_agent_outlives_job`](../../tests/open/rankless_agent_outlives_job.sh)
+shows what is left, and is expected to fail.
 
 **Cost.** The agent keeps its memory and its port until somebody kills it.

@@ -1,9 +1,21 @@
 #include "agent/orphan_detector.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/config/other_launchers.h"
+
 namespace ferry {
+namespace {
+
+// Such a launcher reads the standard error that this agent has from its rank, for as long as it runs the job.
+bool has_other_launcher_gone() {
+  pollfd output{.fd = STDERR_FILENO};
+  return is_under_another_launcher() && poll(&output, 1, 0) == 1;
+}
+
+}  // namespace
 
 bool OrphanDetector::has_job_ended(Instant now, bool ranks_have_gone) {
   if (ranks_have_gone && !view_.started()) return true;
@@ -66,13 +78,13 @@ bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
   bool all = true;
   for (const auto& [node, endpoint] : agents) {
     const Probe* probe = probes_.contains(node) ? &probes_.at(node) : nullptr;
-    Silence& silence = silences_[node];
-    if (probe && probe->was_accepted()) silence = {.has_outlived_ranks = true};
+    int& silence = silences_[node];
+    if (probe && probe->was_accepted()) silence = 0;
     // A firewall can forge the reset, but it cannot close the tether.
     if (probe && probe->was_reset() && !tethers_.holds(node)) continue;
-    if (++silence.probes > patience && !silence.has_outlived_ranks) continue;
+    if (++silence > patience && has_other_launcher_gone()) continue;
     all = false;
-    if (silence.probes == patience + 1)
+    if (silence == patience + 1)
       spdlog::warn("this agent stays for node {}, which is silent; if the job has ended, say `kill -9 {}`", raw(node),
                    getpid());
   }

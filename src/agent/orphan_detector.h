@@ -4,8 +4,9 @@
 // leaves early only on evidence that a process has ended, and waits out any silence.
 // Node 0 leaves once no node has both ranks and an agent. The store goes with it, which tells the others.
 //
-// There is one exception. MPI ends a job's ranks when a machine loses power. So a node that has not answered since this
-// one's ranks went is taken for the cause of that, after ten times FERRY_EXPEL.
+// A machine that has lost power gives no such evidence, and ranks may end during a mere cut. But mpirun and srun end
+// the whole job after a loss of power. So once they too have gone from this machine, ten times FERRY_EXPEL of silence
+// will do.
 #pragma once
 
 #include <map>
@@ -32,11 +33,6 @@ class OrphanDetector {
   static constexpr Duration kProbeTime = 500ms;
   static constexpr NodeId kHost = Tethers::kHost;
 
-  struct Silence {
-    int probes = 0;  // They are counted, and not time, so that an agent that has been stopped blames nobody.
-    bool has_outlived_ranks = false;
-  };
-
   bool has_host_ended(Instant now);
   std::map<NodeId, Endpoint> reasons_to_stay() const;
   bool have_all_ended(const std::map<NodeId, Endpoint>& agents);
@@ -48,8 +44,8 @@ class OrphanDetector {
   Outbox& outbox_;
   Tethers& tethers_;
   std::map<NodeId, Probe> probes_;
-  std::map<NodeId, Silence> silences_;
-  std::optional<Probe> call_;  // To a silent store, for want of a tether.
+  std::map<NodeId, int> silences_;  // Probes are counted, and not time, so that a stopped agent blames nobody.
+  std::optional<Probe> call_;       // To a silent store, for want of a tether.
   Instant call_at_, probe_at_ = kNever, looked_at_ = Clock::now();
   Duration store_silence_{};  // Time for which this process was itself stopped does not count.
   bool told_of_desertion_ = false, told_of_silence_ = false;

@@ -1,8 +1,10 @@
 #!/bin/bash
-# unlaunched_cuts.sh RANK_PROGRAM STORY: three nodes without a launcher, of which node 0 keeps the view.
-#   cut      Nothing gets through for over ten times FERRY_EXPEL. Nothing may be lost.
-#   host     Node 0 loses power. The others say what to do, and end once their ranks have.
-#   holders  The other two lose power. Node 0 does the same.
+# unlaunched_cuts.sh RANK_PROGRAM STORY: three nodes as under mpirun, of which node 0 keeps the view.
+#   cut       Nothing gets through for over ten times FERRY_EXPEL. Nothing may be lost.
+#   deserted  The same, but two nodes' ranks are killed as the cut begins. One of those has no mpirun, and its output is lost.
+#   host      Node 0 loses power. The others say what to do, and end once mpirun has ended the job.
+#   holders   The other two lose power. Node 0 does the same.
+#   rankless  As host, but node 1's rank has died long before.
 set -eu
 if [ $# = 2 ]; then
   unshare --map-root-user --net nft add table ip cut || exit 77
@@ -16,12 +18,18 @@ export FERRY_LEASE=1s FERRY_EXPEL=2s FERRY_RANKS_PER_NODE=1 FERRY_PORT=7000
 if [ "$2" = cut ]; then export FERRY_TIMEOUT=1min; fi
 
 for rank in 0 1 2; do
-  "$1" . $rank 3 &>output-$rank &
+  mkfifo pipe-$rank
+  cat pipe-$rank >output-$rank &
+  mpiruns[rank]=$!
+  sign=OMPI_COMM_WORLD_SIZE=3
+  if [[ $2 = deserted && $rank = 1 ]]; then sign=; fi
+  env $sign "$1" . $rank 3 &>pipe-$rank &
   pids[rank]=$!
 done
 await() { timeout 60 sh -c "until grep -qs -e '$2' output-$1; do sleep 0.05; done"; }
 await_no_agent() { timeout 90 sh -c "while ss -Htln 'sport >= :7000 and sport <= :7002' | grep -q .; do sleep 0.2; done"; }
 for rank in 0 1 2; do await $rank ready; done
+if [ "$2" = rankless ]; then kill -9 "${pids[1]}" && unset "pids[1]"; fi
 sleep 2 # The agents have answered each other.
 
 nft add table ip cut
@@ -34,17 +42,26 @@ case $2 in
     touch read-{0,1,2}
     for pid in "${pids[@]}"; do wait "$pid"; done
     ;;
-  host)
+  deserted)
+    nft add rule ip cut input drop
+    kill -9 "${pids[0]}" "${pids[1]}" "${mpiruns[1]}"
+    await 0 "this agent stays"
+    sleep 2 # Nothing shows that the other has decided the same.
+    nft delete table ip cut
+    touch read-2
+    wait "${pids[2]}"
+    ;;
+  host | rankless)
     nft add rule ip cut input drop
     kill -9 "${pids[0]}" $(agent_at 7000)
     for rank in 1 2; do await $rank "if it has gone for good, end the job"; done
-    kill -9 "${pids[1]}" "${pids[2]}"
+    kill -9 "${pids[@]:1}" "${mpiruns[@]:1}"
     ;;
   holders)
     nft 'add rule ip cut input th dport 7001-7002 drop; add rule ip cut input tcp flags & (fin | rst) != 0 drop'
     kill -9 "${pids[1]}" "${pids[2]}" $(agent_at 7001) $(agent_at 7002)
     await 0 "2 --gone"
-    kill -9 "${pids[0]}"
+    kill -9 "${pids[0]}" "${mpiruns[0]}"
     ;;
 esac
 await_no_agent

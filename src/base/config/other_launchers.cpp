@@ -1,5 +1,6 @@
 #include "base/config/other_launchers.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
 #include <string>
@@ -20,6 +21,10 @@ constexpr Sign kSigns[] = {{"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE"},
                            {"srun", "SLURM_STEP_NUM_TASKS", "SLURM_PTY_PORT"}};
 
 }  // namespace
+
+bool is_under_another_launcher() {
+  return std::ranges::any_of(kSigns, [](const Sign& sign) { return std::getenv(sign.copies) != nullptr; });
+}
 
 bool is_one_per_machine_of_srun() {
   for (const char* other : {"OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS", "SLURM_PTY_PORT"})
