@@ -1,7 +1,6 @@
 #include "launcher/membership.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include "net/socket.h"
 
@@ -13,14 +12,6 @@ constexpr Duration kTurn = 5s;              // A spare waits this long for each 
 constexpr Duration kWaitForSpare = 20s;     // A machine that is leaving has not much longer.
 constexpr Duration kLongestLearning = 30s;  // After that, a learner is only in the way.
 constexpr std::size_t kMostInLine = 3, kMostStarts = 3, kCallsToBeSure = 3;
-
-// Bound, so that nothing else is given it, but not listening, so that callers are turned away at once. A member
-// can listen there all the same, so the port stays held while one starts.
-Fd hold_port(const Keeper& self, std::uint32_t port) {
-  Fd socket = listen_tcp({interface_address(self.address), port});
-  shutdown(socket.get(), SHUT_RD);
-  return socket;
-}
 
 }  // namespace
 
@@ -46,7 +37,8 @@ void Membership::become_spare() try {
   starts_ = 0;
   is_listed_ = false;
   ports_.clear();
-  for (const std::uint32_t port : {self_.port, self_.peer_port}) ports_.push_back(hold_port(self_, port));
+  for (const std::uint32_t port : {self_.port, self_.peer_port})
+    ports_.push_back(hold_port({interface_address(self_.address), port}));
   seat_ = Seat::spare;
 } catch (const std::system_error&) {
   ports_.clear();

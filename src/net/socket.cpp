@@ -33,17 +33,31 @@ std::string default_route_interface() {
   return "";
 }
 
-}  // namespace
-
-Fd listen_tcp(Endpoint at) {
+Fd listen_with(Endpoint at, std::initializer_list<int> options) {
   const std::string what = "cannot listen on " + to_string(at);
   Fd fd(or_throw(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0), what));
-  if (at.port != 0) enable(fd.get(), SOL_SOCKET, SO_REUSEADDR);
+  for (const int option : options) enable(fd.get(), SOL_SOCKET, option);
   const sockaddr_in address = address_of(at);
   or_throw(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
   or_throw(listen(fd.get(), 65535), what);
   return fd;
 }
+
+}  // namespace
+
+Fd listen_tcp(Endpoint at) { return at.port == 0 ? listen_with(at, {}) : listen_with(at, {SO_REUSEADDR}); }
+
+// SO_REUSEADDR shares a port that does not listen with anybody, and SO_REUSEPORT only with the same user.
+Fd hold_port(Endpoint at) {
+  Fd fd = listen_tcp(at);
+  const int off = 0;
+  setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &off, sizeof off);
+  shutdown(fd.get(), SHUT_RD);
+  enable(fd.get(), SOL_SOCKET, SO_REUSEPORT);
+  return fd;
+}
+
+Fd listen_on_held_port(Endpoint at) { return listen_with(at, {SO_REUSEADDR, SO_REUSEPORT}); }
 
 Endpoint local_endpoint(int fd) {
   sockaddr_in address{};

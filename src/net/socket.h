@@ -12,6 +12,9 @@ namespace ferry {
 inline constexpr std::uint32_t kLoopback = 0x7f000001;
 
 Fd listen_tcp(Endpoint at);  // Port 0 lets the system choose. Throws std::system_error.
+// Keeps a port from other users. Callers are turned away at once, but while listen_on_held_port is there for them.
+Fd hold_port(Endpoint at);  // Both throw std::system_error.
+Fd listen_on_held_port(Endpoint at);
 Endpoint local_endpoint(int fd);
 // The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
 Fd dial_tcp(Endpoint to);

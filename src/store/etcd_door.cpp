@@ -97,7 +97,7 @@ struct Call {
 class EtcdDoor::Loop {
  public:
   Loop(Endpoint at, const std::string& members_socket, const EtcdAccess& access)
-      : members_socket_(members_socket), context_(make_context(access)), listener_(listen_tcp(at)) {}
+      : members_socket_(members_socket), context_(make_context(access)), listener_(listen_on_held_port(at)) {}
 
  private:
   using Calls = std::list<Call>;
