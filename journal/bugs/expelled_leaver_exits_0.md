@@ -1,11 +1,15 @@
-# Open: a warned machine that is expelled exits with 0
+# A warned machine that was expelled exited with 0
 
 **How it showed.** In the check, `long --seed 7202`. A warned machine was paused while it was leaving, and expelled. The job went on and lost
-nothing, but that machine's launcher stayed to the end, and exited with 0 instead of 143.
+nothing, but that machine's launcher exited with 0 instead of 143. So did one whose node died after the warning, if it kept the log to the end,
+and one whose ranks the warning had ended, if the job was over before it had left.
 
-**Cause.** Known in part. It takes a launcher that runs a member of etcd, and is itself paused. Such a one never ends in
-`Supervisor::leave_if_unneeded`, and `Outcome::conclude` gives the signal's status only if no rank survives anywhere.
+**Cause.** Only `Supervisor::leave_if_unneeded` gave 143. A launcher without nodes has two other ways out, which both take the job's status:
+the job ends, or its member of etcd ends just after that function has looked.
 
-**Fix.** None has been tried yet.
+**Fix.** The status is decided where all ways meet. A warned machine that has no survivor, or no node left in the job, gives the signal's status in place of 0.
 
-**Test.** [`open.expelled_leaver_exits_0`](../../tests/open/expelled_leaver_exits_0.sh), which is expected to fail.
+**Test.** `Leaving.AMachineWhoseNodeDiesAfterAWarningHasLeft` and `AfterTheJob.AMachineWhoseRanksAWarningHasEndedHasLeft` fail without
+the fix. The script that first showed the bug now passes.
+
+**Cost.** None. A warned machine whose ranks and nodes stay until the job ends still gives the job's status.

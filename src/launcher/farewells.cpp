@@ -65,9 +65,12 @@ bool Farewells::are_complete() const {
   return std::ranges::none_of(awaited_, [](const auto& entry) { return entry.second.counts; });
 }
 
+bool Farewells::has_survivors(std::uint32_t machine) const {
+  return said_.contains(machine) && said_.at(machine) == Intent::ended;
+}
+
 bool Farewells::may_have_survivors(std::uint32_t machine) const {
-  const auto said = said_.find(machine);
-  return said == said_.end() ? !is_expecting_ : said->second == Intent::ended;
+  return said_.contains(machine) ? has_survivors(machine) : !is_expecting_;
 }
 
 }  // namespace ferry

@@ -26,6 +26,7 @@ class Farewells {
   bool are_complete() const;  // All have spoken whose word counts.
   // Whether this machine has yet to be heard of, or was given up.
   bool is_missing(std::uint32_t machine) const { return is_expecting_ && !said_.contains(machine); }
+  bool has_survivors(std::uint32_t machine) const;  // By its own word.
   // False only if the job is over, and the machine has not said that it has any.
   bool may_have_survivors(std::uint32_t machine) const;
 

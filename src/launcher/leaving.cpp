@@ -72,6 +72,17 @@ void Supervisor::leave_if_unneeded() {
   end_here(128 + warning_->signal, "nothing is left here that the others need, so this machine leaves the job");
 }
 
+// In good order or not: the job has gone on without the ranks of this warned machine, or without its nodes.
+bool Supervisor::has_left() const {
+  if (!warning_ || plan_.machines == 1) return false;
+  if (!outcome_.has_survivors_here(view_)) return true;
+  for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
+    const NodeId id{raw(plan_.first_node()) + i};
+    if (view_.is_live(id) && incarnations_.contains(view_.node(id).incarnation)) return false;
+  }
+  return true;
+}
+
 // Other machines may take seconds to answer, so they are asked from a thread.
 void Supervisor::check_room() {
   std::future<std::string>& check = warning_->room_check;

@@ -12,11 +12,20 @@ constexpr Duration kNoticeTime = 1s;
 
 }  // namespace
 
+// To the log, a rank that exits without ferry_finalize has failed. If a machine has survivors and all are of that kind,
+// only its own launcher knows which they are.
+bool Outcome::survived_elsewhere(Rank rank, const View& view) const {
+  const std::uint32_t machine = plan_.machine_of(rank), ranks = plan_.nodes * plan_.ranks_per_node;
+  if (view.failed_at(rank) == 0) return farewells_.may_have_survivors(machine);
+  if (!farewells_.has_survivors(machine)) return false;
+  for (std::uint32_t i = 0; i < ranks; ++i)
+    if (view.failed_at(Rank{machine * ranks + i}) == 0) return false;
+  return true;
+}
+
 bool Outcome::survived(Rank rank, const View& view) const {
   const auto ending = exits_.find(rank);
-  if (ending == exits_.end())
-    return !plan_.is_here(plan_.node_of(rank)) && view.failed_at(rank) == 0 &&
-           farewells_.may_have_survivors(plan_.machine_of(rank));
+  if (ending == exits_.end()) return !plan_.is_here(plan_.node_of(rank)) && survived_elsewhere(rank, view);
   const auto death = deaths_.find(plan_.node_of(rank));
   return !ending->second.exit.by_signal() && !expelled_.contains(plan_.node_of(rank)) &&
          (death == deaths_.end() || ending->second.at + kNoticeTime < death->second);

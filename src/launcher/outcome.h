@@ -32,6 +32,7 @@ class Outcome {
     Instant at;
   };
   bool survived(Rank rank, const View& view) const;
+  bool survived_elsewhere(Rank rank, const View& view) const;
 
   const Plan& plan_;
   const Farewells& farewells_;

@@ -38,6 +38,7 @@ class Roster {
     return latest_.contains(machine) ? latest_.at(machine).endpoint : Endpoint{};
   }
   bool is_leaving(std::uint32_t machine) const { return intent(machine) != Intent::stays; }
+  bool was_warned(std::uint32_t machine) const { return is_leaving(machine) && !has_ended(machine); }
   bool has_ended(std::uint32_t machine) const {
     return intent(machine) == Intent::ended || intent(machine) == Intent::ended_without_survivors;
   }

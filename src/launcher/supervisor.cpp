@@ -44,7 +44,9 @@ int Supervisor::run() {
   take_leave();
   settle();
   if (ending_) return ending_->status;
-  return plan_.survive ? outcome_.conclude(view_, warning_ ? 128 + warning_->signal : 1) : 0;
+  if (!plan_.survive) return 0;
+  const int status = outcome_.conclude(view_, warning_ ? 128 + warning_->signal : 1);
+  return status == 0 && has_left() ? 128 + warning_->signal : status;
 }
 
 // A machine that keeps the job's log stays for the others, even when its own nodes have all died. Any other machine
@@ -169,7 +171,7 @@ void Supervisor::on_event(const Event& event) {
     case EventKind::agent_exited:
       if (!plan_.is_here(event.subject) && !ending_)
         spdlog::warn("node {} has {}", raw(event.subject),
-                     store_.roster().is_leaving(raw(event.subject) / plan_.nodes) ? "left" : "died");
+                     store_.roster().was_warned(raw(event.subject) / plan_.nodes) ? "left" : "died");
       break;
     case EventKind::rank_failed:
       if (!first_deserter_) first_deserter_ = event.rank;
@@ -199,7 +201,7 @@ void Supervisor::on_expel(const Event& event) {
     if (!node.lost_at) node.lost_at = Clock::now();
   }
   if (view_.node(event.subject).first_incarnation == event.subject_incarnation) outcome_.on_expulsion(event.subject);
-  const bool was_leaving = store_.roster().is_leaving(raw(event.subject) / plan_.nodes);
+  const bool was_leaving = store_.roster().was_warned(raw(event.subject) / plan_.nodes);
   const std::string cause = fmt::format(
       "node {} has been expelled: it was {}", raw(event.subject),
       was_leaving ? "leaving, and fell silent" : fmt::format("silent for {:g} s", view_.rules().expel / 1.0s));

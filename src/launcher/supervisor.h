@@ -35,6 +35,7 @@ class Supervisor {
   void pass_on(int signal) const;
   void leave_if_unneeded();
   void check_room();
+  bool has_left() const;
 
   // supervisor.cpp
   void step();

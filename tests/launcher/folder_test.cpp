@@ -93,6 +93,25 @@ TEST_F(AfterTheJob, OneSurvivorIsEnoughForEveryMachine) {
   for (int machine : {1, 2}) machines[machine].expect_end(0, "ranks 0-1 did not survive");
 }
 
+TEST_F(AfterTheJob, AMachineWhoseRanksAWarningHasEndedHasLeft) {
+  finalise_all("--survive");
+  machines[2].signal(SIGTERM);
+  machines[2].await_output("passing SIGTERM on");
+  let_exit(0, 0), let_exit(1, 0);
+  for (int machine : {0, 1}) machines[machine].expect_end(0);
+  machines[2].expect_end(143);
+}
+
+// The log shows all these ranks as failed, since none calls ferry_finalize.
+TEST_F(Folder, ARankThatDoesNotFinaliseIsASurvivorForEveryMachine) {
+  for (int machine = 0; machine < 3; ++machine)
+    machines.emplace_back(fmt::format("--meet-in {} --interface lo --job job --machines 3 --machine {} --survive",
+                                      shared.path(), machine),
+                          machine == 0 ? "sh -c 'kill -KILL $$'" : program.command(fmt::format("{} 0", machine)),
+                          "FERRY_KEEPERS=one");
+  for (Launcher& machine : machines) machine.expect_end(0, "ferry: rank 0 did not survive");
+}
+
 // Its launcher is paused, as if cut off, after its last word and before that of the others.
 TEST_F(AfterTheJob, TheLogStaysForAMachineThatHasYetToHearTheOthers) {
   finalise_all("", "FERRY_EXPEL=1h");
@@ -149,6 +168,21 @@ TEST_F(Folder, TheLogStaysForAMachineThatHasYetToHearThatNobodySurvived) {
   EXPECT_TRUE(machines[0].is_running() && machines[1].is_running());
   machines[2].signal(SIGCONT);
   for (Launcher& machine : machines) machine.expect_end(1, "no rank survived");
+}
+
+// Machine 2 reads of the deaths together with the others' last words.
+TEST_F(Folder, ANodeThatHasDiedIsNotSaidToHaveLeft) {
+  has_etcd = true;
+  start_all();
+  machines[2].signal_node(0, SIGKILL);
+  for (int machine : {0, 1}) machines[machine].await_output("node 2 has died");
+  machines[2].signal(SIGSTOP);
+  for (int machine : {0, 1}) machines[machine].signal_node(0, SIGKILL);
+  for (int machine : {0, 1}) machines[machine].await_output(fmt::format("node {} has ", 1 - machine));
+  std::this_thread::sleep_for(500ms);  // Nothing shows that they have said them.
+  machines[2].signal(SIGCONT);
+  for (Launcher& machine : machines) machine.expect_end(1, "no rank survived");
+  for (Launcher& machine : machines) EXPECT_THAT(machine.output(), Not(HasSubstr("has left")));
 }
 
 class FolderWithEtcd : public Folder {

@@ -293,6 +293,16 @@ TEST_P(LeavingDuringAMove, AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors)
   expect_success_on({2, 3});
 }
 
+TEST_F(Leaving, AStrangerCannotTakeASparesPorts) {
+  start_all(4, "FERRY_LEASE=3s FERRY_LOG=info");
+  const json spare = json::parse(shell("cat " + shared / ".ferry-*/*/.call"))["decision"]["spares"].at(0);
+  for (const char* port : {"port", "peer_port"})
+    EXPECT_THROW(listen_tcp({kLoopback, spare[port].get<std::uint32_t>()}), std::system_error);
+  crash(0, 1);
+  machines[3].await_output("now runs a member");
+  expect_success_on({1, 2, 3});
+}
+
 // Observers go on calling a machine that has left, and anybody may listen at its port by then.
 TEST_F(Leaving, AStrangerAtALaunchersPortCanNeitherBorrowASignatureNorAnswer) {
   start_all(2, kWithoutEtcd);
@@ -564,6 +574,20 @@ TEST_F(Leaving, AMachineWhoseMemoryFitsNowhereSaysSoAndServesOn) {
   machines[2].await_output("keeps serving it: the other nodes have no room");
   machines[0].expect_end(0, "failovers=0");
   EXPECT_THAT(machines[0].output(), HasSubstr("verified=yes"));
+}
+
+// It is the keeper of the log, and nobody stays who could take that over. So it is there until the job ends.
+TEST_F(Leaving, AMachineWhoseNodeDiesAfterAWarningHasLeft) {
+  start_all(2, kWithoutEtcd, deaf(program.command()));
+  for (int machine : {1, 0}) {
+    machines[machine].signal(SIGTERM);
+    await_leaving(machine);
+  }
+  machines[0].signal_node(0, SIGKILL);
+  machines[1].await_output("node 0 has left");
+  program.finish();
+  machines[0].expect_end(143);
+  machines[1].expect_end(0);
 }
 
 TEST_F(Leaving, ASecondSigtermEndsTheMachineAtOnce) {
