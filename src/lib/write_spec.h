@@ -18,8 +18,9 @@ struct Write {
   ShardId shard{};
   Action model;  // All but the range, which each piece supplies.
   Scale scale;
-  ShardId destination = shard;  // The shard that the caller named. It differs if the write goes to a partial sum.
-  Pattern pattern{};            // Of a fill, whose pieces have no local bytes.
+  ShardId destination = shard;    // The shard that the caller named. It differs if the write goes to a partial sum.
+  Pattern pattern{};              // Of a fill, whose pieces have no local bytes.
+  bool is_range_checked = false;  // The rank has done that for an exact sum, so the target's warning does not count.
 
   bool is_fill() const { return model.has(Action::fill); }
 };

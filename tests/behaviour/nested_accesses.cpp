@@ -233,6 +233,33 @@ TEST_P(OnEveryPath, AnAccessThatBeginsDuringAnotherThreadsWriteKeepsIt) {
   expect_model();
 }
 
+// The sum covers the access, or reaches beyond it.
+TEST_P(OnEveryPath, AnExactSumIsNotWarnedOfBytesThatHaveBeenStoredOver) {
+  expose(16, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const double huge = 1e300, ones[2] = {1, 1};
+  for (const size_t bytes : {8, 16}) {
+    void* data = nullptr;
+    EXPECT_OK(ferry_put(at(0), &huge, 8, nullptr));
+    EXPECT_OK(ferry_flush(target));
+    EXPECT_OK(ferry_access_begin(at(0), 8, FERRY_WRITE, &data));
+    *static_cast<double*>(data) = 0;
+    EXPECT_OK(ferry_accumulate(at(0), ones, bytes, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_OK(ferry_access_end(data));
+    EXPECT_OK(ferry_flush(target));
+    EXPECT_EQ(get<double>(at(0)), 1);
+  }
+  EXPECT_EQ(get<double>(at(8)), 1);
+  for (const size_t offset : {0, 8}) {
+    void* data = nullptr;
+    EXPECT_OK(ferry_fill(at(0), 16, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_OK(ferry_put(at(offset), &huge, 8, nullptr));
+    EXPECT_OK(ferry_access_begin(at(0), 8, FERRY_WRITE, &data));
+    EXPECT_OK(ferry_accumulate(at(0), ones, 16, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_OK(ferry_access_end(data));
+    EXPECT_STATUS(ferry_flush(target), FERRY_ERR_INEXACT) << "a true warning stays, on either side";
+  }
+}
+
 TEST_P(OnEveryPath, WhatAnOpenAccessCouldNotShowIsRefused) {
   expose(64);
   void* data = nullptr;

@@ -71,6 +71,7 @@ PendingOp& InFlight::prepare(const OpSlot& slot) {
   pending.handler = nullptr;
   pending.transport = nullptr;
   pending.local_warning = FERRY_OK;
+  pending.is_range_checked = false;
 
   Op& op = *pending.op;
   op.state.store(Op::pending, std::memory_order_relaxed);
@@ -138,8 +139,11 @@ void InFlight::finish(PendingOp& pending) {
   if (pending.is_get()) --gets_;
   if (pending.is_diverted()) --diverted_writes_;
   if (pending.is_write()) {
-    if (pending.kind != PendingOp::Kind::control) write_errors_.add(pending.destination, status);
-    if (result.value == PendingOp::kAppliedHere) write_errors_.add(pending.destination, pending.local_warning);
+    const auto note = [&](Status met) {
+      if (met != FERRY_ERR_INEXACT || !pending.is_range_checked) write_errors_.add(pending.destination, met);
+    };
+    if (pending.kind != PendingOp::Kind::control) note(status);
+    if (result.value == PendingOp::kAppliedHere) note(pending.local_warning);
     writes_.remove(raw(shard), 1);  // Only now: see Flusher::flush.
     if (pending.is_relayed_write()) relayed_writes_.remove(raw(shard), 1);
   }

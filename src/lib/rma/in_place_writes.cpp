@@ -33,7 +33,6 @@ class Stored {
     put_.model.flags |= Action::stored;
     put_.model.receipt = receipt;
   }
-  const PartRange& span() const { return outcome_->span; }
   std::uint64_t room() const { return 2 * pieces_.room(); }
   void send(PiecewiseWrite& whole) const {
     if (outcome_->access->needs_mirroring()) pieces_.add_to(whole, put_);
@@ -54,10 +53,14 @@ class Stored {
   Pieces pieces_;
 };
 
-// `stored` is in the order of offsets. Write accesses in place never overlap.
-std::vector<ferry_piece> rows_outside(const std::vector<Stored>& stored, const Patch& patch) {
-  std::vector<ferry_piece> rows;
-  const auto add = [&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
+struct SplitRows {
+  std::vector<ferry_piece> inside, outside;  // Of the spans.
+};
+
+SplitRows split(const Patch& patch, std::vector<PartRange> spans) {
+  std::ranges::sort(spans, {}, &PartRange::begin);
+  SplitRows split;
+  const auto add = [](std::vector<ferry_piece>& rows, std::byte* local, std::uint64_t offset, std::size_t bytes) {
     const bool goes_on = !rows.empty() && rows.back().offset + rows.back().bytes == offset &&
                          static_cast<std::byte*>(rows.back().local) + rows.back().bytes == local;
     if (goes_on)
@@ -68,17 +71,24 @@ std::vector<ferry_piece> rows_outside(const std::vector<Stored>& stored, const P
   patch.cut([&](const Piece& piece) {
     piece.for_each_row([&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
       std::uint64_t next = offset;
-      for (const Stored& some : stored) {
-        const PartRange inside = some.span().within(offset, offset + bytes);
+      for (const PartRange& span : spans) {
+        const PartRange inside = span.within(next, offset + bytes);
         if (inside.size() == 0) continue;
-        if (next < inside.begin) add(local + (next - offset), next, inside.begin - next);
+        if (next < inside.begin) add(split.outside, local + (next - offset), next, inside.begin - next);
+        add(split.inside, local + (inside.begin - offset), inside.begin, inside.size());
         next = inside.end;
       }
-      if (next < offset + bytes) add(local + (next - offset), next, offset + bytes - next);
+      if (next < offset + bytes) add(split.outside, local + (next - offset), next, offset + bytes - next);
     });
     return true;
   });
-  return rows;
+  return split;
+}
+
+// The target lacks the stores of a private copy, so only the rank knows whether a sum there leaves its range.
+bool has_the_true_sum(const Outcome& outcome, const Action& write) {
+  const bool is_exact_sum = write.verb == Verb::accumulate && write.has(Action::exact) && write.type >= FERRY_FLOAT;
+  return is_exact_sum && outcome.access->writes() && outcome.access->copy && outcome.access->element == 0;
 }
 
 bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_ERR_TIMEOUT; }
@@ -88,16 +98,26 @@ bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_E
 Status write_around(Writer& writer, const Target& target, const Write& write, const Patch& patch, Outcomes& outcomes) {
   const auto as_cut = [&](const Patch& some) { return write.model.verb == Verb::put ? some.untyped() : some; };
   std::vector<Stored> stored;
-  for (Outcome& outcome : outcomes)
-    if (outcome.is_for_rank_to_store()) stored.emplace_back(target, outcome, write.model.receipt);
-  if (stored.empty() && !write.is_fill()) return writer.write(write, as_cut(patch));
-  std::ranges::sort(stored, {}, [](const Stored& some) { return some.span().begin; });
+  std::vector<PartRange> in_place, summed;
+  for (Outcome& outcome : outcomes) {
+    if (has_the_true_sum(outcome, write.model)) summed.push_back(outcome.span);
+    if (!outcome.is_for_rank_to_store()) continue;
+    stored.emplace_back(target, outcome, write.model.receipt);
+    in_place.push_back(outcome.span);
+  }
+  if (stored.empty() && summed.empty() && !write.is_fill()) return writer.write(write, as_cut(patch));
 
-  const std::vector<ferry_piece> outside = rows_outside(stored, patch);
+  SplitRows rows{.outside = split(patch, in_place).outside};
+  if (!summed.empty()) rows = split(Patch(0, rows.outside), summed);
+  const std::vector<ferry_piece>& outside = rows.outside;
+  const Pieces under_copies(Patch(0, rows.inside));
+  Write checked = write;
+  checked.is_range_checked = true;
   const std::uint64_t start = PartRange::of(target, patch).begin;
   std::optional<Pieces> rest;
   if (!write.is_fill()) rest.emplace(as_cut(Patch(0, outside)));
   std::uint64_t room = rest ? rest->room() : outside.size() * DeferredWrites::room_for_fill(patch.bytes());
+  room += under_copies.room();
   for (const Stored& some : stored) room += some.room();
 
   PiecewiseWrite whole(writer, target.shard, room);
@@ -105,6 +125,7 @@ Status write_around(Writer& writer, const Target& target, const Write& write, co
     rest->add_to(whole, write);
   else
     for (const ferry_piece& row : outside) whole.add_fill(write, start, row.offset, row.offset + row.bytes);
+  under_copies.add_to(whole, checked);
   for (const Stored& some : stored) some.send(whole);
   if (is_accepted(whole.status()))
     for (const Stored& some : stored) some.store(whole);

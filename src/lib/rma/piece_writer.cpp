@@ -55,6 +55,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
     return status;
   pending->destination = write.destination;
+  pending->is_range_checked = write.is_range_checked;
   const Action staged = stage(write, piece, action, pending->buffer);
   pending->op->action = staged;
   pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
