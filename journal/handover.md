@@ -36,7 +36,8 @@ Four things followed, each with a scenario that fails without it:
 - **Agents pass on the log only as far as its last move,** or the last invitation that ended without one. So they stay quiet in all other cases, and a node without the store is
   still found and expelled as before. The price is a copy of the log in each agent.
 
-`model/handover.pml` has the safety rules, in 156,737 states, and fails without each of six safeguards.
+`model/handover.pml` has the safety rules, in 471,753 states, and fails without each of nine safeguards. Three of them belong to
+[the release of the old mirror](bugs/move_lands_just_after_death.md), which came later.
 
 ## The result
 

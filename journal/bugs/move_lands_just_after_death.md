@@ -13,7 +13,7 @@ that has been released says that instead (`retire`). If it is silent for a lease
 
 **Test.** `Moves.NoMirrorIsGivenUpByAProposalThatHasOutlastedTheNewOne`, which used to be expected to fail, and
 `Moves.AnOldMirrorStandsInOnlyIfItHasNotBeenReleased`. `Moves.AShardDoesNotWaitLongForAnOldMirrorThatIsPaused` bounds the new wait.
-The Spin model of the handover does not have the release.
+`model/handover.pml` has the release too, and fails without each of its three safeguards.
 
 **Cost.** Such a move stops its shard for two more round trips. If the old mirror falls silent just then, the shard waits for a lease and
 for the store, as for any mirror. The log has two new kinds of event. Speed not measured.
