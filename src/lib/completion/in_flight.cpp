@@ -110,8 +110,7 @@ void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request
   if (pending.is_get()) ++gets_;
   if (pending.is_diverted()) ++diverted_writes_;
   if (pending.is_write()) writes_.add(raw(pending.slot.shard), 1);
-  if (pending.is_write() && kind != PendingOp::Kind::control && !is_unmirrored(pending.slot.shard))
-    written_[raw(owner_of(pending.slot.shard))] = true;
+  written_.note(pending);
   if (pending.is_relayed_write()) relayed_writes_.add(raw(pending.slot.shard), 1);
   tracked_.push_back(&pending);
 }

@@ -9,6 +9,7 @@
 #include "lib/completion/pending_op.h"
 #include "lib/completion/shard_clocks.h"
 #include "lib/completion/write_errors.h"
+#include "lib/completion/written_shards.h"
 
 namespace ferry {
 
@@ -52,8 +53,7 @@ class InFlight {
   // These two reap before they say yes.
   bool has_writes(ShardId shard) { return has_any(writes_, shard); }
   bool has_relayed_writes(ShardId shard) { return has_any(relayed_writes_, shard); }
-  // Whether it has ever written to that rank's mirrored shard.
-  bool has_written_to(Rank owner) const { return written_[raw(owner)]; }
+  WrittenShards& written() { return written_; }
   // Whether the newest op is an unfinished write just like this one.
   bool last_write_is(ShardId shard, const Action& action) const;
 
@@ -81,7 +81,7 @@ class InFlight {
   std::size_t gets_ = 0, diverted_writes_ = 0;
   std::vector<Transport*> transports_;
   Counts writes_, relayed_writes_;  // By shard. Routes are chosen so that nothing overtakes them.
-  std::vector<bool> written_;
+  WrittenShards written_;
   RequestTable requests_;
   WriteErrors write_errors_;
 };

@@ -2,13 +2,23 @@
 
 namespace ferry {
 
-// A write passes from each of these three to the next, and always joins that before it leaves the last.
-Status Flusher::flush(std::optional<Rank> target) {
+// A write passes from each of these to the next, and always joins that before it leaves the last.
+bool Flusher::has_nothing_to_cover() const {
   // A write in shared memory ends with plain stores, which a later get's loads could otherwise pass.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (deferred_.is_empty() && !in_flight_.may_have_writes() && in_flight_.write_errors().is_empty()) return FERRY_OK;
+  return deferred_.is_empty() && !in_flight_.may_have_writes() && !in_flight_.written().may_have_unflushed() &&
+         in_flight_.write_errors().is_empty();
+}
+
+Status Flusher::flush(std::optional<Rank> target) {
+  if (has_nothing_to_cover()) return FERRY_OK;
   Lock lock = in_flight_.lock();
   if (const Status status = settle(lock, target)) return status;
+  return conclude(target);
+}
+
+Status Flusher::conclude(std::optional<Rank> target) {
+  in_flight_.written().on_flush(target, in_flight_.ops());
   return in_flight_.write_errors().take(target, attachment_);
 }
 
@@ -38,30 +48,55 @@ Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
 
 Status Flusher::flush_and_check_mirrors(std::optional<Rank> target, bool reports_loss) {
   const NodeMemory& memory = attachment_.memory();
-  const auto kind = reports_loss ? PendingOp::Kind::relayed_write : PendingOp::Kind::control;
-  if (memory.header().shards_at_risk.get() != 0)
-    if (const Status status = await_second_copies(target, kind)) return status;
-  const Status status = flush(target);
-  if (status != FERRY_OK || !writer_.has_written_mirrored_memory()) return status;
+  if (!has_nothing_to_cover() || memory.header().shards_at_risk.get() != 0) {
+    Lock lock = in_flight_.lock();
+    // A copy may be lost during any wait, so the look at the copies comes last.
+    for (bool has_asked = true; std::exchange(has_asked, false);) {
+      if (const Status status = settle(lock, target)) return status;
+      if (const Status status = check_copies(lock, target, reports_loss, has_asked)) return status;
+    }
+    if (const Status status = conclude(target)) return status;
+  }
+  if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
   const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
   return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
 }
 
-// A write that changes nothing is confirmed like any other, only once the shard has two whole copies again.
-Status Flusher::await_second_copies(std::optional<Rank> target, PendingOp::Kind kind) {
-  Lock lock = in_flight_.lock();
-  const std::uint32_t first = target ? raw(*target) : 0, end = target ? first + 1 : attachment_.ranks();
+// A silent node may be dead. So its copy is enough for what has been flushed, but no flush vouches for it anew.
+// Writes that went to partial sums lie in the shards of this node's ranks.
+Status Flusher::check_copies(Lock& lock, std::optional<Rank> target, bool reports_loss, bool& has_asked) {
+  const NodeMemory& memory = attachment_.memory();
+  const NodeHeader& header = memory.header();
+  if (header.shards_at_risk.get() == 0 && header.failures == 0 && !header.unprotected) return FERRY_OK;
+  const WrittenShards& written = in_flight_.written();
+  const bool is_narrow = target && !written.has_diverted(*target);
+  const std::uint32_t first = is_narrow ? raw(*target) : 0, end = is_narrow ? first + 1 : attachment_.ranks();
   for (Rank owner{first}; raw(owner) < end; owner = Rank{raw(owner) + 1}) {
-    const ShardId shard = shard_of(owner, false);
-    if (!in_flight_.has_written_to(owner) || !attachment_.memory().entry(owner).awaits_second_copy) continue;
-    if (in_flight_.has_writes(shard)) continue;
-    PendingOp* pending;
-    const Status status = in_flight_.reserve(lock, shard, 0, Timeout::usual(attachment_), pending);
-    if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "earlier operations are still stuck");
-    if (status != FERRY_OK) return status;
-    pending->op->action = {.verb = Verb::drop};
-    route_.send(*pending, kind, RequestId::none);
+    if (!written.ever(owner)) continue;
+    const RankEntry& entry = memory.entry(owner);
+    const ShardId shard = shard_of(owner, false), destination = shard_of(target.value_or(owner), false);
+    if (shard != destination && entry.home != memory.shape().node) continue;
+    const bool is_unflushed = shard != destination || written.has_unflushed(owner);
+    if (is_unflushed ? entry.awaits_holder : entry.awaits_second_copy) {
+      if (const Status status = ask_for_two_copies(lock, shard, destination, reports_loss)) return status;
+      has_asked = true;
+    } else if (is_unflushed && reports_loss) {
+      if (shard != destination && entry.unprotected) in_flight_.write_errors().add(destination, FERRY_ERR_UNPROTECTED);
+      if (attachment_.is_lost(shard)) in_flight_.write_errors().add(destination, FERRY_ERR_LOST);
+    }
   }
+  return FERRY_OK;
+}
+
+// A write that changes nothing is confirmed like any other, only once the shard has two whole copies again.
+Status Flusher::ask_for_two_copies(Lock& lock, ShardId shard, ShardId destination, bool reports_loss) {
+  PendingOp* pending;
+  const Status status = in_flight_.reserve(lock, shard, 0, Timeout::usual(attachment_), pending);
+  if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "earlier operations are still stuck");
+  if (status != FERRY_OK) return status;
+  pending->op->action = {.verb = Verb::drop};
+  pending->destination = destination;
+  route_.send(*pending, reports_loss ? PendingOp::Kind::relayed_write : PendingOp::Kind::control, RequestId::none);
   return FERRY_OK;
 }
 

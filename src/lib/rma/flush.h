@@ -1,7 +1,7 @@
 // Flushes and fences. Thread-safe.
 //
 // A write's op finishes only once the write is durable. So a flush is nothing but a wait, and sends no message,
-// unless a copy of earlier writes has been lost since.
+// unless a copy of earlier writes has been lost since, or has fallen silent.
 #pragma once
 
 #include "lib/rma/write.h"
@@ -29,8 +29,11 @@ class Flusher {
   void report_later(ShardId shard, Status status);
 
  private:
+  bool has_nothing_to_cover() const;
   Status settle(Lock& lock, std::optional<Rank> target);
-  Status await_second_copies(std::optional<Rank> target, PendingOp::Kind kind);
+  Status check_copies(Lock& lock, std::optional<Rank> target, bool reports_loss, bool& has_asked);
+  Status ask_for_two_copies(Lock& lock, ShardId shard, ShardId destination, bool reports_loss);
+  Status conclude(std::optional<Rank> target);
   Status wait_for_writes(Lock& lock, std::optional<Rank> target);
 
   const Attachment& attachment_;

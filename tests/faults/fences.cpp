@@ -1,0 +1,108 @@
+// A fence speaks of the moment at which it returns, also for writes that were confirmed long before.
+// Node n is mirrored on node n + 1.
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+Shape ring(int nodes, int ranks_per_node) {
+  return {
+      nodes, ranks_per_node, {"FERRY_LEASE=500ms", "FERRY_MIRROR_WIDTH=1", "FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s"}};
+}
+
+// A get shows a write only once that is mirrored.
+void put_without_fence(ferry_address word, uint64_t value) {
+  put(word, value);
+  EXPECT_EQ(get(word), value);
+}
+
+// Until node 0 knows of every shard that its other holder is silent.
+void await_alone(Job& job) {
+  await("node 0 to go on alone",
+        [&] { return job.counter(0, &ferry_counters::shards_at_risk) == size_t(job.ranks()); });
+}
+
+// Rank 4 is stopped in its fence, so that the mirror crashes before that returns. The new one can only be on node 1.
+TEST(Fence, WaitsForACopyThatWasLostWhileItWaitedForAnotherTarget) {
+  Job job(ring(3, 2));
+  const ferry_address word = {job.allocate(8), 4, 0}, other = {job.allocate(8, {.unmirrored = 1}), 2, 0};
+  job.on(5, [=] { put(word, 1), flush(4); });
+  job.on(4, [=] { put_without_fence(word, 2); });
+  job.pause_agent(1);
+  job.on(4, [=] { put(other, 3); });
+  job.start(4, [] { EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT); });
+  std::this_thread::sleep_for(200ms);  // A fence that begins later must wait just the same.
+  job.pause_rank(4);
+  job.resume(1);
+  await("the other put", [&] { return job.on(5, [=] { return get(other); }) == 3; });
+  job.pause_node(1);
+  job.crash_node(0);
+  await("a fence that waits", [&] { return job.on(5, [] { return ferry_fence(); }) == FERRY_ERR_TIMEOUT; });
+  job.resume(2);
+  job.finish(4);
+  job.resume(1);
+  job.on(4, [] { EXPECT_OK(patiently(ferry_fence)); });
+}
+
+// Nothing tells that node from one that has lost power. What was fenced before holds nobody up.
+TEST(Fence, WaitsForASilentHolderOfWritesThatNoneHasCovered) {
+  Job job(ring(2, 2));
+  const ferry_address word = {job.allocate(8), 0, 0};
+  job.on(1, [=] { put(word, 1), flush(0); });
+  job.on(0, [=] { put_without_fence(word, 2); });
+  job.pause_node(1);
+  await_alone(job);
+  job.on(1, [] { EXPECT_OK(ferry_fence()); });
+  job.on(0, [] {
+    EXPECT_OK(ferry_flush(1));
+    expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
+  });
+  job.resume(1);
+  job.on(0, [] { EXPECT_OK(patiently(ferry_fence)); });
+}
+
+// The last term stays in a partial sum in rank 0's own memory. The flush of that shows that it has been confirmed.
+TEST(Fence, AFlushWaitsForASilentHolderOfAPartialSum) {
+  Shape shape = ring(2, 1);
+  shape.settings.push_back("FERRY_PHASE_NODES=2");
+  Job job(shape);
+  const ferry_address hot = {job.allocate(2 * MiB), 1, 0}, own = {job.allocate(8), 0, 0};
+  job.on_all([=] { EXPECT_OK(patiently([=] { return ferry_accumulate_begin(hot.segment); })); });
+  job.on(0, [=] {
+    for (int term = 0; term < 8; ++term) flush(1), add_pattern(hot, 64 * KiB, 1);
+    put(own, 1), flush(0);
+  });
+  job.pause_node(1);
+  await_alone(job);
+  job.on(0, [] { expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(1); }); });
+  job.resume(1);
+  job.on_all([=] {
+    EXPECT_OK(patiently([=] { return ferry_accumulate_end(hot.segment); }));
+    EXPECT_TRUE(holds_pattern(hot, 64 * KiB, 8));
+  });
+}
+
+TEST(Fence, ReportsTheLossOfAWriteThatNoneHasCovered) {
+  Job job(ring(4, 1));
+  const ferry_address word = {job.allocate(8), 0, 0};
+  job.on(3, [=] { put(word, 1), flush(0); });
+  job.on(2, [=] { put_without_fence(word, 2); });
+  job.pause_store();
+  for (const int node : {0, 1}) job.pause_node(node);
+  for (const int node : {0, 1}) job.crash_node(node);
+  job.resume_store();
+  job.on_all([=] {
+    uint64_t value;
+    EXPECT_STATUS(patiently([&] { return ferry_get(&value, word, sizeof value, nullptr); }), FERRY_ERR_LOST);
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 2 ? FERRY_ERR_LOST : FERRY_OK);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
+}  // namespace
+}  // namespace ferry::test
