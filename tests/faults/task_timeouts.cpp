@@ -226,6 +226,28 @@ TEST(TaskBesideAPause, AddsToHealthyNodesWithoutAnError) {
   expect_end(job, own, 1000, 0);
 }
 
+// That write never arrives. Had the window moved, the later parts would say that it has.
+TEST(TaskBesideAPause, CountsAWriteThatWasStuckWhenItsRankDied) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=3s", "FERRY_MIRROR_WIDTH=1"}});
+  const ferry_address own = {job.allocate(MiB), 0, 0}, far = {own.segment, 2, 0};
+  const auto run = [=] {
+    EXPECT_OK(add(far, 1));
+    for (int term = 0; term < 1000; ++term) ASSERT_OK(add(own, 1));
+  };
+  begin(job, own.segment);
+  job.on(0, [] { EXPECT_TRUE(next()); });
+  job.pause_node(2);
+  job.on(0, [=] { run(), flush(0); });
+  job.crash_node(0);
+  job.crash_node(2);
+  job.on_all([=] {
+    while (next()) run();
+    EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_RANKS_FAILED);
+    EXPECT_EQ(get(own), 1000u);
+    EXPECT_EQ(get(far), 1u);
+  });
+}
+
 TEST(ARepeatedTask, MayAddFromRowsWithAnotherStride) {
   for (const int nodes : {1, 2})
     for (const size_t rows : {size_t{2}, size_t{40'000}}) {
