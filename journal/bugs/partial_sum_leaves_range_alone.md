@@ -12,6 +12,11 @@ Three other ways fail. Beginning a partial sum as a copy of its block was [taken
 for partial sums, or a budget for each rank, mends the partial sum but not the block: if that holds 2^53 - 1, and -5 goes to a partial sum,
 then a later 4 is rounded in the block itself.
 
+A second look, on paper only, found one way left, which mends just a part. If *no* order of the terms leaves the range, as in the script,
+the block never does, and a partial sum needs one bit more. Partial sums of whole quanta, as integers, would have it. But they cannot be packed,
+and would wrap round unnoticed after a real overflow, unless a budget sent further terms home. A budget alone trades one case for another:
+of two large terms that now cancel in a partial sum, the second would be rounded in the block.
+
 **Test.** `InPhase.AnExactSumThatStaysInRangeIsNotRounded` has both cases. The jobs that tested exact partial sums now ask for them.
 With the setting the bug remains: [`open.partial_sum_leaves_range_alone`](../../tests/open/partial_sum_leaves_range_alone.sh) is expected to fail.
 

@@ -9,5 +9,10 @@ error, though `FERRY_TIMEOUT` is 1 s. So do its waits, accesses, atomics, locks,
 A program may keep a block that it believes it has fetched. Once the get has returned, ferry can neither fill that buffer nor tell whether
 it was used. So the get must either wait or risk a wrong sum, and the late error is the lesser harm.
 
+We also built the stricter way: the get fails in time, and its rank gives its task back and takes no more of that pool. On two nodes with a
+timeout of 2 s, a loop that keeps what it has read met pauses of 6 s. After one pause the other rank finished, and the sum was right. But the
+next pool used the kept bytes, and ended with `FERRY_OK` and 200 for 400. After a pause of each node no rank was left, and the pool gave
+`FERRY_ERR_TASK`. As it is, the same program gets every sum right. To bar the rank for good would be to fail it for another node's pause.
+
 **Test.** [`open.task_get_waits_without_timeout`](../../tests/open/task_get_waits_without_timeout.sh), which is expected to fail. The check
 counts it as `task-get-deadline`.
