@@ -13,4 +13,4 @@ reached just after answered. So etcd seemed sound, and the others seemed silent.
 **Cost.** A roll call takes about 1.5 s longer for each member that is really silent.
 
 **Attack.** A reviewer who did not write it wrote the test that plays the members, and saw it fail without the fix. Read and not run: a second
-election that begins within the same roll call can still make a member seem silent.
+election that begins within the same roll call could still [make a member seem silent](second_election_silences_members.md).

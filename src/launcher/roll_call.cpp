@@ -25,11 +25,14 @@ bool answers(const EtcdAccess& access) try {
   return false;
 }
 
-// During an election every member fails, and the first to answer after it says nothing of the others.
-bool answers_after_all(const EtcdAccess& access) {
-  for (const Instant until = Clock::now() + 1s; Clock::now() < until; std::this_thread::sleep_for(100ms))
+// During an election every member fails, and the first to answer after it says nothing of the others. Another election
+// may begin at any time. So a member must fail on both sides of an answer from the witness, which never fails.
+bool answers_after_all(const EtcdAccess& access, const EtcdAccess& witness) {
+  for (const Instant until = Clock::now() + 1s; Clock::now() < until; std::this_thread::sleep_for(100ms)) {
     if (answers(access)) return true;
-  return false;
+    if (!answers(witness)) throw EtcdError(EtcdError::Kind::unavailable, "etcd has lost its leader again");
+  }
+  return answers(access);
 }
 
 }  // namespace
@@ -55,7 +58,7 @@ RollCall::RollCall(const EtcdAccess& common, const std::vector<Candidate>& candi
     const bool should_answer = one.seat != Seat::none && one.is_live && !one.is_leaving;
     if (member->is_learner)
       learner = *member;
-    else if (call(one.keeper).get() || (should_answer && answers_after_all(through(common, one.keeper))))
+    else if (call(one.keeper).get() || (should_answer && answers_after_all(through(common, one.keeper), access)))
       (one.is_leaving ? leaving : sound).push_back(*member);
     else
       (should_answer ? silent : gone).push_back(*member);

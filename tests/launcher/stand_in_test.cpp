@@ -57,6 +57,32 @@ class StandIn : public testing::Test {
 
   Member& add_member() { return members.emplace_back(scratch / std::to_string(members.size()), access); }
 
+  // Of three members. Each says whether it has a leader, given how many calls it has had before.
+  RollCall call_roll(bool (*has_leader)(int member, int calls)) {
+    std::vector<Candidate> candidates;
+    Json list = {{"header", Json::object()}};
+    for (std::uint32_t machine = 0; machine < 3; ++machine) {
+      const std::uint32_t port = add_member().at.port;
+      const Keeper keeper{.machine = machine, .address = "127.0.0.1", .port = port, .peer_port = port};
+      candidates.push_back({keeper, Seat::member, false, true});
+      list["members"].push_back({{"ID", std::to_string(machine)}, {"peerURLs", {etcd_url(keeper, port)}}});
+    }
+    spdlog::default_logger();  // Made here, as in a launcher, since the sanitizer cannot see into that library.
+    std::list<std::jthread> servers;
+    for (const Member& member : members)
+      servers.emplace_back([&, index = int(servers.size())](std::stop_token stop) {
+        for (int calls = 0; !stop.stop_requested();) {
+          const Fd call = member.take_call();
+          if (!call) continue;
+          for (char byte = 0; byte != '}' && recv(call.get(), &byte, 1, 0) == 1;) continue;  // The request's last.
+          const Json body = has_leader(index, calls++) ? list : Json{{"code", 14}, {"message", "no leader"}};
+          const std::string reply = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + body.dump();
+          send(call.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+        }
+      });
+    return RollCall(access, candidates);
+  }
+
   Session session_with_key() const {
     const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
     SSL_CTX_use_certificate_file(context.get(), access.cert_file.c_str(), SSL_FILETYPE_PEM);
@@ -122,28 +148,12 @@ TEST_F(StandIn, ACallerWithTheKeyDoesNotWaitForTheHandshakesOfStrangers) {
 
 // The first member has heard of the new leader when it is called, and the others only just afterwards.
 TEST_F(StandIn, AMemberThatFailsDuringAnElectionIsNotSilent) {
-  std::vector<Candidate> candidates;
-  Json list = {{"header", Json::object()}};
-  for (std::uint32_t machine = 0; machine < 3; ++machine) {
-    const std::uint32_t port = add_member().at.port;
-    const Keeper keeper{.machine = machine, .address = "127.0.0.1", .port = port, .peer_port = port};
-    candidates.push_back({keeper, Seat::member, false, true});
-    list["members"].push_back({{"ID", std::to_string(machine)}, {"peerURLs", {etcd_url(keeper, port)}}});
-  }
-  spdlog::default_logger();  // Made here, as in a launcher, since the sanitizer cannot see into that library.
-  std::list<std::jthread> servers;
-  for (const Member& member : members)
-    servers.emplace_back([&, has_leader = servers.empty()](std::stop_token stop) mutable {
-      while (!stop.stop_requested()) {
-        const Fd call = member.take_call();
-        if (!call) continue;
-        for (char byte = 0; byte != '}' && recv(call.get(), &byte, 1, 0) == 1;) continue;  // The request's last.
-        const Json body = std::exchange(has_leader, true) ? list : Json{{"code", 14}, {"message", "no leader"}};
-        const std::string reply = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + body.dump();
-        send(call.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
-      }
-    });
-  EXPECT_EQ(RollCall(access, candidates).sound.size(), 3u);
+  EXPECT_EQ(call_roll([](int member, int calls) { return member == 0 || calls > 0; }).sound.size(), 3u);
+}
+
+// The first member answers, and lists the others. Then there is no leader again.
+TEST_F(StandIn, ASecondElectionVoidsTheRollCall) {
+  EXPECT_THROW(call_roll([](int member, int calls) { return member == 0 && calls < 2; }), EtcdError);
 }
 
 }  // namespace
