@@ -21,7 +21,7 @@ Only the last was built. The others were argued away.
 A lane whose request is a lease old sends a probe of 64 KiB, or as large as that request. The peer's lane echoes it at
 once, so an echo clears the path whatever the request is waiting for. On a slow link the probe queues behind earlier
 requests. Their answers count as movement, and so do bytes on the connection until it is first reset. Nothing else does:
-after each reset a few small messages get through a black hole, for ever.
+after each reset a few small messages get through a black hole, for ever. (That [was too strict](bugs/full_link_expels_healthy_nodes.md).)
 
 A path that stands still for 7 leases is cut by the conductors, which then ignore each other's pings until an echo comes.
 With the lease before the probe that is 16 s by default. The longest stall that we have seen on a full link was 13.7 s, and

@@ -66,15 +66,19 @@ class LaneThread : public AgentThread {
   void offer(std::shared_ptr<const View> view);  // A lane that is slow skips views.
   ReceivePool pool;
   std::optional<Lane> lane;
+  std::uint64_t trickle = 0;  // Bytes that each of its connections seems to carry in a lease, whatever arrives.
+
+  std::uint64_t bytes_moved(NodeId node) override { return trickle * (around_.world.now() - reset_at_[node]) / kLease; }
 
  private:
   void step() override;
   void on_packet(const Port& from, const Packet& packet) override;
   MutableBytes landing(const Port& from, const Message& message) override;
-  void on_reset(NodeId node) override { lane->on_reset(node); }
+  void on_reset(NodeId node) override { reset_at_[node] = around_.world.now(), lane->on_reset(node); }
   const View& view() const override { return *view_; }
 
   std::shared_ptr<const View> view_, offered_;
+  std::map<NodeId, Time> reset_at_;
 };
 
 class ConductorThread : public AgentThread {

@@ -34,6 +34,17 @@ class Half : public Scenario {
     EXPECT_TRUE(job->run_until([&] { return placement(r0).primary != n0; }, kShardsMoveWithin - kNothingMovesBefore));
     for (Rank rank : {r1, r2, r3, r4}) EXPECT_EQ(raw(placement(rank).primary), raw(rank));
   }
+  // As on a full link: connections to n1 time out before a whole probe has passed, though those of one lane move.
+  void tell_of_full_link(std::uint32_t lanes) {
+    start_ring(lanes);
+    for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
+      job->agent(node).lanes[0].trickle = 64 * KiB;
+    job->half_fail(n1, loses_large, Cluster::kForGood, {});
+    issue(r4, get, r1);
+    pass(kShardsMoveWithin);
+    EXPECT_EQ(job->view().failovers(), 0);
+    EXPECT_TRUE(job->run_until([&] { return is_idle(r4); }, 4 * kShardsMoveWithin));  // But not for ever.
+  }
   // Only one stranger has anything to do with n0.
   void tell(Cluster::Half how, Cluster::Reach reach, Order::What what) {
     start_ring(2);
@@ -50,6 +61,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Half, testing::Combine(kSeeds, testing::Bool()))
 TEST_P(Half, LargeMessagesVanishBothWays) { tell(loses_large, {}, get); }
 TEST_P(Half, LargeRepliesVanish) { tell(loses_large, {.in = false}, get); }
 TEST_P(Half, OnlyOnConnectionsThatOthersDial) { tell(loses_large, {.spares_own_dials = true}, get); }
+TEST_P(Half, BytesThatKeepComingCountAfterAReset) { tell_of_full_link(1); }
+TEST_P(Half, BytesOfOneLaneCountForAnother) { tell_of_full_link(2); }
 TEST_P(Half, LargeRepliesAreDamaged) { tell(damages_large, {.in = false}, get); }
 
 // A reply that packs small meets no fault, and blames nobody. The first that is large on the wire does.

@@ -4,8 +4,9 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4;
-constexpr std::uint32_t kProbesInRound = 4;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4;
+constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
+constexpr std::uint32_t kAllLanes = UINT32_MAX;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
 }  // namespace
@@ -41,7 +42,8 @@ void PathProber::on_round(const Survey& survey) {
     const std::size_t ahead = by_node[node].requests;
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
-    if (have_bytes_moved(node, trial) || answered) context_.memory.entry(node).moved |= bit_;
+    if (answered) context_.memory.entry(node).moved |= bit_;
+    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kAllLanes;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
@@ -82,7 +84,12 @@ void PathProber::on_reset(NodeId node) {
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
-  trial.lost = trial.was_reset = true;
+  trial.lost = true;
+  // Otherwise it is the other node's connection that has ended.
+  if (context_.outbox.bytes_moved(node) < kLeastMovement) {
+    trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
+    trial.counts_bytes_from = context_.round + kFirstBurst;
+  }
   if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
 
@@ -96,10 +103,10 @@ void PathProber::open(NodeId node, std::size_t largest_request) {
 }
 
 bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
-  const std::uint64_t bytes = trial.was_reset ? 0 : context_.outbox.bytes_moved(node);
+  const std::uint64_t bytes = context_.outbox.bytes_moved(node);
   if (bytes < trial.moved_bytes + kLeastMovement) return false;
   trial.moved_bytes = bytes;
-  return true;
+  return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
 void PathProber::send_probe(NodeId node, Trial& trial) {

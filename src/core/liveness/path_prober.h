@@ -3,8 +3,12 @@
 // A late answer proves nothing, since a request may be waiting for a stripe, a mirror or a lease. So the lane then
 // holds a trial: it sends a large probe, which the peer's lane echoes at once, whatever else it is waiting for. The
 // trial stays open until an echo comes. On a slow link the probe queues behind earlier requests, so two things are
-// reported as movement meanwhile: answers to those requests, and bytes on the connection until it is first reset.
-// Nothing else is, since each new connection may carry some bytes and small messages, and yet never a large one.
+// reported as movement meanwhile: answers to those requests, and bytes on the connection. Those speak for every lane,
+// since TCP can starve one connection on a full link for many seconds.
+//
+// Each new connection may carry some bytes and small messages, and yet never a large one. But a full link, too, makes
+// connections time out. The difference is that its bytes keep coming. So those of a new connection's first lease do not
+// count, and after many connections none do.
 #pragma once
 
 #include <functional>
@@ -37,9 +41,11 @@ class PathProber {
     std::uint64_t round;    // In which it was opened.
     std::size_t bytes;      // Of its probe.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
-    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last counted as movement.
+    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough.
     std::uint32_t resets_in_round = 0;
-    bool lost = false, was_reset = false;
+    std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
+    std::uint64_t counts_bytes_from = 0;  // A round.
+    bool lost = false;
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
   struct Rest {
