@@ -125,13 +125,14 @@ JobStore::News JobStore::take_news() {
 
 // The folder has all that this machine has missed, with the moves. So does a later keeper.
 void JobStore::seek_log(bool has_left_folder) {
+  is_keeper_there_ = !own_->etcd() && keeper_ != Endpoint{} && tethers_.holds(own_->keepers(roster_).front().machine);
   const auto call_keeper = [this] { log_->follow(std::bind_front(&JobStore::connect_to_keeper, this)); };
   if (has_left_folder && is_in_folder_ && (own_->etcd() || !own_->is_kept_here())) {
     use_folder_at_ = Clock::now() + kFolderAgainAfter;
     if (keeper_ == Endpoint{} && !own_->etcd()) throw std::runtime_error(OwnStore::kHasGoneWithIt);
     return call_keeper();
   }
-  if (is_in_folder_ || unanswered_ <= kQuestionsBeforeALook) return;
+  if (is_in_folder_ || std::max<int>(unanswered_, stalls_) <= kQuestionsBeforeALook) return;
   const OwnStore::Clue clue = own_->look_for_log();
   if (clue.keeper) keeper_ = *clue.keeper;
   if (may_use_folder_ && Clock::now() >= use_folder_at_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
@@ -213,6 +214,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
+  options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
     (end == FolderLogOptions::End::removed ? news_.removed : news_.has_left_folder) = true;
@@ -240,18 +242,22 @@ bool JobStore::is_needed_by_others(const View& view) const {
 bool JobStore::is_lost(bool holds_data, bool is_over) {
   if (!(own_ || (etcd_ && is_over)) || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
   asked_at_ = Clock::now();
+  stalls_ = own_ && !own_->etcd() && log_->is_stalled() ? stalls_ + 1 : 0;
   // Only the last questions come with calls, which wait in a queue at a keeper that is paused.
+  // Their answers count only in the next round, which may be the first after a long wait for the folder or for etcd.
+  const bool has_called = std::exchange(is_calling_keepers_, false);
   using enum OwnStore::Fate;
   const auto most_for = [this](OwnStore::Fate fate) { return 1 + own_->silence_limit(fate) / kAskEvery; };
   if (!own_) {
     is_given_up_ = ++unanswered_ > (kExpelsInDoubt * plan_.settings.expel + kEtcdRestart) / kAskEvery;
   } else if (++unanswered_ >= most_for(dead) && !(is_in_folder_ && holds_data)) {
     const OwnStore::Fate fate = own_->fate_of_keepers(roster_, tethers_);
+    is_calling_keepers_ = true;
     if (fate == paused) unanswered_ = 0;
     const bool waits_on = holds_data && fate == unreachable;
     if (waits_on && unanswered_ == most_for(fate))
       spdlog::warn("the job's log has long been out of reach; this machine waits for it, until you end its launcher");
-    is_given_up_ = !waits_on && unanswered_ > most_for(fate);
+    is_given_up_ = has_called && !waits_on && unanswered_ > most_for(fate);
   }
   log_->confirm(Instant{});  // The server's own rounds count from 1, so this answer tells it nothing.
   return is_given_up_;

@@ -89,10 +89,13 @@ class JobStore {
   Endpoint keeper_;          // The last single one that this launcher knows of.
   bool may_use_folder_ = false, is_in_folder_ = false;
   LauncherTethers tethers_;
+  std::atomic<bool> is_keeper_there_ = false;  // Another machine's launcher, which is not known to have ended.
+  bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false, is_removed_ = false;
   Instant asked_at_;
   std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
+  int stalls_ = 0;                   // Questions since it last took an event from here, while some were waiting.
 
   std::mutex mutex_;
   News news_;

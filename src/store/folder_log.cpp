@@ -47,9 +47,10 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      bool is_current = place_ == Place::folder && catch_up() && write_all();
+      bool is_current = place_ == Place::folder && catch_up() && (write_all() || may_refuse_everybody());
       if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
-      if (is_current && !unwritten_.empty()) listener_.on_events(std::exchange(unwritten_, {}));
+      if (is_current && place_ == Place::memory && !unwritten_.empty())
+        listener_.on_events(std::exchange(unwritten_, {}));
       if (is_current)
         for (Instant asked : std::exchange(questions, {})) listener_.on_confirmed(asked);
       std::unique_lock lock(mutex_);
@@ -105,8 +106,12 @@ class FolderLog final : public EventLog {
     const LogBatch batch{next_, unwritten_, extended(digest_, unwritten_), options_.is_keeper};
     if (!put(batch)) return false;
     unwritten_.clear();
+    refused_at_.reset();
     return take(batch);
   }
+
+  // Then reading goes on as usual, or a machine with something to append would seem to have lost the log alone.
+  bool may_refuse_everybody() const { return place_ == Place::folder && refused_at_ == next_; }
 
   // Whatever is at that place after a failure, the next look finds it.
   bool put(const LogBatch& batch) {
@@ -114,7 +119,10 @@ class FolderLog final : public EventLog {
     if (error == 0) return true;
     const bool is_full = error == ENOSPC || error == EDQUOT || error == EFBIG;
     if (options_.is_keeper && is_full && files_.close_at(batch.place) == 0) return false;
-    if (error != EEXIST && error != ENOENT) warn_of(error);
+    if (error == EEXIST) refused_at_.reset();
+    if (error == EEXIST || error == ENOENT) return false;
+    refused_at_ = refused_at_.value_or(batch.place);
+    on_refusal(error);
     return false;
   }
 
@@ -137,11 +145,12 @@ class FolderLog final : public EventLog {
   bool on_trouble(int error) {
     if (Clock::now() - sure_at_ < kShortAbsence) return false;
     if (!options_.is_keeper && error == EBADMSG) return leave_folder("");
-    warn_of(error);
+    on_refusal(error);
     return false;
   }
 
-  void warn_of(int error) {
+  void on_refusal(int error) {
+    if (!options_.is_keeper && options_.is_keeper_there()) return void(leave_folder(""));
     if (!std::exchange(has_warned_, true))
       logger_->warn("cannot use the job's log in its folder; failovers and the end of the job wait for it ({})",
                     error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
@@ -192,6 +201,7 @@ class FolderLog final : public EventLog {
   LogDigest digest_ = options_.digest;   // which are these.
   std::optional<LogBatch> last_;
   std::vector<Event> unwritten_;
+  std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
   Instant sure_at_ = options_.sure_at;
   bool has_other_writers_ = false;  // Than a keeper.
   bool is_closed_ = false, has_warned_ = false;

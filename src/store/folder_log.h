@@ -26,8 +26,10 @@ struct FolderLogOptions {
   Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
   Duration look_every = 50ms;
 
+  std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
+
   enum class End {
-    ask_keeper,  // The folder does not have the log. The keeper may.
+    ask_keeper,  // The folder does not have the log, or fails this machine. The keeper may do better.
     removed,     // It has been removed or has gone back, perhaps with events that not everybody has had.
   };
   std::function<void(End)> on_end = [](End) {};  // Nothing follows it.

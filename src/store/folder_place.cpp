@@ -6,6 +6,7 @@
 #include "base/sys/fd.h"
 #include "base/sys/files.h"
 #include "net/secret.h"
+#include "store/log_files.h"
 
 namespace ferry {
 namespace {
@@ -80,6 +81,7 @@ class FolderPlace final : public MeetingPlace {
   void remove_run(const std::string& run) override {
     std::error_code error;
     fs::remove(folder_of(run) / ".call", error);
+    LogFiles(folder_of(run)).remove_all();
     for (int tries = 0; tries < kMostTries; ++tries)
       if (fs::remove_all(folder_of(run), error); !error) return;
   }

@@ -124,6 +124,10 @@ int LogFiles::close_at(std::uint64_t place) const {
   return 0;
 }
 
+void LogFiles::remove_all() const {
+  for (const std::uint64_t place : places()) unlink(name_of(place).c_str());
+}
+
 bool LogFiles::try_out() const {
   const fs::path trial = folder_ / (".trial-" + random_name());
   const bool works = publish({.events = std::vector<Event>(64)}, trial, link) == 0 &&

@@ -41,6 +41,7 @@ class LogFiles {
   int mend(const LogBatch& batch) const;  // Replaces what has its place.
   // Ends the log there. That needs no room, if try_out() has succeeded.
   int close_at(std::uint64_t place) const;
+  void remove_all() const;  // From the start, so that no batch passes for the last if this is cut short.
 
   bool try_out() const;  // Whether there is room, and a name can be taken only once.
 

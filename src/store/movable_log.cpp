@@ -21,6 +21,11 @@ void MovableLog::confirm(Instant asked) {
   if (store_) store_->confirm(asked);
 }
 
+bool MovableLog::is_stalled() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(was_waiting_, !unlanded_.empty());
+}
+
 void MovableLog::follow(const LogFactory& next) {
   std::unique_lock lock(mutex_);
   std::unique_ptr<EventLog> old = std::move(store_);
@@ -38,7 +43,7 @@ void MovableLog::on_events(std::span<const Event> events) {
   std::size_t count = 0;
   for (const std::lock_guard lock(mutex_); count < events.size() && !has_moved_; ++count) {
     if (const auto first = std::ranges::find(unlanded_, events[count]); first != unlanded_.end())
-      unlanded_.erase(first);
+      unlanded_.erase(first), was_waiting_ = false;
     has_moved_ = is_move(events[count], moves_);
     moves_ += has_moved_;
   }

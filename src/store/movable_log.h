@@ -19,6 +19,8 @@ class MovableLog final : public EventLog {
   void append(const Event& event) override;
   void confirm(Instant asked) override;
 
+  bool is_stalled();  // Whether events have been waiting since the last call, and none of them has landed.
+
   // Whether the event moves a log that has moved so often. Of rival proposals, only the first does.
   static bool is_move(const Event& event, std::uint32_t moves) {
     return event.kind == EventKind::log_moves && event.epoch == moves + 1;
@@ -35,6 +37,7 @@ class MovableLog final : public EventLog {
 
   std::mutex mutex_;
   std::vector<Event> unlanded_;
+  bool was_waiting_ = false;
   std::unique_ptr<EventLog> store_;
 };
 

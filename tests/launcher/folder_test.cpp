@@ -1,4 +1,5 @@
 // Jobs whose machines meet in a folder, and keep their own log.
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
 
@@ -507,6 +508,53 @@ TEST_F(FolderWithEtcd, AFolderThatFillsUpDoesNotStopTheLog) {
 
 TEST_F(FolderWithEtcd, NorDoesOneThatTakesNoMoreFiles) {
   expect_job_to_outlive_full_folder("nr_inodes=64", "seq 64 | xargs touch");
+}
+
+// Machine 1 takes to the folder while the keeper is paused. It cannot write there, so its events land only if it
+// turns to the keeper again.
+TEST_F(FolderWithEtcd, AMachineThatCannotWriteToItGoesBackToTheKeeper) {
+  if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
+  const Scratch scratch, second_mount;
+  const std::string script =
+      fmt::format(R"(
+    cd {0} && mount --bind {1} {2} || exit
+    start() {{
+      exec {3} run --meet-in $2 --interface lo --job job --machines 2 --machine $1 --survive -- {4} >$1 2>&1
+    }}
+    start 0 {1} & keeper=$!
+    start 1 {2} & other=$!
+    until grep -qs 'is on node' 0 && grep -qs 'is on node' 1; do sleep 0.02; done
+    mount -o remount,bind,ro {2}
+    kill -STOP $keeper; sleep 5; kill -CONT $keeper
+    echo resumed; wait $other; echo "status $?"; wait; cat 0 1)",
+                  scratch.path(), shared.path(), second_mount.path(), FERRY_PROGRAM, program.command());
+  Child job("FERRY_LEASE=3s FERRY_EXPEL=8s exec unshare -rm sh " + scratch.write("job", script));
+  job.await_output("resumed");
+  program.finish();
+  job.wait();
+  EXPECT_THAT(job.output(), HasSubstr("status 0"));
+  EXPECT_THAT(job.output(), Not(HasSubstr("expelled")));
+}
+
+// Machine 1 hangs in the folder for longer than it would wait for a keeper that has gone, and then finds a damaged
+// file.
+TEST_F(FolderWithEtcd, AMachineThatItSendsBackLateDoesNotTakeTheKeeperForDead) {
+  count = 2;
+  start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  machines[0].signal(SIGSTOP);
+  const fs::path run = *fs::directory_iterator(private_folder);
+  std::vector<fs::path> pipes;
+  for (int place = 99; !fs::exists(run / fmt::format(".log-{}", place)); --place)
+    mkfifo(pipes.emplace_back(run / fmt::format(".log-{}", place)).c_str(), S_IRWXU);
+  std::this_thread::sleep_for(9s);
+  for (const fs::path& pipe : pipes) {
+    const Fd writer(open(pipe.c_str(), O_RDWR | O_CLOEXEC));
+    fs::remove(pipe);
+  }
+  std::this_thread::sleep_for(2s);  // Nothing shows that it waits.
+  machines[0].signal(SIGCONT);
+  program.finish();
+  machines[1].expect_end(0, "rank 1 is done");
 }
 
 TEST(PidFile, IsRemovedOnlyIfThisJobWroteIt) {

@@ -207,6 +207,19 @@ TEST_F(FolderLog, AKeeperThatHasLostItsAccessWaits) {
   EXPECT_TRUE(fs::is_regular_file(folder / ".log-2"));
 }
 
+// Otherwise only those machines that have something to append would seem to have lost it.
+TEST_F(FolderLog, ThatTakesNoWritesStillConfirms) {
+  Recorder(client({.past = past, .is_keeper = true})).confirm();
+  error_of_creating = EROFS;
+  Recorder keeper(client({.is_keeper = true})), other(client({}));
+  for (Recorder* one : {&keeper, &other}) {
+    (*one)->append(numbered(0, 0));
+    for (int question = 0; question < 3; ++question) EXPECT_EQ(one->confirm(), 2u);
+  }
+  error_of_creating = 0;
+  keeper.await_size(4);
+}
+
 TEST_F(FolderLog, NeedsHardLinks) {
   links_are_refused = true;
   EXPECT_FALSE(can_keep_log_in(folder));

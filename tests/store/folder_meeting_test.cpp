@@ -1,8 +1,12 @@
 #include <gtest/gtest.h>
+#include <sys/inotify.h>
 #include <sys/syscall.h>
 
+#include <fstream>
 #include <utility>
 
+#include "base/data/bytes.h"
+#include "base/sys/fd.h"
 #include "store/child.h"
 #include "store/folder_place.h"
 
@@ -29,6 +33,26 @@ TEST(FolderMeeting, ThatIsSlowToClearUpLeavesTheNextJobOfItsNameAlone) {
   first.remove();
   if (std::exchange(meanwhile, nullptr)) GTEST_SKIP() << "this C++ library removes folders without openat";
   EXPECT_EQ(Meeting(*place, terms).rejoin(), "next");
+}
+
+// A machine that still has its last batch, and finds no later one, takes that for the end of the log.
+TEST(FolderMeeting, RemovesItsLogFromTheStart) {
+  const Scratch shared;
+  const auto place = make_folder_place(shared.path(), "job");
+  const std::string run = place->open_run(), folder = place->path_of(run);
+  std::vector<std::string> names, removed;
+  for (int i = 0; i < 20; ++i) names.push_back(".log-" + std::to_string(i * 7));
+  for (int i = 0; i < 20; ++i) std::ofstream{folder + '/' + names[i * 3 % 20]};
+  const Fd watch(inotify_init1(IN_NONBLOCK));
+  if (inotify_add_watch(watch.get(), folder.c_str(), IN_DELETE) < 0) GTEST_SKIP() << "no inotify";
+  place->remove_run(run);
+  char news[4096];
+  for (ssize_t at = 0, end = read(watch.get(), news, sizeof news); at < end;) {
+    const auto event = load<inotify_event>(news + at);
+    if (event.len > 0) removed.push_back(news + at + sizeof event);
+    at += sizeof event + event.len;
+  }
+  EXPECT_EQ(removed, names);
 }
 
 // The keeper would wait for their launchers at the end of the job.
