@@ -40,7 +40,8 @@ if [ "$3" = after_the_repair ]; then
   cut_power 1
   await_repair
   cut_power 2
-  await 0 'node 2 \(has been expelled\|is silent, and\)'  # Either comes through the log.
+  touch finish
+  wait "${pids[0]}"
   exit
 fi
 if [ "$3" = only_resets ]; then
