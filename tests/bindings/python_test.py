@@ -342,6 +342,36 @@ class Interface(unittest.TestCase):
             interrupted(lambda: half.access(write=True))
             segment.seal()
 
+    def test_a_block_that_was_interrupted_anywhere_has_ended(self):
+        def update():
+            with mutex.locked(), data.access(write=True) as array:
+                array += 1
+
+        with ferry.alloc(2, np.int64) as segment:
+            mutex, data = segment[self.me][0], segment[self.me][1:]
+            for steps in itertools.count():
+                is_done = not is_interrupted(update, after_steps(steps, "blocks.py", "attempts.py", "remote.py"))
+                self.assertEqual((mutex.get(), ferry.blocks.open_copies), (0, {}))
+                if is_done:
+                    break
+            segment.seal()  # An access that writes would have this refused.
+
+    def test_a_loop_that_was_interrupted_anywhere_can_be_run_again(self):
+        def loop():
+            for task in pool:
+                total.accumulate(task, 1)
+
+        with ferry.zeros(8) as total:
+            for steps in itertools.count(step=3):
+                total.fill(0)
+                pool = ferry.tasks(8, outputs=[total])
+                is_due = after_steps(steps, "pool.py")
+                is_done = not is_interrupted(loop, lambda frame: frame.f_code.co_name == "_next" and is_due(frame))
+                loop()
+                assert_array_equal(total, [1] * 8)
+                if ferry.agree(is_done or steps > 150):
+                    break
+
     def test_a_reading_that_was_interrupted_anywhere_has_no_holes(self):
         self.enterContext(mock.patch.object(ferry.reading, "WINDOW", 1))
         with ferry.zeros(3, tile=(1,)) as a:

@@ -30,17 +30,24 @@ def block(address, shape, dtype, write, *, patient):
     beginning = Attempts(lib.ferry_access_begin_copy, address, array.nbytes, array.itemsize or 1, bool(write),
                          array.ctypes.data)
     ending = Attempts(lib.ferry_access_end, array.ctypes.data)
-    try:
-        open_copies[id(array)] = array, patient
-        check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
-        after_read(array)
-        yield shown if write else read_only(array)
-    finally:
+
+    def end():
         if beginning.is_done:
-            ending.insist_while(None, UNREACHABLE)
+            ending.repeat_while(None, UNREACHABLE)
         read_only(array)
         shown.flags.writeable = False
         open_copies.pop(id(array), None)
+
+    try:
+        try:
+            open_copies[id(array)] = array, patient
+            check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
+            after_read(array)
+            yield shown if write else read_only(array)
+        finally:
+            end()
+    finally:
+        end()  # One interruption cannot cut both short.
         if beginning.is_done and not (patient and ending.status == TIMEOUT):
             check(ending.status)
 

@@ -59,8 +59,9 @@ class Pool:
 
     def __init__(self, handle: _c.Handle) -> None:
         self._handle = handle
-        self._changed = threading.Condition()  # Guards the handle and all that follows.
-        self._asking = 0  # Threads that are in ferry_tasks_next.
+        self._lock = threading.RLock()  # Guards the handle and all that follows. No signal can keep it from its release.
+        self._changed = threading.Condition(self._lock)
+        self._asking: set[threading.Thread] = set()  # Those that are in ferry_tasks_next.
         self._holders: set[threading.Thread] = set()  # Those that have a task.
         self._failure: Exception | None = None  # Of the end, which every thread's loop must raise.
         self._bar, self._shown = None, 0
@@ -77,34 +78,38 @@ class Pool:
                 if threading.current_thread() is not me:
                     raise StateError("each thread needs a loop of its own over the pool")
         finally:
-            with self._changed:
+            with self._lock:
+                self._stop_asking(me)  # An interruption may have kept _next from that.
                 if me in self._holders and me is threading.current_thread():
                     self._holders.remove(me)
                     lib.ferry_tasks_give_back(self._handle)
-        with self._changed:
+        with self._lock:
             self._end()
             if self._failure:
                 raise self._failure
 
     def _next(self, me: threading.Thread) -> int:
         task = ctypes.c_int64(-1)
-        with self._changed:
+        with self._lock:
             if not self._handle.id:
                 return -1
             self._holders.add(me)
-            self._asking += 1
+            self._asking.add(me)
         try:
             with contextlib.suppress(TaskError):  # It comes in place of -1, and again from the end.
                 check(persist(lib.ferry_tasks_next, self._handle, task))
         finally:
-            with self._changed:
-                self._asking -= 1
-                self._changed.notify_all()
-        with self._changed:
+            with self._lock:
+                self._stop_asking(me)
+        with self._lock:
             if task.value < 0:
                 self._holders.discard(me)
             self._show_progress()
         return task.value
+
+    def _stop_asking(self, me: threading.Thread) -> None:
+        self._asking.discard(me)
+        self._changed.notify_all()
 
     def _show_progress(self) -> None:
         if self._bar is not None:
@@ -114,7 +119,7 @@ class Pool:
             self._shown = report.claimed
 
     def _end(self) -> None:
-        self._changed.wait_for(lambda: self._asking == 0)
+        self._changed.wait_for(lambda: not self._asking)
         handle, self._handle = self._handle, _c.Handle()
         if not handle.id:
             return
@@ -141,7 +146,7 @@ class Pool:
 
     def _close(self) -> None:
         """Also on behalf of another collective, which is not done yet and so must not raise Inexact."""
-        with self._changed:
+        with self._lock:
             if any(holder.is_alive() and holder is not threading.current_thread() for holder in self._holders):
                 raise StateError("another thread is still in a loop over the pool")
             unnoticed = bool(self._holders)

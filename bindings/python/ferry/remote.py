@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from . import _c, blocks, windows
 from ._c import lib
 from .attempts import Attempts
-from .errors import RANKS_FAILED, TIMEOUT, UNREACHABLE, check, with_message
+from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check, with_message
 from .request import run
 from .values import RemoteValues, converted, unmasked
 
@@ -144,7 +144,7 @@ class RemoteArray(RemoteValues):
             if locking.is_done:
                 blocks.catch_up()
         except BaseException:
-            self._give_back(locking)
+            check(_give_back(locking, Attempts(lib.ferry_unlock, self._address)))
             raise
         check(status)
 
@@ -157,18 +157,18 @@ class RemoteArray(RemoteValues):
         """Holds the mutex for a `with` block, and yields whether it was taken over from a failed rank.
         It raises GaveUp if it has waited for FERRY_GIVE_UP."""
         locking = Attempts(lib.ferry_lock, self._word(8))
+        unlocking = Attempts(lib.ferry_unlock, self._address)
         try:
-            taken_over = locking.repeat_while(None, UNREACHABLE) == RANKS_FAILED
-            if not taken_over:
-                check(locking.status)
-            blocks.catch_up()
-            yield taken_over
+            try:
+                taken_over = locking.repeat_while(None, UNREACHABLE) == RANKS_FAILED
+                if not taken_over:
+                    check(locking.status)
+                blocks.catch_up()
+                yield taken_over
+            finally:
+                _give_back(locking, unlocking)
         finally:
-            self._give_back(locking)
-
-    def _give_back(self, locking):
-        if locking.is_done:
-            check(Attempts(lib.ferry_unlock, self._address).insist_while(None, UNREACHABLE, TIMEOUT))
+            check(_give_back(locking, unlocking))  # One interruption cannot cut both short.
 
     # ---- Direct access ----
 
@@ -245,6 +245,10 @@ class RemoteArray(RemoteValues):
         operands = [_c.integer(operand, word) for operand in operands]
         arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *operands, old.ctypes.data)
         return run(call, arguments, old, returns=True, wait=wait)
+
+
+def _give_back(locking, unlocking):
+    return unlocking.insist_while(None, UNREACHABLE, TIMEOUT) if locking.is_done else OK
 
 
 def strides_of(shape, dtype):
