@@ -1,13 +1,23 @@
-# Open: groups grow the agent
+# Groups grew the agent
 
-**How it showed.** K38's rest. Groups of ranks allocate and free, each group once. The agent keeps something for every group, until the next
-collective of the whole job, and nothing bounds or counts that.
+**How it showed.** K38's rest. Groups of ranks allocated and freed, each group once. The agent kept something for every group, until the next
+collective of the whole job, and nothing bounded that.
 
-**Cause.** Collectives keeps each distinct group's last outcome and arrivals.
+**Cause.** A node could not simply forget an idle group. Another might still need the last outcome from it, and all had to agree on the number
+of the next round, from which the ids of segments are made.
 
-**Fix.** None yet, and none was tried. A node cannot simply forget an idle group: another may still need the last outcome from it, and all
-must agree on the number of the next round, from which the ids of segments are made. A smaller record would only grow more slowly, and
-refusing new groups takes a round that leaves a record too. What is left to try is a last round, after the group's last segment is freed,
-that tells its nodes to begin their count anew. Any collective of the whole job gives the memory back.
+**Fix.** A node remembers 128 groups in an era. If it has more, it says so in a new group's first round, and so every member node learns from
+the outcome that this series is to be closed. The agents then run two empty rounds by themselves, and forget the group. Its next call begins
+a new series. One empty round would not do: a node that had finished round 1 could not tell a message of the next series from a late one of this.
+Such a round is named by a stamp that rises on every node, and not by its number. Messages of groups that have been overtaken are dropped.
 
-**Test.** [`open.groups_grow_the_agent`](../../tests/open/groups_grow_the_agent.sh), which is expected to fail.
+The list of groups that have reported a failure had no bound either, not even in an era. It now holds 4,096. A group that has dropped out of
+it reports the same failure once more.
+
+Refusing new groups at a bound was rejected, since it would also refuse to free or save the segments of old ones.
+
+**Test.** `AGroup.IsForgottenWithoutACollectiveOfTheWholeJob` and `AGroup.WorksAsEverOnNodesThatRememberNoMore`, in `faults`. `sim.closed_groups`
+runs the simulator's faults on nodes that remember few groups or none.
+
+**Cost.** The protocol has changed. Beyond 128 groups between two collectives of the whole job, each round of a further group takes three passes
+through its tree. Not measured.

@@ -205,7 +205,7 @@ long private_kib(pid_t pid) {
 }
 
 // The bits of each number name the members.
-void use_groups(int first, int last) {
+void use_groups(int first, int last, bool with_barriers = true) {
   for (int bits = first; bits < last; ++bits) {
     std::vector<int> group;
     for (int rank = 0; rank < ferry_size(); ++rank)
@@ -214,7 +214,7 @@ void use_groups(int first, int last) {
       EXPECT_OK(ferry_alloc_group(group.data(), group.size(), 0, nullptr, &segment));
       EXPECT_OK(ferry_free(segment));
     }
-    if (bits % 64 == 0) {
+    if (with_barriers && bits % 64 == 0) {
       EXPECT_OK(ferry_barrier());
     }
   }
@@ -229,6 +229,50 @@ TEST(AGroup, IsForgottenByItsAgent) {
   const long before = private_kib(job.agent(0));
   job.on_all([] { use_groups(256, 2048); });
   EXPECT_LT(private_kib(job.agent(0)) - before, 300);
+}
+
+TEST(AGroup, IsForgottenWithoutACollectiveOfTheWholeJob) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers keep what is freed";
+#endif
+  Job job({.nodes = 3, .ranks_per_node = 4});
+  job.on_all([] { use_groups(1024, 1536, false); });
+  const long before[] = {private_kib(job.agent(0)), private_kib(job.agent(2))};
+  job.on_all([] { use_groups(1536, 3584, false); });
+  EXPECT_LT(private_kib(job.agent(0)) - before[0], 500);
+  EXPECT_LT(private_kib(job.agent(2)) - before[1], 500);
+}
+
+// Its segments still get ids of their own, its sealings are told apart, and it hears of a failure once.
+TEST(AGroup, WorksAsEverOnNodesThatRememberNoMore) {
+  Job job({.nodes = 3, .ranks_per_node = 3});
+  job.on_all([] { use_groups(1, 256, false); });
+  static ferry_segment first, second;
+  job.on_all([] {
+    if (ferry_rank() % 4 != 0) return;
+    const int group[] = {0, 4, 8};
+    EXPECT_OK(ferry_alloc_group(group, 3, 1 << 20, nullptr, &first));
+    EXPECT_OK(ferry_free(first));
+    EXPECT_OK(ferry_alloc_group(group, 3, 1 << 20, nullptr, &second));
+    EXPECT_NE(first.id, second.id);
+    for (char turn = 1; turn <= 3; ++turn) {
+      std::vector<char> block(64 << 10, turn);
+      EXPECT_OK(ferry_put({second, ferry_rank(), 0}, block.data(), block.size(), nullptr));
+      EXPECT_OK(ferry_seal(second));
+      for (int get = 0; get < 24; ++get) {
+        EXPECT_OK(ferry_get(block.data(), {second, group[get % 3], 0}, block.size(), nullptr));
+        EXPECT_EQ(block[0], turn);
+      }
+      EXPECT_OK(ferry_unseal(second));
+    }
+  });
+  job.crash_rank(4);
+  job.on_all([] {
+    if (ferry_rank() % 4 != 0) return;
+    EXPECT_STATUS(ferry_seal(second), FERRY_ERR_RANKS_FAILED);
+    EXPECT_OK(ferry_free(second));
+  });
+  job.expect_failures_reported();
 }
 
 }  // namespace

@@ -68,6 +68,9 @@ add_test(NAME sim.trusted_clock_stands_still
          COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
 set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
 
+add_test(NAME sim.closed_groups COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
+set_tests_properties(sim.closed_groups PROPERTIES ENVIRONMENT SIM_CLOSE_GROUPS=1)
+
 add_test(NAME sim.seeds_with_packed_sums COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.scenarios_with_packed_sums COMMAND ${scenarios})
 set_tests_properties(sim.seeds_with_packed_sums sim.scenarios_with_packed_sums PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)

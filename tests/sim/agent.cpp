@@ -18,7 +18,8 @@ NodeShape shape_of(const Surroundings& around, NodeId node) {
           .ops_per_rank = around.config.library_ops.value_or(kOpsPerRank),
           .staging_bytes = around.config.library_ops ? MiB : kOpsPerRank * around.config.staging_per_op,
           .cache_bytes = 9 * Cache::kLineBytes,  // One set.
-          .heap_bytes = 64 * MiB};
+          .heap_bytes = 64 * MiB,
+          .kept_teams = around.config.closes_groups ? (raw(node) + 1) % 3 * 2 : NodeShape{}.kept_teams};
 }
 
 }  // namespace

@@ -65,6 +65,7 @@ class Programs {
       for (Process& process : cluster_.processes)
         random_.one_in(5) ? add_watching(process, length / phases)
                           : add_transfers(process, length / phases, 12 / phases);
+      if (cluster_.config.closes_groups) add_groups();
       add_collective();
     }
   }
@@ -109,6 +110,17 @@ class Programs {
     for (int i = 0; i < 10; ++i) {
       process.give(get);
       process.give({.what = Order::think, .duration = random_.up_to(length / 4)});
+    }
+  }
+
+  // A few groups meet again and again, so that a series begins while the last is still being closed.
+  void add_groups() {
+    RankSet teams[3];
+    for (RankSet& team : teams) team = random_.between(1, (1u << cluster_.processes.size()) - 1);
+    for (int round = 0; round < 12; ++round) {
+      cluster_.give_all({.what = Order::allreduce, .team = teams[random_.one_in(2) ? 0 : random_.below(3)]});
+      if (random_.one_in(3))
+        cluster_.process(any_rank()).give({.what = Order::think, .duration = random_.up_to(kLease)});
     }
   }
 

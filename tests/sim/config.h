@@ -25,6 +25,8 @@ struct Config {
   std::vector<std::uint64_t> memory;  // FERRY_MEMORY of each node. Empty gives them plenty.
   // Accumulates are packed exact sums, and not integers. Any story can be told both ways.
   bool exact_sums = std::getenv("SIM_EXACT_SUMS") != nullptr;
+  // Groups meet often, and most nodes remember few or none.
+  bool closes_groups = std::getenv("SIM_CLOSE_GROUPS") != nullptr;
   std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
   bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.
   std::size_t staging_per_op = 1 * KiB;

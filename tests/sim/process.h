@@ -16,6 +16,7 @@ struct Outcome {
   RankSet present, holders;
   std::uint32_t refusal, warning, failures;
   Seal seal;
+  std::uint64_t stamp;
   bool operator==(const Outcome&) const = default;
 };
 

@@ -13,7 +13,6 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
   const std::size_t round = ++rounds_entered[team];
   if (team == everybody_) rounds_of_era_.clear();
   const std::uint64_t era = rounds_entered[everybody_] + 1;
-  const std::uint64_t number = team == everybody_ ? round : (era << 32) + ++rounds_of_era_[team];
   const CollectiveCall call{
       .tally = {.signature = round, .combine = Combine::bitwise_or, .type = FERRY_INT64, .refusal = refusal},
       .team = team,
@@ -36,14 +35,25 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
 
   const auto answer = load<CollectiveCall>(payload);
   const auto [present, all_holders] = load<std::array<RankSet, 2>>(payload + values_at);
-  const Outcome outcome{
-      present, all_holders, answer.tally.refusal, answer.tally.warning, answer.tally.failures, answer.tally.seal()};
+  const Outcome outcome{present,
+                        all_holders,
+                        answer.tally.refusal,
+                        answer.tally.warning,
+                        answer.tally.failures,
+                        answer.tally.seal(),
+                        answer.tally.stamp};
   world_.trace("rank {} leaves round {} of team {:x} with {:x}", raw(rank), round, team, present);
   for (std::uint32_t other = 0; other < memory_.shape().ranks; ++other)
     if (const std::uint32_t at = memory_.entry(Rank{other}).failed_at; at != 0 && at <= outcome.failures)
       reported_ |= set_of(Rank{other}) & team;
 
   const RankSet before = outcomes[team].empty() ? team : outcomes[team].back().present;
+  const bool closes = answer.tally.closes;
+  world_.require(!closes || (team != everybody_ && rounds_of_era_[team] == 0), "a series was closed too late");
+  const std::uint64_t number = team == everybody_ ? round
+                               : closes           ? std::uint64_t{1} << 63 | answer.tally.stamp
+                                                  : (era << 32) + ++rounds_of_era_[team];
+  world_.require(outcomes[team].empty() || outcomes[team].back().stamp < outcome.stamp, "a stamp came twice");
   world_.require(answer.round == number && answer.tally.signature == round, "rank {} is in the wrong round", raw(rank));
   world_.require((present & reported_) == 0 || team != everybody_, "a failed rank took part in a collective");
   world_.require((team & ~present & ~reported_) == 0, "rank {} was not told who is missing", raw(rank));

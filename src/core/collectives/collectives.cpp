@@ -6,7 +6,9 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kFanOut = 8;
-constexpr std::size_t kLargeFrom = 96;  // With less, a message is not much larger than the pings that vouch for it.
+constexpr std::size_t kLargeFrom = 96;   // With less, a message is not much larger than the pings that vouch for it.
+constexpr std::uint64_t kLastRound = 3;  // Of a series that closes.
+constexpr std::size_t kMostReporters = 4096;  // Beyond so many groups with failed members, one may report them again.
 
 std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
   std::uint32_t ranks = 0;
@@ -56,21 +58,37 @@ bool Collectives::set_rooms_aside() {
   return true;
 }
 
-// Every message tells how many rounds its sender has finished. Returns null if the era is not one to take part in.
+// Every message tells how many rounds its sender has finished. Returns null if a group's has been overtaken, or if the
+// era is not one to take part in.
 Collectives::Team* Collectives::hear_of(NodeId from, const wire::Round& round, std::uint64_t finished_there) {
-  heard_[from] = round.serial;
   const Series id{round.era, round.team};
+  if (id.era != 0 && round.serial <= heard_[from]) return nullptr;
+  heard_[from] = std::max(heard_[from], round.serial);
   if (id.era != 0 && id.era != era_ && id.era != era_ + 1) return nullptr;  // No survivor's node is further ahead.
-  Team& team = teams_[id];
-  if (team.withheld && finished_there >= team.finished) release_all(id, team);
+  const auto [at, is_new] = teams_.try_emplace(id);
+  if (is_new) only_heard_of_.push_back(id);
+  Team& team = at->second;
+  const bool is_of_this_series =
+      id.era == 0 || (round.failures == team.tree.failures && std::ranges::count(team.tree.children, from) > 0);
+  if (team.withheld && finished_there == team.finished && is_of_this_series) release_all(id, team);
   return &team;
+}
+
+void Collectives::forget_if_blank(Series id) {
+  const auto at = teams_.find(id);
+  if (id.era == 0 || at == teams_.end() || open_.contains(id)) return;
+  if (at->second.finished == 0 && at->second.arrivals.empty()) teams_.erase(at);
 }
 
 // A node that is still in the round which has finished here may have missed its outcome. Returns whether that
 // was the round. A query about the next tells a root that we have the outcome, and any other node what it has missed.
 bool Collectives::repeat_outcome(NodeId to, Team& team, const wire::Round& round) {
-  if (round.number == 0 || round.number != team.finished) return false;
   const Series id{round.era, round.team};
+  if (id.era != 0 && team.finished == 0 && round.number == kLastRound) {
+    send<wire::Outcome>(to, id, kLastRound, Contribution{}.encode());
+    return true;
+  }
+  if (round.number == 0 || round.number != team.finished) return false;
   if (std::uint64_t& serial = team.outcome_serials[to]; round.heard >= serial && !jammed_.contains(to))
     serial = send<wire::Outcome>(to, id, team.finished, team.outcome.encode());
   else
@@ -90,7 +108,7 @@ void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes pa
   const wire::Round& round = outcome.round;
   const Series id{round.era, round.team};
   Team* team = hear_of(from, round, round.number);
-  if (team == nullptr || round.number != team->finished + 1 || !open_.contains(id)) return;
+  if (team == nullptr || team->withheld || round.number != team->finished + 1 || !open_.contains(id)) return;
   // A node that has dropped out of the tree may hold an outcome that the others have since decided afresh.
   const Tree& tree = team->tree;
   if (round.failures != view_.failures() || tree.failures != view_.failures()) return;
@@ -139,7 +157,8 @@ void Collectives::open_for_query(Series id, Team& team, std::uint32_t failures, 
 void Collectives::follow_waits(Series id, Team& team) {
   for (Series other_id : open_) {
     Team& other = teams_.at(other_id);
-    if (other_id.era != era_ || other_id == id || other.withheld || other.tree.failures != view_.failures()) continue;
+    if (other_id.era != era_ || other_id == id || other.withheld || other.closing) continue;
+    if (other.tree.failures != view_.failures()) continue;
     for (std::uint32_t local_rank : team.tree.local_ranks) {
       const auto strayed = other.strayed.find(local_rank);
       const bool is_in_next_round = strayed != other.strayed.end() && strayed->second != nullptr;
@@ -172,24 +191,36 @@ bool Collectives::is_ending_era(std::uint32_t local_rank) const {
 void Collectives::forget_past_eras() {
   for (auto at = teams_.lower_bound({1, 0}); at != teams_.end() && at->first.era < era_; at = teams_.erase(at)) {
     const auto& [id, team] = *at;
-    const std::uint32_t survivors = survivors_before(id, team);
-    if (survivors < count_ranks(team.members)) survivors_[id.team] = survivors;
+    note_survivors(id.team, survivors_before(id, team), count_ranks(team.members));
     open_.erase(id);
   }
 }
 
+void Collectives::note_survivors(std::uint64_t team, std::uint32_t survivors, std::uint32_t members) {
+  if (survivors >= members) return;
+  const auto next = std::next(survivors_.insert_or_assign(team, survivors).first);
+  if (survivors_.size() > kMostReporters) survivors_.erase(next == survivors_.end() ? survivors_.begin() : next);
+}
+
 // As of the team's last round.
 std::uint32_t Collectives::survivors_before(Series id, const Team& team) const {
-  if (team.finished > 0) return team.outcome.tally.survivors;
+  if (team.finished > 0 && !team.closing) return team.outcome.tally.survivors;
   const auto known = survivors_.find(id.team);
   return known != survivors_.end() ? known->second : count_ranks(team.members);
 }
 
 void Collectives::poll(Instant now, bool settled) {
   forget_past_eras();
+  for (const Series id : std::exchange(only_heard_of_, {})) forget_if_blank(id);
   for (auto at = open_.begin(); at != open_.end();) {
     const Series id = *at++;
-    if (id.era == 0 || id.era == era_) advance(id, teams_[id], now, settled);
+    if (id.era == 0) advance(id, teams_[id], now, settled);
+    // A group's next round may need nothing more.
+    for (std::uint64_t finished = UINT64_MAX;
+         id.era == era_ && open_.contains(id) && finished != teams_[id].finished;) {
+      finished = teams_[id].finished;
+      advance(id, teams_[id], now, settled);
+    }
   }
 }
 
@@ -217,7 +248,7 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
       for (NodeId child : tree.children) send<wire::Query>(child, id, team.finished);
     return;
   }
-  if (overdue && id.era != 0) follow_waits(id, team), count_strays(id, team, now);
+  if (overdue && id.era != 0 && !team.closing) follow_waits(id, team), count_strays(id, team, now);
   auto sum = settled && !team.arrived ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
     if (sum->tally.survivors < survivors_before(id, team))
@@ -268,8 +299,9 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
            team.strayed.contains(local_rank) || (id.era != 0 && is_ending_era(local_rank));
   };
   const auto is_here = [&](NodeId child) { return has_arrived(team, child); };
-  if (!std::ranges::all_of(team.tree.local_ranks, has_entered) || !std::ranges::all_of(team.tree.children, is_here))
-    return std::nullopt;
+  if (!std::ranges::all_of(team.tree.children, is_here)) return std::nullopt;
+  if (team.closing) return Contribution{};
+  if (!std::ranges::all_of(team.tree.local_ranks, has_entered)) return std::nullopt;
   Contribution sum;
   for (std::uint32_t local_rank : team.tree.local_ranks) {
     if (!team.entered.contains(local_rank)) {
@@ -284,6 +316,8 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
   }
   for (NodeId child : team.tree.children) sum.add(team.arrivals.at(child).contribution);
   sum.tally.view = std::max(sum.tally.view, view_.version());
+  sum.tally.stamp = std::max<std::uint64_t>(sum.tally.stamp, stamp_ + 1);
+  sum.tally.closes |= id.era != 0 && team.finished == 0 && teams_.size() > memory_.shape().kept_teams;
   return sum;
 }
 
@@ -295,14 +329,29 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
   if (id.era == 0) ++era_;
+  stamp_ = std::max<std::uint64_t>(stamp_, team.outcome.tally.stamp);
   const std::vector<std::byte> encoded = team.outcome.encode();
   team.outcome_serials = {{source, UINT64_MAX}};
   for (NodeId child : team.tree.children)
     if (child != source) team.outcome_serials[child] = send<wire::Outcome>(child, id, team.finished, encoded);
+  if (team.closing) {
+    team.arrived = false;
+    team.ask_at = kNever;
+    if (team.finished == kLastRound) begin_anew(id, team);
+    return;
+  }
+  team.closing = id.era != 0 && team.finished == 1 && team.outcome.tally.closes;
+  if (team.closing) note_survivors(id.team, team.outcome.tally.survivors, count_ranks(team.members));
   // Asking about the next round tells the root that this one has arrived.
   if (source == team.tree.root) send<wire::Query>(source, id, team.finished + 1);
   team.withheld = source == kNoNode && !team.tree.children.empty();
   if (!team.withheld) release_all(id, team);
+}
+
+void Collectives::begin_anew(Series id, Team& team) {
+  team = {.members = std::move(team.members), .tree = std::move(team.tree), .entered = std::move(team.entered)};
+  if (team.entered.empty()) open_.erase(id);
+  forget_if_blank(id);
 }
 
 void Collectives::release_all(Series id, Team& team) {
@@ -310,7 +359,7 @@ void Collectives::release_all(Series id, Team& team) {
   team.entered.clear();
   team.arrived = team.withheld = false;
   team.ask_at = kNever;
-  open_.erase(id);
+  if (!team.closing) open_.erase(id);
   for (const auto& [local_rank, next_call] : std::exchange(team.strayed, {}))
     if (next_call != nullptr) enter(*next_call);
 }
@@ -331,7 +380,7 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
   if (goes_ahead && !is_table)
     if (const auto table = tables_.extract(call.segment))
       heap_.release_metadata(table.mapped().place, table.mapped().bytes);
-  call.round = (id.era << 32) + team.finished;
+  call.round = team.closing ? std::uint64_t{1} << 63 | call.tally.stamp : (id.era << 32) + team.finished;
   std::ranges::copy(bytes_of(call), entry.header.begin());
   if (entry.op->finish({})) outbox_.wake(*entry.op);
 }

@@ -16,6 +16,12 @@
 // Those rounds therefore divide time into eras. A group's series begins anew in each, and the last is forgotten. And a
 // member that is in the round that ends an era can never join its group in that era, so it counts as refusing.
 //
+// Within an era, a node remembers only so many groups. Beyond that, it has a new series closed after its first round.
+// Two empty rounds follow, for which no rank is needed, and a node that finishes the second forgets the series. No
+// survivor's node is two rounds ahead of another, so the three numbers still tell who is behind, and a node that
+// remembers nothing knows that round 3 has finished. Only an old message could mislead. But it is either of an old
+// tree, or a later one from the same node has been heard.
+//
 // A member that is in another group's round will join its own only after that. So queries carry the rounds that cannot
 // finish before theirs, and pass them on through such members. A round that meets itself there is in a cycle, which no
 // delay can bring about and none can end. The member that closes the cycle counts as refusing too.
@@ -100,12 +106,14 @@ class Collectives : ConductorPart {
     std::map<std::uint32_t, Op*> strayed;   // Local ranks whose stray counts for this round, and any call for the next.
     bool arrived = false;                   // In this tree.
     bool withheld = false;                  // Those who have entered are of the finished round.
+    bool closing = false;  // Its one round has finished. Unless withheld, entries are of the next series.
     Instant ask_at = kNever;
     std::uint64_t arrive_serial = 0;                  // Of the last Arrive that was sent.
     std::map<NodeId, std::uint64_t> outcome_serials;  // Likewise, of `outcome`. The highest, for the node that sent it.
   };
 
   Team* hear_of(NodeId from, const wire::Round& round, std::uint64_t finished_there);
+  void forget_if_blank(Series id);
   bool repeat_outcome(NodeId to, Team& team, const wire::Round& round);
   bool has_arrived(const Team& team, NodeId child) const;
   void open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
@@ -114,11 +122,13 @@ class Collectives : ConductorPart {
   static std::vector<std::byte> query_of(const Team& team);
   void forget_past_eras();
   std::uint32_t survivors_before(Series id, const Team& team) const;
+  void note_survivors(std::uint64_t team, std::uint32_t survivors, std::uint32_t members);
   bool is_ending_era(std::uint32_t local_rank) const;
   void plant_tree(Team& team) const;
   void advance(Series id, Team& team, Instant now, bool settled);
   std::optional<Contribution> collect(Series id, const Team& team) const;
   void finish(Series id, Team& team, Contribution outcome, NodeId source);
+  void begin_anew(Series id, Team& team);
   void release_all(Series id, Team& team);
   void release(Series id, const Entry& entry, const Team& team);
   std::size_t longest_table() const;  // In bytes.
@@ -129,10 +139,12 @@ class Collectives : ConductorPart {
 
   Heap& heap_;
   std::map<Series, Team> teams_;
-  std::set<Series> open_;  // Those with a round that this node takes part in.
+  std::set<Series> open_;              // Those with a round that this node takes part in.
+  std::vector<Series> only_heard_of_;  // Since the last poll. It may have been a last word about a closed series.
   std::uint64_t era_ = 1;
+  std::uint64_t stamp_ = 0;  // The highest of any round that has finished here.
   const Team* whole_job_ = nullptr;
-  // By team, the survivors of groups that have reported a failure, so that no later era reports it again.
+  // By team, the survivors of groups that have reported a failure, so that no later series reports it again.
   std::map<std::uint64_t, std::uint32_t> survivors_;
   std::map<SegmentId, Table> tables_;
   std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.

@@ -125,7 +125,8 @@ struct NodeShape {
   std::uint32_t ranks, nodes, local_ranks, ops_per_rank;
   std::uint64_t staging_bytes, buffer_bytes;  // For each local rank.
   std::uint64_t cache_bytes, heap_bytes;
-  std::uint32_t cramped_by = 0;  // The Ulimit that made the heap smaller than usual, if any.
+  std::uint32_t cramped_by = 0;    // The Ulimit that made the heap smaller than usual, if any.
+  std::uint32_t kept_teams = 128;  // See core/collectives/collectives.h.
 
   // The part of the heap that is set aside for the lanes' buffers.
   std::uint64_t receiving_bytes() const { return std::min<std::uint64_t>(heap_bytes / 8, local_ranks * 64 * MiB); }

@@ -37,8 +37,10 @@ struct Tally {
   std::uint32_t warning = FERRY_OK;  // The worst that a fence met.
   std::uint64_t flags = 0;           // Or-ed together.
   std::uint32_t survivors = 0;
-  std::uint32_t failures = 0;  // View::failures when it was decided.
-  std::uint64_t view = 0;      // The newest View::version that any node had seen when it arrived.
+  std::uint32_t failures = 0;    // View::failures when it was decided.
+  std::uint64_t view = 0;        // The newest View::version that any node had seen when it arrived.
+  std::uint64_t stamp : 63 = 0;  // Above that of every round that any of the team's nodes had finished.
+  std::uint64_t closes : 1 = 0;  // Some node cannot afford to remember the group.
 
   Seal seal() const { return {std::uint32_t(view), failures}; }
 };
@@ -52,7 +54,7 @@ struct CollectiveCall {
   SegmentId segment;         // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
   Place table;               // Out: where a long table is.
   // Out: the team's collectives so far, this one included. For a group, those of this era
-  // (core/collectives/collectives.h), plus the era times 2^32.
+  // (core/collectives/collectives.h), plus the era times 2^32; or, if the round closes its series, 2^63 plus its stamp.
   std::uint64_t round;
   Duration timeout;  // How long to wait for a member whose own call has gone astray.
 };
