@@ -1,20 +1,21 @@
-# Open: an agent's queues ignore how little its machine has to spare
+# An agent's queues ignored how little its machine had to spare
 
 **How it showed.** K38's rest. With `FERRY_MEMORY=4MiB`, eight ranks wrote to a node whose mirror was paused, and its agent took several times
-that much of private memory. Where a machine has no more, the kernel kills, and the agent is a likely victim.
+that much of private memory. Where a machine has no more, the kernel kills.
 
-**Cause.** Logs and windows shrank under a ulimit, but not with `FERRY_MEMORY`.
+**Cause.** Logs and windows shrank under a ulimit, but neither with `FERRY_MEMORY`, nor with what the machine or its control group had free.
 
-**Fix.** They are sized by that too (`NodeFile::room_for_queues`), so the logs take about an eighth of it, or of the
-[least that an agent needs](tight_limit_stalls_agent.md). They are not charged to the limit itself, which says what segments may take.
+**Fix.** They are sized by both (`NodeFile::room_for_queues`), so the logs take about an eighth of the smaller, or of the
+[least that an agent needs](tight_limit_stalls_agent.md). The nodes of a machine share half of what it has free, the slack included that segments
+must leave. Lanes that have work look again four times a second, so the bounds follow as segments and programs fill the machine.
 
-Without `FERRY_MEMORY`, segments leave a thirty-second of the machine or control group free, and 64 MiB. The queues have their usual bounds
-then, and a pause under load can fill them beyond that slack. That part is open: they would have to fit into each node's share of it.
+The queues are not charged to `FERRY_MEMORY` itself, which says what segments may take. Bounce buffers are not counted either. If they or
+the program use up the rest, [a rank is killed and not its agent](kernel_kills_agent_first.md).
 
-**Test.** `AnAgent.KeepsItsQueuesSmallInANodeWithLittleMemory`. The rest is
-[`open.agent_memory_is_not_counted`](../../tests/open/agent_memory_is_not_counted.sh), which is expected to fail.
+**Test.** `AnAgent.KeepsItsQueuesSmallInANodeWithLittleMemory` and `AnAgent.KeepsItsQueuesSmallOnAMachineWithLittleToSpare`. The second is only
+shown a control group. No real one was tried.
 
-**Cost.** Smaller windows where `FERRY_MEMORY` is below 512 MiB for each rank. Not measured.
+**Cost.** Smaller windows where `FERRY_MEMORY` is below 512 MiB for each rank, or where the machine has less than 1 GiB free for each. Not measured.
 
-**Attack.** A reviewer who did not write it showed six nodes of eight ranks a control group of 1 GiB, whose slack is 96 MiB. In a pause one
-agent took 117 MiB.
+**Attack.** A reviewer who did not write the part about `FERRY_MEMORY` showed six nodes of eight ranks a control group of 1 GiB, whose slack is
+96 MiB. In a pause one agent took 117 MiB. Now it takes 7.

@@ -12,11 +12,12 @@ namespace ferry {
 LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log,
                        std::shared_ptr<const View> view, Duration spin)
     : Worker(file, secret, name),
+      file_(file),
       log_(log),
       spin_(spin),
       round_trip_(file.memory().header().round_trip),
-      lane_(file.memory(), file.heap(), *this, name.channel,
-            LaneLimits::within(file.room_for_queues(), file.memory().shape().local_ranks)) {
+      lane_(file.memory(), file.heap(), *this, name.channel) {
+  fit_queues(Clock::now());
   transport_->on_view(*view);
   lane_.on_view(std::move(view));
   std::promise<void> end;
@@ -50,6 +51,12 @@ void LaneThread::adopt(Fd socket, const Hello& hello) {
   });
 }
 
+void LaneThread::fit_queues(Instant now) {
+  file_.share_machine(now);
+  if (const std::uint64_t room = file_.room_for_queues(); std::exchange(room_for_queues_, room) != room)
+    lane_.set_limits(LaneLimits::within(room, file_.memory().shape().local_ranks));
+}
+
 Instant LaneThread::count_busy_time() {
   const Instant now = Clock::now();
   inbox_.busy_ns += (now - std::exchange(busy_since_, now)) / 1ns;
@@ -69,6 +76,7 @@ void LaneThread::run() {
   Spinner spinner;
   while (!stopping_) {
     const Instant now = count_busy_time();
+    fit_queues(now);
     bool again = lane_.poll(now);
     again |= transport_->flush();
     if (again) {

@@ -24,6 +24,7 @@ class LaneThread final : public Worker {
 
  private:
   void run();
+  void fit_queues(Instant now);
   Instant count_busy_time();  // Returns the time.
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
@@ -33,6 +34,8 @@ class LaneThread final : public Worker {
   MutableBytes landing(NodeId from, const Message& message) override { return lane_.landing(from, message); }
   void on_reset(NodeId node) override { lane_.on_reset(node); }
 
+  NodeFile& file_;
+  std::uint64_t room_for_queues_ = 0;  // That the lane's limits are for.
   EventLog& log_;
   const Duration spin_;
   const std::atomic<Duration>& round_trip_;

@@ -54,6 +54,14 @@ void require(std::uint64_t needed, std::string_view what, std::uint64_t limit, s
 }  // namespace
 
 void secure_limits(const Plan& plan) {
+  // Both holders of some memory work alike, so they would reach this limit together. Its SIGKILL cannot be ignored.
+  if (rlimit time{}; plan.survive && getrlimit(RLIMIT_CPU, &time) == 0 && time.rlim_max != RLIM_INFINITY)
+    throw std::runtime_error(
+        fmt::format("--survive cannot keep memory safe: the kernel would kill every agent after {} s of processor "
+                    "time; lift the hard "
+                    "limit (ulimit -Ht), or set only the soft one",
+                    time.rlim_max));
+
   // The view makes the real choice, from what the agents report.
   const std::uint64_t likely_lanes =
       default_lanes({.cores = std::thread::hardware_concurrency() / plan.nodes,

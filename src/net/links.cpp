@@ -8,7 +8,6 @@
 
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
-#include "memory/pages/process_limits.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
@@ -100,7 +99,7 @@ Links::~Links() = default;
 void Links::on_view(const View& view) {
   const bool had_started = std::exchange(has_started_, view.started());
   view_ = &view;
-  most_backlog_ = std::min<std::uint64_t>(kTotalBacklog, working_memory() / 8 / std::max(view.rules().lanes, 1u));
+  lanes_ = std::max(view.rules().lanes, 1u);
   flow_control_.set_limits(FlowLimits::of(view, self_.node));
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
@@ -221,7 +220,8 @@ PacketCounts Links::packets(NodeId node) {
 
 bool Links::congested(NodeId node) {
   const bool is_short = file_.memory().header().short_of_memory.load(std::memory_order_relaxed);
-  if (!is_short && backlog_ + flow_control_.held_bytes() < most_backlog_) return false;
+  const std::uint64_t most_backlog = std::min<std::uint64_t>(kTotalBacklog, file_.room_for_queues() / 8 / lanes_);
+  if (!is_short && backlog_ + flow_control_.held_bytes() < most_backlog) return false;
   const auto& accepted = peers_[node].accepted;
   return accepted && accepted->queue.size() + accepted->held_bytes() >= kPeerBacklog;
 }

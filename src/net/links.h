@@ -83,7 +83,7 @@ class Links {
   std::vector<Connection*> unflushed_;
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.
-  std::size_t most_backlog_ = 0;                      // Beyond it, each peer gets only a little more.
+  std::uint32_t lanes_ = 1;                           // Of this agent. They share its room for backlogs.
   std::uint64_t dials_ = 0, masks_ = 0;
   std::unique_ptr<std::byte[]> scratch_;
 };

@@ -236,11 +236,11 @@ TEST(AGroup, IsForgottenWithoutACollectiveOfTheWholeJob) {
   GTEST_SKIP() << "the sanitizers keep what is freed";
 #endif
   Job job({.nodes = 3, .ranks_per_node = 4});
-  job.on_all([] { use_groups(1024, 1536, false); });
+  job.on_all([] { use_groups(1280, 1536, false); });
   const long before[] = {private_kib(job.agent(0)), private_kib(job.agent(2))};
-  job.on_all([] { use_groups(1536, 3584, false); });
-  EXPECT_LT(private_kib(job.agent(0)) - before[0], 500);
-  EXPECT_LT(private_kib(job.agent(2)) - before[1], 500);
+  job.on_all([] { use_groups(1536, 2560, false); });
+  EXPECT_LT(private_kib(job.agent(0)) - before[0], 400);
+  EXPECT_LT(private_kib(job.agent(2)) - before[1], 400);
 }
 
 // Its segments still get ids of their own, its sealings are told apart, and it hears of a failure once.

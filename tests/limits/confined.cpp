@@ -278,10 +278,14 @@ std::size_t kib_in_status(pid_t process, const std::string& field) {
 }
 
 // The mirror of rank 0 stands still, and the ranks of all other nodes write to it.
-void measure_agent_during_a_pause() {
+void measure_agent_during_a_pause(bool fills_group) {
   join();
   ferry_segment segment;
   OK(ferry_alloc(MiB, nullptr, &segment));
+  if (fills_group && me == 0) {  // The test has made these files up.
+    for (const char* file : {"memory.current", "memory/memory.usage_in_bytes"})
+      REQUIRE(std::ofstream(std::string("/sys/fs/cgroup/") + file) << 4000 * MiB);
+  }
   std::int64_t mirror = me == 1 ? getpgrp() : 0;
   OK(ferry_allreduce(&mirror, 1, FERRY_INT64, FERRY_SUM));
   sleep(1);  // So that the mirror has left the collective.
@@ -296,6 +300,23 @@ void measure_agent_during_a_pause() {
   if (me > 1) usleep(300'000);
   for (char i = 1; me > 1 && i <= 8; ++i)
     OK(ferry_put({segment, 0, 0}, std::vector<char>(MiB, i).data(), MiB, nullptr));
+}
+
+// The agent maps all of its node's segments, and so is larger than any rank.
+void compare_oom_scores() {
+  const auto number = [](pid_t process, const std::string& file) {
+    int value;
+    REQUIRE(std::ifstream("/proc/" + std::to_string(process) + "/" + file) >> value);
+    return value;
+  };
+  const int before = number(getpid(), "oom_score_adj");
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(64 * MiB, nullptr, &segment));
+  REQUIRE(std::abs(before) > 900 || number(getpid(), "oom_score") > number(getpgrp(), "oom_score"));
+  OK(ferry_finalize());
+  REQUIRE(number(getpid(), "oom_score_adj") == before);
+  std::exit(0);
 }
 
 // Rank 0 has no part. It needs a gate, the keys and one slot, which may each lie across two chunks of 2 MiB. Its node's
@@ -320,25 +341,28 @@ void look_from_outside() {
   if (me == 0) REQUIRE(std::system(("$STATUS local-" + std::to_string(getppid())).c_str()) == 0);
 }
 
-const std::map<std::string, void (*)()> kScenes{{"fit", fit},
-                                                {"too-much", ask_for_too_much},
-                                                {"refused", fail_to_join},
-                                                {"lock-before", lock_before_joining},
-                                                {"lock-after", lock_after_joining},
-                                                {"lock-put", lock_and_put},
-                                                {"lock-in-phase", lock_in_a_phase},
-                                                {"give-back", give_addresses_back},
-                                                {"no-addresses", run_out_of_addresses},
-                                                {"outlive", [] { outlive_a_node(); }},
-                                                {"outlive-with-sigwinch", [] { outlive_a_node(SIGWINCH); }},
-                                                {"outlive-with-sigxcpu", [] { outlive_a_node(SIGXCPU); }},
-                                                {"crowded-pause", write_everywhere_during_a_pause},
-                                                {"fill-and-put", fill_and_put},
-                                                {"tables", fill_with_tables},
-                                                {"pause", [] { write_during_a_pause(false); }},
-                                                {"pause-without-addresses", [] { write_during_a_pause(true); }},
-                                                {"measured-pause", measure_agent_during_a_pause},
-                                                {"status", look_from_outside}};
+const std::map<std::string, void (*)()> kScenes{
+    {"fit", fit},
+    {"too-much", ask_for_too_much},
+    {"refused", fail_to_join},
+    {"lock-before", lock_before_joining},
+    {"lock-after", lock_after_joining},
+    {"lock-put", lock_and_put},
+    {"lock-in-phase", lock_in_a_phase},
+    {"give-back", give_addresses_back},
+    {"no-addresses", run_out_of_addresses},
+    {"outlive", [] { outlive_a_node(); }},
+    {"outlive-with-sigwinch", [] { outlive_a_node(SIGWINCH); }},
+    {"outlive-with-sigxcpu", [] { outlive_a_node(SIGXCPU); }},
+    {"crowded-pause", write_everywhere_during_a_pause},
+    {"fill-and-put", fill_and_put},
+    {"tables", fill_with_tables},
+    {"pause", [] { write_during_a_pause(false); }},
+    {"pause-without-addresses", [] { write_during_a_pause(true); }},
+    {"measured-pause", [] { measure_agent_during_a_pause(false); }},
+    {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
+    {"oom-scores", compare_oom_scores},
+    {"status", look_from_outside}};
 
 }  // namespace
 

@@ -111,6 +111,28 @@ TEST(AnAgent, KeepsItsQueuesSmallInANodeWithLittleMemory) {
   run(std::string(kPatiently) + "FERRY_MEMORY=4MiB", "measured-pause", "--nodes 10");
 }
 
+// The job is only shown a control group, in the files of both versions. It is nearly full, or fills up once the job
+// runs.
+TEST(AnAgent, KeepsItsQueuesSmallOnAMachineWithLittleToSpare) {
+  if (std::system("unshare --mount true") != 0) GTEST_SKIP() << "no mount namespace can be made";
+  for (const char* scene : {"measured-pause", "measured-pause-when-full"})
+    run(fmt::format(
+            "{} unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory && "
+            "echo {} | tee memory.max > memory/memory.limit_in_bytes && exec \"$@\"' -",
+            kPatiently, scene == std::string("measured-pause") ? 256 << 20 : 4ull << 30),
+        scene, "--nodes 10");
+}
+
+TEST(AnAgent, IsNotTheFirstToBeKilledForWantOfMemory) { run("", "oom-scores"); }
+
+TEST(AJob, ThatIsToSurviveIsRefusedUnderAHardLimitOnTime) {
+  Child job = start("prlimit --cpu=3600", "fit", "--nodes 2 --survive");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.output(), HasSubstr("ulimit -Ht"));
+  run("prlimit --cpu=3600:unlimited", "fit", "--nodes 2 --survive");
+  run("prlimit --cpu=3600", "fit", "--nodes 2");
+}
+
 // It keeps the log, and takes every node of its machine with it.
 constexpr char kSurviving[] = "--nodes 3 --ranks-per-node 1 --survive";
 

@@ -39,6 +39,7 @@ void discard_pages(std::byte* start, std::size_t bytes) {
 }
 
 std::uint64_t spare_memory() { return sim::memory_to_spare; }
+std::uint64_t slack_of_memory() { return 0; }
 std::uint64_t installed_memory() { return UINT64_MAX; }
 
 }  // namespace ferry

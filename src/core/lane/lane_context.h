@@ -111,7 +111,7 @@ class LaneContext {
   Inbox& inbox;
   const NodeId self;
   const std::uint32_t lane;
-  const LaneLimits limits;
+  LaneLimits limits;  // The bounds on queues may change between any two calls of the lane.
   std::shared_ptr<const View> view;
   std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.

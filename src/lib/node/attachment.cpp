@@ -31,6 +31,8 @@ Attachment::Attachment(std::shared_ptr<Ticket> ticket, const Settings& settings)
   memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
   if (!memory_->keep(memory_->staging(local_rank_), kHugePageBytes + memory_->shape().staging_bytes))
     throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());
+  // A kernel that runs out of memory kills the largest process, which is the agent. A rank's end loses no fenced data.
+  if (ranks() > 1) added_oom_score_ = add_to_oom_score(1000);
 }
 
 void Attachment::submit(Op& op, std::uint32_t channel) const {
@@ -57,6 +59,7 @@ std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
 }
 
 Attachment::~Attachment() {
+  if (added_oom_score_ != 0) add_to_oom_score(-added_oom_score_);
   if (gave_up_) shutdown(ticket_->socket.get(), SHUT_RDWR);  // A child of the rank may keep the socket open.
 }
 

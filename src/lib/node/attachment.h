@@ -63,6 +63,7 @@ class Attachment {
   Settings settings_;
   Rank rank_;
   std::uint32_t local_rank_ = 0;
+  int added_oom_score_ = 0;
   std::atomic<bool> gave_up_ = false;
   std::shared_ptr<Ticket> ticket_;
   std::optional<Window> window_;

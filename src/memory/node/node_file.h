@@ -16,8 +16,10 @@ class NodeFile {
   int fd() const { return file_.get(); }
   const NodeMemory& memory() const { return memory_; }
   Heap& heap() { return heap_; }
-  // What the agent's queues must fit into, beside the file: by its ulimits, and in proportion to FERRY_MEMORY.
-  std::uint64_t room_for_queues() const { return plan_.room_for_queues; }
+  // What the agent's queues must fit into, beside the file: by its ulimits, in proportion to FERRY_MEMORY, and by this
+  // node's share of what its machine has free. For any thread.
+  std::uint64_t room_for_queues() const { return std::min(plan_.room_for_queues, share_of_machine_.load()); }
+  void share_machine(Instant now);  // Lanes call this while they work. Now and then it asks the kernel.
   std::optional<off_t> offset_of(const std::byte* pointer) const {
     const std::uint64_t offset =
         reinterpret_cast<std::uintptr_t>(pointer) - reinterpret_cast<std::uintptr_t>(window_.base());
@@ -37,6 +39,9 @@ class NodeFile {
   Window window_;
   NodeMemory memory_;
   Heap heap_;
+  const std::uint64_t slack_ = slack_of_memory();
+  std::atomic<Instant> share_again_at_{};
+  std::atomic<std::uint64_t> share_of_machine_ = UINT64_MAX;
 };
 
 }  // namespace ferry

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <fstream>
 #include <string>
 #include <utility>
@@ -28,13 +29,15 @@ std::uint64_t number_in(const std::string& path, std::string_view key, std::uint
   return file >> number ? number : otherwise;
 }
 
+std::uint64_t slack_of(std::uint64_t total) { return total / 32 + 64 * MiB; }
+
 std::uint64_t leaving_slack(std::uint64_t spare, std::uint64_t total) {
-  return spare - std::min(spare, total / 32 + 64 * MiB);
+  return spare - std::min(spare, slack_of(total));
 }
 
 // Batch systems set their limit on some ancestor of our group, so every level counts.
-std::uint64_t spare_in_control_groups() {
-  std::uint64_t spare = UINT64_MAX;
+template <class Visit>
+void for_each_limited_group(Visit visit) {
   std::ifstream groups("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     const bool unified = line.starts_with("0::");
@@ -46,10 +49,9 @@ std::uint64_t spare_in_control_groups() {
       if (limit > installed_memory()) continue;
       const std::uint64_t used = number_in(prefix + (unified ? "current" : "usage_in_bytes"), "", 0);
       const std::uint64_t room = limit + number_in(prefix + "stat", "inactive_file", 0);
-      spare = std::min(spare, leaving_slack(room - std::min(room, used), limit));
+      visit(room - std::min(room, used), limit);
     }
   }
-  return spare;
 }
 
 // It allocates nothing, since malloc may need a mapping too.
@@ -129,7 +131,26 @@ std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_
 
 std::uint64_t spare_memory() {
   const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
-  return std::min(leaving_slack(available, installed_memory()), spare_in_control_groups());
+  std::uint64_t spare = leaving_slack(available, installed_memory());
+  for_each_limited_group(
+      [&](std::uint64_t free, std::uint64_t limit) { spare = std::min(spare, leaving_slack(free, limit)); });
+  return spare;
+}
+
+std::uint64_t slack_of_memory() {
+  std::uint64_t least = installed_memory();
+  for_each_limited_group([&](std::uint64_t, std::uint64_t limit) { least = std::min(least, limit); });
+  return slack_of(least);
+}
+
+int add_to_oom_score(int points) {
+  constexpr int kMost = 1000;
+  const Fd file(open("/proc/self/oom_score_adj", O_RDWR | O_CLOEXEC));
+  char text[16]{};
+  if (!file || read(file.get(), text, sizeof text - 1) <= 0) return 0;
+  const int before = std::atoi(text), after = std::clamp(before + points, -kMost, kMost);
+  const int length = std::snprintf(text, sizeof text, "%d", after);
+  return before != -kMost && write(file.get(), text, length) == length ? after - before : 0;
 }
 
 }  // namespace ferry

@@ -1,0 +1,13 @@
+# A hard limit on processor time killed both holders
+
+**How it showed.** Known. Under `ulimit -t`, the kernel sends SIGKILL to a process that reaches the hard limit. Agents work alike, and a busy one
+can get there before its ranks do. So a job with `--survive` could lose both copies without any fault.
+
+**Cause.** Agents inherit the limit, and cannot ignore that signal.
+
+**Fix.** `ferry run --survive` refuses to start under a hard limit, and names it. A soft one is only a warning, which agents ignore. Without
+`--survive` the first process to reach the limit ends the job, whichever it is. An agent that a rank has started, as under MPI, stays subject to the limit.
+
+**Test.** `AJob.ThatIsToSurviveIsRefusedUnderAHardLimitOnTime`.
+
+**Cost.** Such jobs are refused even if they would never have reached the limit.
