@@ -9,10 +9,10 @@ that much of private memory. Where a machine has no more, the kernel kills.
 [least that an agent needs](tight_limit_stalls_agent.md). The nodes of a machine share half of what it has free, the slack included that segments
 must leave. Lanes that have work look again four times a second, so the bounds follow as segments and programs fill the machine.
 
-The queues are not charged to `FERRY_MEMORY` itself, which says what segments may take. Bounce buffers are not counted either. If they or
-the program use up the rest, [a rank is killed and not its agent](kernel_kills_agent_first.md).
+The queues are not charged to `FERRY_MEMORY` itself, which says what segments may take. [Bounce buffers](bounce_buffers_overfill_machine.md)
+have room of their own. If the program uses up the rest, [a rank is killed and not its agent](kernel_kills_agent_first.md).
 
-**Test.** `AnAgent.KeepsItsQueuesSmallInANodeWithLittleMemory` and `AnAgent.KeepsItsQueuesSmallOnAMachineWithLittleToSpare`. The second is only
+**Test.** `AnAgent.KeepsItsQueuesSmallInANodeWithLittleMemory` and `InAControlGroup.ThatIsSmallQueuesAreSmall` and `ThatFillsUpQueuesShrink`. Those are only
 shown a control group. No real one was tried.
 
 **Cost.** Smaller windows where `FERRY_MEMORY` is below 512 MiB for each rank, or where the machine has less than 1 GiB free for each. Not measured.

@@ -302,6 +302,14 @@ void measure_agent_during_a_pause(bool fills_group) {
     OK(ferry_put({segment, 0, 0}, std::vector<char>(MiB, i).data(), MiB, nullptr));
 }
 
+// In a control group of 1 GiB, the bounce buffers of 32 ranks may come to 320 MiB.
+void leave_room_for_bounce_buffers() {
+  join();
+  ferry_segment segment;
+  REQUIRE(ferry_alloc(12 * MiB, nullptr, &segment) == FERRY_ERR_NO_MEMORY);
+  OK(ferry_alloc(4 * MiB, nullptr, &segment));
+}
+
 // The agent maps all of its node's segments, and so is larger than any rank.
 void compare_oom_scores() {
   const auto number = [](pid_t process, const std::string& file) {
@@ -361,6 +369,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"pause-without-addresses", [] { write_during_a_pause(true); }},
     {"measured-pause", [] { measure_agent_during_a_pause(false); }},
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
+    {"bounce-buffers", leave_room_for_bounce_buffers},
     {"oom-scores", compare_oom_scores},
     {"status", look_from_outside}};
 

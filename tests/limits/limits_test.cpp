@@ -111,16 +111,23 @@ TEST(AnAgent, KeepsItsQueuesSmallInANodeWithLittleMemory) {
   run(std::string(kPatiently) + "FERRY_MEMORY=4MiB", "measured-pause", "--nodes 10");
 }
 
-// The job is only shown a control group, in the files of both versions. It is nearly full, or fills up once the job
-// runs.
-TEST(AnAgent, KeepsItsQueuesSmallOnAMachineWithLittleToSpare) {
-  if (std::system("unshare --mount true") != 0) GTEST_SKIP() << "no mount namespace can be made";
-  for (const char* scene : {"measured-pause", "measured-pause-when-full"})
-    run(fmt::format(
-            "{} unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory && "
-            "echo {} | tee memory.max > memory/memory.limit_in_bytes && exec \"$@\"' -",
-            kPatiently, scene == std::string("measured-pause") ? 256 << 20 : 4ull << 30),
-        scene, "--nodes 10");
+// The job is only shown a control group, in the files of both versions.
+struct InAControlGroup : testing::Test {
+  void SetUp() override {
+    if (std::system("unshare --mount true") != 0) GTEST_SKIP() << "no mount namespace can be made";
+  }
+  static std::string of(std::uint64_t mib) {
+    return fmt::format(
+        "{} unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory && "
+        "echo {} | tee memory.max > memory/memory.limit_in_bytes && exec \"$@\"' -",
+        kPatiently, mib << 20);
+  }
+};
+
+TEST_F(InAControlGroup, ThatIsSmallQueuesAreSmall) { run(of(256), "measured-pause", "--nodes 10"); }
+TEST_F(InAControlGroup, ThatFillsUpQueuesShrink) { run(of(4096), "measured-pause-when-full", "--nodes 10"); }
+TEST_F(InAControlGroup, SegmentsLeaveRoomForBounceBuffers) {
+  run(of(1024), "bounce-buffers", "--nodes 4 --ranks-per-node 8");
 }
 
 TEST(AnAgent, IsNotTheFirstToBeKilledForWantOfMemory) { run("", "oom-scores"); }

@@ -235,8 +235,13 @@ void Conductor::publish_view() {
     astray += view_.is_astray(Rank{rank});
     at_risk += shard.is_being_repaired() || shard.holds_writes || shard.state == PlacementState::orphaned;
   }
-  for (std::uint32_t node = 0; node < view_.layout().nodes(); ++node)
-    memory_.entry(NodeId{node}).same_machine = view_.node(NodeId{node}).kernel == join_.kernel;
+  std::size_t ranks_on_machine = 0;
+  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
+    const NodeInfo& info = view_.node(node);
+    memory_.entry(node).same_machine = info.kernel == join_.kernel;
+    if (info.original && info.machine == join_.machine) ranks_on_machine += view_.layout().ranks_on(node).size();
+  }
+  header.ranks_on_machine.set(ranks_on_machine);
   header.unprotected = any_unprotected;
   header.shards_at_risk.set(at_risk);
   header.shards_astray.set(astray);

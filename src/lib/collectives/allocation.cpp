@@ -73,7 +73,7 @@ Status Allocation::admit(const Segment& segment) const {
                                             " for it, mirrors included, and may take only " + in_mib(allowance) +
                                             " more");
   // What was freed just now may still be on its way back to the kernel.
-  for (std::uint64_t spare = spare_memory(), before = 0; on_machine > spare; spare = spare_memory()) {
+  for (std::uint64_t spare = memory.spare(), before = 0; on_machine > spare; spare = memory.spare()) {
     if (spare < std::exchange(before, spare) + 8 * MiB)
       return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) +
                                               " for it, mirrors included, and can spare " + in_mib(spare));

@@ -72,14 +72,14 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const bool is_unchecked = (unchecked_ += bytes) >= kCheckEvery;
   // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
   const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_) ||
-                    (prepaid == bytes && spare_memory() >= being_taken);
+                    (prepaid == bytes && spare_memory(0) >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
   being_taken_ -= bytes;
   return is_reserved;
 }
 
 bool Heap::can_spare(std::uint64_t bytes) {
-  if (spare_memory() < bytes) {
+  if (memory_.spare() < bytes) {
     const std::lock_guard lock(mutex_);
     if (shelf_.empty()) return false;
     clear_shelf();
@@ -133,7 +133,7 @@ void Heap::clear_shelf() {
 }
 
 bool Heap::earmark(std::uint64_t bytes, Room& earmarked) {
-  const std::uint64_t spare = spare_memory();
+  const std::uint64_t spare = memory_.spare();
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
   if (bytes > unpromised(spare, promised_)) clear_shelf();
@@ -152,7 +152,7 @@ void Heap::give_back(Room& earmarked) {
   earmarked = {};
 }
 
-Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory() + shelved_, promised_)}; }
+Room Heap::room() const { return {allowance_.get(), unpromised(memory_.spare() + shelved_, promised_)}; }
 
 Place Heap::allocate_metadata(std::uint64_t bytes) { return take(round_up(bytes, kPageBytes)); }
 

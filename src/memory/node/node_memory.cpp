@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "memory/pages/pages.h"
+
 namespace ferry {
 
 NodeMemory::Regions::Regions(const NodeShape& shape) {
@@ -34,6 +36,11 @@ NodeMemory NodeMemory::open(Window& window) {
   if (!window.keep(0, sizeof header) || !window.keep(0, table_bytes(header.shape)))
     throw std::runtime_error("cannot map the node's memory: " + why_mapping_failed());
   return NodeMemory(window.base()).through(window);
+}
+
+// Bounce buffers take memory only as they are used, and a pause has every rank use all of its own.
+std::uint64_t NodeMemory::spare() const {
+  return spare_memory(header().ranks_on_machine.get() * (staging_stride(shape()) + MiB));
 }
 
 Op* NodeMemory::checked_op(Place place) const {

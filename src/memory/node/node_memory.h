@@ -150,9 +150,10 @@ struct NodeHeader {
   std::atomic<Instant> in_job_until;     // Until then, no collective will complete without this node.
   std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
   LinkGauge link;
-  bool keeps_roles;   // However slow it is.
-  Counter allowance;  // What FERRY_MEMORY still lets the node take.
-  Counter spare;      // What the machine could still give it, when last measured.
+  bool keeps_roles;          // However slow it is.
+  Counter allowance;         // What FERRY_MEMORY still lets the node take.
+  Counter spare;             // What the machine could still give it, when last measured.
+  Counter ranks_on_machine;  // Of the nodes that were started with it.
   Counter failovers, shards_at_risk;
   Counter shards_astray, views_with_strays;  // As View::is_astray: how many are, and how many views have had any.
   Counter damaged_log_records;               // Between this node and the event log, either way.
@@ -235,6 +236,9 @@ class NodeMemory {
   Place buffers(std::uint32_t local_rank) const { return Place{regions_.buffers + local_rank * shape().buffer_bytes}; }
   Place cache() const { return Place{regions_.cache}; }
   Place heap() const { return Place{regions_.heap}; }
+
+  // What the machine could still give, with room left for the bounce buffers of all its ranks. It asks the kernel.
+  std::uint64_t spare() const;
 
   std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_unmirrored(shard)]; }
   std::uint32_t local_rank_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_rank; }
