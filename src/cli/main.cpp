@@ -45,7 +45,9 @@ int main(int argc, char** argv) {
   try {
     app.parse(argc, argv);
     spdlog::set_level(spdlog::level::from_str(ferry::Settings::from_environment().log));
-    return actions.at(app.get_subcommands().front()->get_name())();
+    const int status = actions.at(app.get_subcommands().front()->get_name())();
+    if (std::fflush(stdout) != 0 || std::ferror(stdout)) throw std::runtime_error("cannot write to standard output");
+    return status;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageStatus;
   } catch (const std::invalid_argument& error) {

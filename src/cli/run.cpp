@@ -35,6 +35,8 @@ void place_machine(Options& options) {
   Plan& plan = options.plan;
   if (const auto job = from_slurm({"SLURM_JOB_ID"}); job && plan.job.empty())
     plan.job = fmt::format("slurm-{}.{}", *job, from_slurm({"SLURM_STEP_ID"}).value_or(0));
+  if (!options.machine && from_slurm({"SLURM_LOCALID"}) > 0u)
+    refuse_to_be_one_of_several(plan.settings, "For one job, start one on each machine, with srun --ntasks-per-node=1");
   if (!options.machine) options.machine = from_slurm({"SLURM_NODEID"});
   if (!options.machines) options.machines = from_slurm({"SLURM_STEP_NUM_NODES", "SLURM_JOB_NUM_NODES", "SLURM_NNODES"});
   require(!plan.job.empty() && options.machine && options.machines,

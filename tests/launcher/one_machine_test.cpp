@@ -206,6 +206,8 @@ TEST(Run, LeavesRoomForTheDescriptorsOfStrangers) {
   EXPECT_THAT(job.output(), HasSubstr("file descriptors in one process, but the limit is 1200"));
 }
 
+TEST(Info, FailsIfItsOutputIsLost) { EXPECT_EQ(Child(FERRY_PROGRAM " info >/dev/full").wait(), 1); }
+
 TEST(Info, ShowsValuesAndDefaults) {
   const std::string text = shell("FERRY_LEASE=500ms " FERRY_PROGRAM " info");
   EXPECT_THAT(text, HasSubstr("FERRY_LEASE=500ms  (default: 1s)\n    How long a node may be silent"));

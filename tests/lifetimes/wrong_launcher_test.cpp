@@ -33,6 +33,14 @@ TEST_F(WrongLauncher, Srun) {
   expect_refusal(srun + FERRY_PROGRAM " run -- " + program.command(), "--etcd");
 }
 
+TEST_F(WrongLauncher, SrunWithASecondTaskOnAMachine) {
+  const Scratch shared;
+  const std::string run =
+      srun + "SLURM_STEP_NUM_NODES=1 SLURM_NODEID=0 " FERRY_PROGRAM " run --interface lo --meet-in " + shared.path();
+  expect_refusal("SLURM_LOCALID=1 " + run + " -- " + program.command(), "--ntasks-per-node=1");
+  shell("SLURM_LOCALID=0 " + run + " -- " + program.command());
+}
+
 TEST_F(WrongLauncher, FerryRunForAnMpiProgram) {
   const Scratch scratch;
   expect_refusal(
