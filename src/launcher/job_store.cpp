@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "net/socket.h"
 #include "store/etcd_place.h"
 
@@ -126,7 +128,7 @@ JobStore::News JobStore::take_news() {
 // The folder has all that this machine has missed, with the moves. So does a later keeper.
 void JobStore::seek_log(bool has_left_folder) {
   is_keeper_there_ = !own_->etcd() && keeper_ != Endpoint{} && tethers_.holds(own_->keepers(roster_).front().machine);
-  const auto call_keeper = [this] { log_->follow(std::bind_front(&JobStore::connect_to_keeper, this)); };
+  const auto call_keeper = [this] { go_on_in(std::bind_front(&JobStore::connect_to_keeper, this)); };
   if (has_left_folder && is_in_folder_ && (own_->etcd() || !own_->is_kept_here())) {
     use_folder_at_ = Clock::now() + kFolderAgainAfter;
     if (keeper_ == Endpoint{} && !own_->etcd()) throw std::runtime_error(OwnStore::kHasGoneWithIt);
@@ -136,7 +138,7 @@ void JobStore::seek_log(bool has_left_folder) {
   const OwnStore::Clue clue = own_->look_for_log();
   if (clue.keeper) keeper_ = *clue.keeper;
   if (may_use_folder_ && Clock::now() >= use_folder_at_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
-    log_->follow(std::bind_front(&JobStore::open_folder, this, false));
+    go_on_in(std::bind_front(&JobStore::open_folder, this, false));
   else if (clue.keeper)
     call_keeper();
 }
@@ -196,11 +198,24 @@ void JobStore::follow(const Event& move) {
   const bool was_keeper = move.machine == plan_.machine && move != offer_;  // Before it rejoined.
   if (was_keeper && !may_use_folder_) throw std::runtime_error(OwnStore::kHasGoneWithIt);
   keeper_ = was_keeper ? Endpoint{} : move.endpoint;
-  log_->follow([&](EventLog::Listener listener) {
+  go_on_in([&](EventLog::Listener listener) {
     if (was_keeper) return open_folder(false, listener);
     return move == offer_ ? keep(listener) : connect_to_keeper(listener);
   });
   own_->on_move(move, move == offer_);
+}
+
+// The old store's thread makes room for that of the next, unless another process is quicker.
+void JobStore::go_on_in(const LogFactory& next) {
+  constexpr Duration kRetryDelay = 10ms;
+  for (std::int64_t tries = 1;; ++tries) {
+    try {
+      return log_->follow(next);
+    } catch (const std::system_error& error) {
+      if (tries == 1s / kRetryDelay) spdlog::warn("the job's log waits for a thread or a descriptor: {}", error.what());
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listener) {

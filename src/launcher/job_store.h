@@ -61,6 +61,7 @@ class JobStore {
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
+  void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
   // These three are for when no other store runs.
   std::unique_ptr<EventLog> connect_to_keeper(EventLog::Listener listener);

@@ -1,6 +1,7 @@
 // The supervisor's part in a warning: the ranks hear of it, and a machine that others outlive leaves in good order.
 #include <spdlog/spdlog.h>
 
+#include "base/sys/background.h"
 #include "launcher/supervisor.h"
 
 namespace ferry {
@@ -68,7 +69,7 @@ void Supervisor::leave_if_unneeded() {
   }
   if (has_roles) return check_room();
   // A move stands still while it waits for the log, so etcd is not disturbed until the moves are over.
-  if (!store_.let_go(view_, !has_leaving_roles(view_)) || has_ranks) return;
+  if (!store_.let_go(view_, !has_leaving_roles(view_)) || has_ranks || are_leftovers_awaited()) return;
   end_here(128 + warning_->signal, "nothing is left here that the others need, so this machine leaves the job");
 }
 
@@ -96,7 +97,7 @@ void Supervisor::check_room() {
   if (check.valid() || Clock::now() < warning_->check_at || !store_.roster().has_anybody_staying(view_)) return;
   const auto node = std::ranges::find_if(nodes_, [&](const Node& one) { return view_.is_leaving(one.id()); });
   if (node == nodes_.end()) return;
-  check = std::async(std::launch::async, [id = raw(node->id())] {
+  check = in_background([id = raw(node->id())] {
     const inspect::Snapshot job = inspect::inquire(inspect::contacts_known_to(getpid()));
     return job.nodes.empty() ? "" : obstacle_to_draining(job, id);
   });

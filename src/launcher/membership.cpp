@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/sys/background.h"
 #include "net/socket.h"
 
 namespace ferry {
@@ -75,7 +76,7 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
     return;
   }
   step_at_ = Clock::now() + (steps_in && is_listed_ ? kPromoteEvery : kCallEvery);
-  step_ = std::async(std::launch::async, [=, this, is_running = is_running()] {
+  step_ = in_background([=, this, is_running = is_running()] {
     try {
       RollCall call(access_, candidates);
       const std::string learner = call.learner ? call.learner->id : "";

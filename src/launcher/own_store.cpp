@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/sys/background.h"
 #include "base/sys/files.h"
 #include "launcher/scratch.h"
 #include "net/secret.h"
@@ -193,7 +194,7 @@ OwnStore::Sight OwnStore::look_in_folder(bool has_member_ended) const {
 OwnStore::Clue OwnStore::look_for_log() {
   if (!look_.valid() && Clock::now() - looked_at_ >= kLookEvery) {
     looked_at_ = Clock::now();
-    look_ = std::async(std::launch::async, &OwnStore::look_in_folder, this, etcd_ && seat() == Seat::none);
+    look_ = in_background(std::bind_front(&OwnStore::look_in_folder, this, etcd_ && seat() == Seat::none));
   }
   if (!look_.valid() || look_.wait_for(0s) != std::future_status::ready) return {};
   const auto [decision, is_in_folder, ended_members] = look_.get();
@@ -252,7 +253,7 @@ void OwnStore::on_move(const Event& move, bool is_keeper) {
   else
     spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
   const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}, {"uses_folder", uses_folder_}};
-  note_ = std::async(std::launch::async, [this, decision] {
+  note_ = in_background([this, decision] {
     try {
       meeting_.revise(decision);
     } catch (const std::runtime_error& error) {
@@ -273,7 +274,7 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   is_folder_safer_ &= is_in_doubt;
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
-    trial_ = std::async(std::launch::async, can_keep_log_in, log_folder());
+    trial_ = in_background(std::bind_front(can_keep_log_in, log_folder()));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "base/sys/background.h"
 #include "launcher/etcd_member.h"
 
 namespace ferry {
@@ -41,7 +42,7 @@ RollCall::RollCall(const EtcdAccess& common, const std::vector<Candidate>& candi
   std::map<std::uint32_t, std::shared_future<bool>> calls;
   const auto call = [&](const Keeper& keeper) {
     if (!calls.contains(keeper.machine))
-      calls[keeper.machine] = std::async(std::launch::async, answers, through(common, keeper));
+      calls[keeper.machine] = in_background(std::bind_front(answers, through(common, keeper)));
     return calls[keeper.machine];
   };
   for (const Candidate& one : candidates)

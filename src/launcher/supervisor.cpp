@@ -40,7 +40,7 @@ int Supervisor::run() {
   }
   std::set_new_handler(on_failed_allocation);
   for (step(); has_work(); step()) wait_for(signals_.fd(), store_.fd());
-  await_leftovers();
+  for (; over_at_ && !ending_ && are_leftovers_awaited(); step()) wait_for(signals_.fd(), store_.fd());
   take_leave();
   settle();
   if (ending_) return ending_->status;
@@ -250,21 +250,21 @@ bool Supervisor::should_kill(const Node& node) const {
   return node.is_stopped() || Clock::now() >= *over_at_ + plan_.settings.timeout + kExitTime;
 }
 
-// After a job that has ended by itself, what its ranks have left running may still be writing their output.
-void Supervisor::await_leftovers() {
+// Once the ranks have ended by themselves, what they have left running may still be writing their output.
+bool Supervisor::are_leftovers_awaited() {
   const EtcdMember* member = store_.own() ? store_.own()->member() : nullptr;
+  std::vector<pid_t> leftovers = janitor_.leftovers(member ? member->pid() : 0);
+  std::erase_if(leftovers, [&](pid_t pid) { return owners_.contains(pid); });
+  if (leftovers.empty()) return false;
   const auto is_filter = [&](pid_t pid) {
     const ino_t pipe = pipe_at(fmt::format("/proc/{}/fd/0", pid));
     return pipe != 0 && pipe != input_pipe_;
   };
-  for (const Instant began = Clock::now(); over_at_ && !ending_; step()) {
-    const std::vector<pid_t> leftovers = janitor_.leftovers(member ? member->pid() : 0);
-    if (leftovers.empty()) return;
-    const Duration waited = Clock::now() - began;
-    if (waited > kLeftoverTime && (waited > kFilterTime || std::ranges::none_of(leftovers, is_filter)))
-      return spdlog::warn("killing what the ranks have left behind, after {} s; output may be cut short", waited / 1s);
-    wait_for(signals_.fd(), store_.fd());
-  }
+  leftovers_since_ = std::min(leftovers_since_, Clock::now());
+  const Duration waited = Clock::now() - leftovers_since_;
+  if (waited <= kLeftoverTime || (waited <= kFilterTime && std::ranges::any_of(leftovers, is_filter))) return true;
+  spdlog::warn("killing what the ranks have left behind, after {} s; output may be cut short", waited / 1s);
+  return false;
 }
 
 // Without --survive a rank's failure is an abort, so a machine that has ended without one has succeeded.

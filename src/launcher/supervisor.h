@@ -53,7 +53,7 @@ class Supervisor {
   bool look_for_others();
   void take_leave();
   void settle();
-  void await_leftovers();
+  bool are_leftovers_awaited();
 
   void abort_job(int status, const std::string& cause, Event event, Duration grace = 0s);
   void end_here(int status, const std::string& message, Duration grace = 0s);
@@ -91,6 +91,7 @@ class Supervisor {
   Duration waited_{};  // For the job to start.
   Instant waited_until_ = Clock::now();
   Instant idle_since_ = kNever;  // This machine has had no node.
+  Instant leftovers_since_ = kNever;
   std::optional<Instant> over_at_;
   bool is_log_gone_ = false;
   bool aborted_ = false;  // The log holds an abort, or will.

@@ -590,6 +590,18 @@ TEST_F(Leaving, AMachineWhoseNodeDiesAfterAWarningHasLeft) {
   machines[1].expect_end(0);
 }
 
+// The filter writes nothing before its rank has gone.
+TEST_F(Leaving, AFilterOfTheOutputMayFinishFirst) {
+  const Scratch scratch;
+  const std::string rank = scratch.write(
+      "rank", "exec 3> >(trap '' TERM; cat; sleep 2; echo the filter is done); exec " + program.command());
+  start_all(3, kWithoutEtcd, "bash " + rank);
+  for (int machine = 0; machine < count; ++machine) await_ranks(machines[machine], machine, machine);
+  machines[2].signal(SIGTERM);
+  machines[2].expect_end(143, "the filter is done");
+  expect_success_on({0, 1});
+}
+
 TEST_F(Leaving, ASecondSigtermEndsTheMachineAtOnce) {
   start_all(3, kWithoutEtcd, deaf(program.command()));
   machines[2].signal(SIGTERM);

@@ -5,14 +5,12 @@
 
 #include <deque>
 
-#include "store/child.h"
+#include "launcher/rig.h"
 
 namespace ferry::test {
 namespace {
 
 using testing::ContainsRegex;
-using testing::HasSubstr;
-using testing::Not;
 
 constexpr char kFourRanks[] = "--nodes 2 --ranks-per-node 2";
 
@@ -184,6 +182,25 @@ TEST(OwnEtcd, RunsUnderALimitOnAddresses) {
 TEST(OwnEtcd, IsNotStartedUnderALimitThatWouldEndIt) {
   expect_of_job_with_etcd("--as=$((900 << 20))", "true", "keeps the log of this job");
   expect_of_job_with_etcd("--fsize=$((60 << 20))", "true", "keeps the log of this job");
+}
+
+// The parameter is the number of machines. Two keep the log in the folder, and three in etcd.
+using WithoutThreads = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Machines, WithoutThreads, testing::Values(2, 3));
+
+TEST_P(WithoutThreads, LaunchersOutliveTheCrashOfAKeeper) {
+  const Scratch shared;
+  const Barriers program;
+  std::deque<Launcher> machines;
+  for (int machine = 0; machine < GetParam(); ++machine)
+    machines.emplace_back(fmt::format("--meet-in {} --interface lo --survive --job job --machines {} --machine {}",
+                                      shared.path(), GetParam(), machine),
+                          program.command(), "FERRY_LEASE=2s FERRY_EXPEL=5s LD_PRELOAD=" FAILING_THREADS);
+  for (int machine = 0; machine < GetParam(); ++machine) await_ranks(machines[machine], machine, machine);
+  for (Launcher& machine : machines) machine.signal(SIGWINCH);
+  machines[0].signal(SIGKILL);
+  program.finish();
+  for (int machine = 1; machine < GetParam(); ++machine) machines[machine].expect_end(0, "is done");
 }
 
 // FERRY_MEMORY keeps the machine safe, should the whole file ever be locked again. It would then take 4.5 GiB.
