@@ -10,4 +10,7 @@ second story there has been one crash, so it must go on with its copy. So it doe
 
 It could refuse to go on whenever etcd has restarted during its absence. That would lose fenced data in the second story, which is the likelier.
 
+A second reviewer looked for a difference between the two stories, and found none. etcd's term, revision and leases are all on that disk, and the other
+machine's ports refuse in both. Whatever that machine could have left behind, it could leave only in etcd.
+
 **Test.** [`open.etcd_comes_back_old_to_nobody`](../../tests/open/etcd_comes_back_old_to_nobody.sh), which is expected to fail.

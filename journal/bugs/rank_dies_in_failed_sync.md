@@ -11,4 +11,4 @@ one's manifest is copied, and the copy is renamed over it and synced (`SaveFolde
 **Test.** `Saves.OutlastAPowerCutAfterARankHasDiedInAFailingSync`.
 
 **Cost.** One copy of the manifest, after a crash in the last step of a save. If the disk holds both saves and has no room for that copy, saves
-fail until some is made. An ordinary save has two syncs fewer.
+fail until some is made. An ordinary save has up to two syncs fewer.

@@ -27,3 +27,9 @@ the second crash came before the repair, and both holders were waited for. The s
 
 The fix had also added two waits to `lifetimes.power_cuts.in_turn`. That for the repair is right: the move now comes first, and without it one run in
 three killed both holders of some memory. The other, a sleep of 3 s, was not needed, and has gone.
+
+Another reviewer found the end of `after_the_repair` too weak: it also accepted a warning that the job was waiting for a last copy. It now demands that the
+job finishes, and passed 12 runs of 12. Without its sleep, `in_turn` is only stricter.
+
+That reviewer also thought through two more ways out, and built neither. To move the log at the start would mend this case, but one crash would then stop a job whose folder
+is on one of its machines. To go on from the third member where the two are known to be dead is not safe: they may have taken over memory, and confirmed writes to it, without the third having heard.

@@ -186,12 +186,14 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt, Commit state) const noex
   const std::set<std::uint64_t> listed = numbers();
   for (const std::uint64_t other : std::vector(listed.rbegin(), listed.rend())) {
     if (other > attempt) continue;
-    const bool is_saved = fs::exists(manifest(other));
-    if (kept == 0 && is_saved) {
+    if (kept == 0 && fs::exists(manifest(other))) {
       kept = other;
       is_on_disk = other == attempt && state == Commit::has_returned;
     } else if (other < attempt) {
-      if (is_saved && !std::exchange(is_on_disk, true)) commit_again(kept);
+      if (std::error_code ignored; kept != 0 && !is_on_disk && fs::exists(manifest(other), ignored)) {
+        commit_again(kept);
+        is_on_disk = true;
+      }
       discard(other, is_on_disk);
     }
   }
