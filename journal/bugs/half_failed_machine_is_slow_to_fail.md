@@ -10,7 +10,7 @@ timeout of 6 s. Once, a node's mirrored memory could not be read for 16.5 s, whe
    again, and the path's stall too.
 2. A stall counts only while pings pass on the conductor's connection. A large message of a collective jammed that connection, and was sent again as
    soon as there was a new one, so half of the time or more went uncounted. If the path had passed a trial in the lease before, it got none for that
-   message. With allreduces of 16 KiB, 2 of 4 such faults took over 13 s. That this was the cause of the 16.5 s is an inference: that record is gone.
+   message. With allreduces of 16 KiB, 2 of 4 such faults took over 13 s. The record of the 16.5 s is gone. [A third cause](new_partner_clears_sick_node.md) fits it as well.
 
 **Fix.** A round has up to four probes (`PathProber::on_reset`). A large message is always followed by a trial, a lease later at most, and no Arrive
 or Outcome is repeated while that stands still (`PathMonitor::jammed`). Four runs with those allreduces then took 8.4 to 10.0 s.

@@ -100,6 +100,21 @@ TEST_P(WholeMachines, OneThatLosesLargePacketsTakesTheBlame) {
   expect_loss_of_only({1});
 }
 
+// The first shard that leaves it brings it a new partner, of whose path nothing is known yet.
+TEST_P(WholeMachines, AndTakesNoNewPartnerForASignOfHealth) {
+  start_machines(3, 3, 40 * kLease);
+  job->store.on_proposal = [this](const Event& event) {
+    if (event.kind != EventKind::remirror && event.kind != EventKind::promote) return;
+    EXPECT_NE(machines->machine_of(event.author), 0);
+  };
+  machines->half_fail(0, Cluster::Half::loses_large, Cluster::kForGood, {});
+  issue(Rank{6}, get, r0);
+  pass(seed() * kLease / 8);
+  issue(r3, get, r0);  // Its mirror falls silent just after that.
+  pass(13 * kLease);
+  job->store.on_proposal = [](const Event&) {};
+}
+
 // The repeats of a collective must leave room for pings, or no time is counted against the paths.
 TEST_P(WholeMachines, AndLosesItsShardsInTimeDuringALargeCollective) {
   start_machines(3, 4, 40 * kLease);

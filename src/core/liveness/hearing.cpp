@@ -23,8 +23,12 @@ void Hearing::poll(Instant now, bool store_is_up) {
   if (!store_is_up) withhold_for(recovery);  // What had cut it off from the store may have cut it off from others.
 
   // Paths become blocked one after another. A node that is about to lose most of them must not blame the first.
-  const bool suspect =
-      watchdog_.is_ailing() || may_lose_most(witnesses, now, [this](NodeId node) { return paths_.is_stalling(node); });
+  // The shards that leave it bring it new partners, and those clear it only once they have passed a trial.
+  const bool was_suspect = was_suspect_lately(now);
+  const auto is_fading = [&](NodeId node) {
+    return paths_.is_stalling(node) || (was_suspect && paths_.is_untried(node, now));
+  };
+  const bool suspect = watchdog_.is_ailing() || may_lose_most(witnesses, now, is_fading);
   if (suspect && witnesses.are_several()) suspect_until_ = now + recovery, withhold_for(recovery);
   trusted_ = store_is_up && hears && !suspect;
 }

@@ -115,10 +115,6 @@ Duration PathMonitor::stalled_for(NodeId node) const {
 }
 
 // Whoever chose this node as a mirror just now must not have to wait out a stall of its own.
-bool PathMonitor::may_answer(NodeId node) const {
-  if (!mostly_blocked_) return !is_blocked(node);
-  const auto found = paths_.find(node);
-  return found != paths_.end() && found->second.passed;
-}
+bool PathMonitor::may_answer(NodeId node) const { return mostly_blocked_ ? has_passed(node) : !is_blocked(node); }
 
 }  // namespace ferry

@@ -40,6 +40,7 @@ class PathMonitor : ConductorPart {
   std::set<NodeId> jammed(Instant now) const;
   bool is_stalling(NodeId node) const { return stalled_for(node) >= lease() / 2; }
   bool is_blocked(NodeId node) const { return stalled_for(node) >= stall_limit(view_.rules()); }
+  bool is_untried(NodeId node, Instant now) const { return now < examine_until_ && !has_passed(node); }
   bool is_mostly_blocked() const { return mostly_blocked_; }
   // One has just opened again. If the fault was this node's, the others will follow as their connections time out.
   bool are_mending(Instant now) const { return now < mending_until_; }
@@ -63,6 +64,7 @@ class PathMonitor : ConductorPart {
     bool is_in_question() const { return open_since != kNever || reported > Duration{}; }
   };
   Path& path(NodeId node);
+  bool has_passed(NodeId node) const { return paths_.contains(node) && paths_.at(node).passed; }
   Duration stalled_for(NodeId node) const;       // At either end.
   Duration rest() const { return 4 * lease(); }  // Between the trials of examinations.
   Duration sixteenth() const { return lease() / 16; }
