@@ -9,6 +9,7 @@ have lost the log alone. In the second, a machine that had taken to the folder n
 **Fix.** A machine whose writes are refused goes on confirming, unless another has written since. If it is not the keeper, and the keeper's launcher is not known to have
 ended, it turns to that. And since a keeper that cannot write now answers, the others also try the folder when their events have not landed for 2 s.
 
-**Test.** `store.FolderLog.ThatTakesNoWritesStillConfirms` and `launcher.FolderWithEtcd.AMachineThatCannotWriteToItGoesBackToTheKeeper`. The try of the folder was only run by hand.
+**Test.** `store.FolderLog.ThatTakesNoWritesStillConfirms`. In `launcher.FolderWithEtcd`: `AMachineThatCannotWriteToItGoesBackToTheKeeper` and
+`TakesTheEventsThatTheKeeperCannotWrite`.
 
 **Cost.** A machine that alone cannot write, and has no keeper to turn to, is now waited for until another writes. It used to be expelled.

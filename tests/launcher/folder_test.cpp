@@ -524,7 +524,7 @@ TEST_F(FolderWithEtcd, AMachineThatCannotWriteToItGoesBackToTheKeeper) {
     start 0 {1} & keeper=$!
     start 1 {2} & other=$!
     until grep -qs 'is on node' 0 && grep -qs 'is on node' 1; do sleep 0.02; done
-    mount -o remount,bind,ro {2}
+    until mount -o remount,bind,ro {2}; do sleep 0.02; done
     kill -STOP $keeper; sleep 5; kill -CONT $keeper
     echo resumed; wait $other; echo "status $?"; wait; cat 0 1)",
                   scratch.path(), shared.path(), second_mount.path(), FERRY_PROGRAM, program.command());
@@ -534,6 +534,29 @@ TEST_F(FolderWithEtcd, AMachineThatCannotWriteToItGoesBackToTheKeeper) {
   job.wait();
   EXPECT_THAT(job.output(), HasSubstr("status 0"));
   EXPECT_THAT(job.output(), Not(HasSubstr("expelled")));
+}
+
+// The keeper still answers, so only the events that do not land can tell machine 1 to try the folder.
+TEST_F(FolderWithEtcd, TakesTheEventsThatTheKeeperCannotWrite) {
+  if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
+  const Scratch scratch, second_mount;
+  const std::string script =
+      fmt::format(R"(
+    cd {0} && mount --bind {1} {2} || exit
+    {3} run --meet-in {2} --interface lo --job job --machines 2 --machine 0 --survive -- {4} >0 2>&1 &
+    {3} run --meet-in {1} --interface lo --job job --machines 2 --machine 1 --survive -- {4} >1 2>&1 &
+    until grep -qs 'is on node' 0 && grep -qs 'is on node' 1; do sleep 0.02; done
+    until mount -o remount,bind,ro {2}; do sleep 0.02; done
+    batches() {{ ls {1}/.ferry-*/*/.log-* | wc -l; }}
+    before=$(batches); echo read-only
+    until [ $(batches) -gt $before ]; do sleep 0.02; done
+    mount -o remount,bind,rw {2}; wait; cat 0 1)",
+                  scratch.path(), shared.path(), second_mount.path(), FERRY_PROGRAM, program.command());
+  Child job("exec unshare -rm sh " + scratch.write("job", script));
+  job.await_output("read-only");
+  program.finish();
+  job.wait();
+  for (const char* text : {"rank 0 is done", "rank 1 is done"}) EXPECT_THAT(job.output(), HasSubstr(text));
 }
 
 // Machine 1 hangs in the folder for longer than it would wait for a keeper that has gone, and then finds a damaged
