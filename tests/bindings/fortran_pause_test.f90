@@ -12,8 +12,8 @@ program fortran_pause_test
   end interface
   integer, parameter :: sigstop = 19
   integer(int64), target :: ones(16384) = 1
-  integer(int64) :: task, total
-  integer :: groups(0:1), other, terms, i
+  integer(int64) :: task, part, total
+  integer :: groups(0:1), other, terms, stat, i
   character(16) :: name
   type(ferry_segment) :: sums
   type(ferry_tasks) :: pool
@@ -52,9 +52,14 @@ program fortran_pause_test
   end do
   call ferry_tasks_end(pool)
 
+  total = 0
   do i = 0, 1
-    call ferry_get(task, ferry_at(sums, i))
-    total = merge(task, total + task, i == 0)
+    stat = FERRY_ERR_UNREACHABLE
+    do while (stat == FERRY_ERR_UNREACHABLE)
+      call ferry_get(part, ferry_at(sums, i), stat=stat)
+    end do
+    if (stat /= FERRY_OK) error stop 'the sum cannot be read'
+    total = total + part
   end do
   if (total /= terms) error stop 'the sum is wrong'
   call ferry_finalize()
