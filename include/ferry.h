@@ -11,7 +11,8 @@
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
  *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
  *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
- *    waits as long for mirrored memory, but not in a flush, a fence or an accumulate into an output.
+ *    waits as long for mirrored memory, but not in a flush, a fence or an accumulate into an output. If anything else
+ *    holds up mirrored memory, a pool's own calls wait FERRY_EXPEL longer, unless FERRY_TIMEOUT is below FERRY_LEASE.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -155,7 +156,8 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
  * are. It is refused at once, and they get FERRY_ERR_ARGUMENT after FERRY_TIMEOUT, unless it has made the right call by
  * then. Members whose sets differ are in different groups. They wait until the others make the same call, fail, or
  * enter a collective of the whole job, such as ferry_finalize. The last gives them FERRY_ERR_ARGUMENT. If groups wait
- * for each other, at least one of them gets FERRY_ERR_ARGUMENT. */
+ * for each other, at least one of them gets FERRY_ERR_ARGUMENT. A malformed set that names every rank is taken for the
+ * whole job's: that call waits for the others, and all get FERRY_ERR_ARGUMENT. */
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment);
 /* Collective, and a barrier. Here and below, one rank's bad handle refuses the call on every rank of the job; but the
