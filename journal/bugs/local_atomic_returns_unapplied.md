@@ -6,7 +6,9 @@ unmirrored memory. A fetch-add with a request then gave `FERRY_OK`, and a load t
 **Cause.** The atomic was left to the agent, and only puts and accumulates waited for that.
 
 **Fix.** An atomic on memory whose only copy is on the caller's node is waited for, with a request too. After `FERRY_ERR_TIMEOUT` its request is live.
+Python then raises at once, and does not wait a second time.
 
-**Test.** `StoppedHolder.OnUnmirroredMemoryOnlyItsOwnBytesWait` and `StoppedHolder.AWriteWithinTheNodeSaysSoIfAPausedAgentHasNotMadeIt`.
+**Test.** `StoppedHolder.OnUnmirroredMemoryOnlyItsOwnBytesWait` and `StoppedHolder.AWriteWithinTheNodeSaysSoIfAPausedAgentHasNotMadeIt`;
+`test_an_atomic_that_has_timed_out_waits_no_second_time` for Python.
 
 **Cost.** Such an atomic blocks while the agent makes it. Usually the rank makes it itself, as before.

@@ -124,6 +124,16 @@ class Interface(unittest.TestCase):
                 olds = [word.fetch_add(-5), word.swap(9), word.compare_swap(1, 2), word.compare_swap(9, 3)]
                 self.assertEqual(olds + [word.fetch_add(wait=False).wait(), word.get()], [0, -5, 9, 9, 3, 4])
 
+    def test_an_atomic_that_has_timed_out_waits_no_second_time(self):
+        def late_fetch_add(*arguments):
+            self.assertEqual(ferry._c.lib.ferry_fetch_add(*arguments), ferry.errors.OK)
+            return ferry.errors.TIMEOUT
+
+        with ferry.alloc(1, np.int64) as segment:
+            with self.assertRaises(ferry.Timeout) as raised:
+                segment[self.next][0]._atomic(late_fetch_add, [5], True)
+            self.assertEqual([raised.exception.request.wait(), segment[self.next][0].get()], [0, 5])
+
     def test_mutex(self):
         with ferry.alloc(2, np.int64) as segment:
             mutex, count = segment[0][0], segment[0][1]

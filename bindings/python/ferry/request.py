@@ -68,6 +68,13 @@ class Request(NoValue):
             blocks.after_read(self._local)
             self._may_be_a_flag = False
 
+    def _raise_timeout(self):
+        try:
+            check(TIMEOUT)
+        except Timeout as timeout:
+            timeout.request = self
+            raise
+
     def _noting_status(self, call, *arguments):
         """No signal's handler can come between the call and the note, as attempts.py explains."""
         self._last_status.extend(itertools.starmap(call, [arguments]))
@@ -89,4 +96,6 @@ def run(call, arguments, local, *, returns, wait):
     # Being accepted is all that a request promises. A task's writes are confirmed before it counts.
     if status != TIMEOUT or (handle is None and not patience):
         check(status)
+    if status == TIMEOUT and wait and request._handle.id and not patience:  # The call has waited for an atomic.
+        request._raise_timeout()
     return request.wait() if wait else request
