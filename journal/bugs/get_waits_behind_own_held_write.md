@@ -7,5 +7,6 @@ other puts into its own memory, and its get of other bytes there times out. The 
 
 **Fix.** None was built, since the wait keeps an order that programs can rely on. If the get passed, two ranks could each raise a flag in one
 part, and each then read that the other's is down. The wait ends when the paused node is back or expelled, and the call's error comes in time.
+A second look, by reading, found no safe part of it: the flags of that example are other bytes, and shared memory keeps the same order.
 
 **Test.** [`open.get_waits_behind_own_held_write`](../../tests/open/get_waits_behind_own_held_write.sh), which is expected to fail.
