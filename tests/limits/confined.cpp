@@ -310,6 +310,21 @@ void leave_room_for_bounce_buffers() {
   OK(ferry_alloc(4 * MiB, nullptr, &segment));
 }
 
+// Rank 0 drains node 1, and then tells the others to stop writing.
+void drain_under_load() {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(32 * MiB, nullptr, &segment));
+  if (const char done = 1; me == 0) {
+    REQUIRE(std::system(("$DRAIN local-" + std::to_string(getppid()) + " 1").c_str()) == 0);
+    OK(ferry_put({segment, 0, 0}, &done, 1, nullptr));
+  }
+  std::vector<char> data(MiB / 4);
+  for (char done = me == 0; !done; OK(ferry_get(&done, {segment, 0, 0}, 1, nullptr)))
+    for (int i = 0; i < 64 * ranks; ++i)
+      OK(ferry_put({segment, i % ranks, (1 + i % 31) * MiB}, data.data(), data.size(), nullptr));
+}
+
 // The agent maps all of its node's segments, and so is larger than any rank.
 void compare_oom_scores() {
   const auto number = [](pid_t process, const std::string& file) {
@@ -370,6 +385,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"measured-pause", [] { measure_agent_during_a_pause(false); }},
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
     {"bounce-buffers", leave_room_for_bounce_buffers},
+    {"drain", drain_under_load},
     {"oom-scores", compare_oom_scores},
     {"status", look_from_outside}};
 

@@ -124,6 +124,10 @@ struct InAControlGroup : testing::Test {
 
 TEST_F(InAControlGroup, ThatIsSmallQueuesAreSmall) { run(of(256), "measured-pause", "--nodes 10"); }
 TEST_F(InAControlGroup, ThatFillsUpQueuesShrink) { run(of(4096), "measured-pause-when-full", "--nodes 10"); }
+TEST_F(InAControlGroup, ABusyNodeCanBeDrained) {
+  run(of(768) + " env -u FERRY_LEASE DRAIN='timeout 60 " FERRY_PROGRAM " drain'", "drain",
+      "--nodes 4 --ranks-per-node 2");
+}
 TEST_F(InAControlGroup, SegmentsLeaveRoomForBounceBuffers) {
   run(of(1024), "bounce-buffers", "--nodes 4 --ranks-per-node 8");
 }
