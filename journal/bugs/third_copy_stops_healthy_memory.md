@@ -12,4 +12,7 @@ handover. This script would then pass, and the same two faults one round trip la
 gap, the three nodes would have to outvote each other without the store, which is a consensus of our own. It is the wait that any mirror
 causes if it is paused while the store is down. Nothing is lost, and calls give their errors in time.
 
+The plain way out, to confirm without the third copy, is `WITHOUT_WAITING_FOR_THE_TAKER` in `model/handover.pml`. It was tried again once that
+model had the retiring mirror, and still loses a confirmed write: the move lands, and the third copy takes over without it.
+
 **Test.** [`open.third_copy_stops_healthy_memory`](../../tests/open/third_copy_stops_healthy_memory.sh), which is expected to fail.
