@@ -10,8 +10,11 @@ while another lane's to the same node moved.
 
 **Fix.** A new connection's bytes count once it is a lease old. A path that loses large packets carries what it can at once, and then nothing. After
 twelve connections that carried bytes and no echo, none count. Bytes in one lane's trial count for every lane; the watchdog finds a lane that is stuck.
-All four jobs then ended with all their ranks, in one run each.
+Such bytes also open a blocked path again, which only an echo did before: at 1 Mbit/s one direction carried under 4 KiB in 8 s, and a probe took longer
+than `FERRY_EXPEL`.
 
-**Test.** The simulator's `Half.BytesThatKeepComingCountAfterAReset` and `Half.BytesOfOneLaneCountForAnother`.
+**Test.** The simulator's `Half.BytesThatKeepComingCountAfterAReset`, `Half.BytesOfOneLaneCountForAnother` and
+`Half.BytesThatKeepComingOpenABlockedPath`.
 
 **Cost.** A link that is both slow and damages every large message is taken for cut only after those twelve connections. Speed was not measured.
+Such jobs stay far slower than their links allow: a round of those accumulates took up to 100 s, with many timeouts.

@@ -34,11 +34,14 @@ class Half : public Scenario {
     EXPECT_TRUE(job->run_until([&] { return placement(r0).primary != n0; }, kShardsMoveWithin - kNothingMovesBefore));
     for (Rank rank : {r1, r2, r3, r4}) EXPECT_EQ(raw(placement(rank).primary), raw(rank));
   }
+  void let_bytes_trickle() {
+    for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
+      job->agent(node).lanes[0].trickle = 64 * KiB;
+  }
   // As on a full link: connections to n1 time out before a whole probe has passed, though those of one lane move.
   void tell_of_full_link(std::uint32_t lanes) {
     start_ring(lanes);
-    for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
-      job->agent(node).lanes[0].trickle = 64 * KiB;
+    let_bytes_trickle();
     job->half_fail(n1, loses_large, Cluster::kForGood, {});
     issue(r4, get, r1);
     pass(kShardsMoveWithin);
@@ -93,6 +96,17 @@ TEST_P(Half, NoSmallRequestSlipsPastTheProbeWhenResetsComeTogether) {
   issue(r3, fetch_add);
   pass(kLease);
   EXPECT_FALSE(is_idle(r3));
+}
+
+// A link can be so full that it carries nothing for a while, and no whole probe for much longer.
+TEST_P(Half, BytesThatKeepComingOpenABlockedPath) {
+  start_ring();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.peer = n3});
+  issue(r3, get);
+  const auto is_blocked = [&] { return job->agent(n3).memory.entry(n0).blocked.load(); };
+  EXPECT_TRUE(job->run_until(is_blocked, kShardsMoveWithin));
+  let_bytes_trickle();
+  await([&] { return !is_blocked(); });
 }
 
 TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {

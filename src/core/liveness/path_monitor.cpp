@@ -1,5 +1,7 @@
 #include "core/liveness/path_monitor.h"
 
+#include "core/liveness/path_prober.h"
+
 namespace ferry {
 
 PathMonitor::Path& PathMonitor::path(NodeId node) {
@@ -32,8 +34,8 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
 void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
   NodeEntry& entry = memory_.entry(node);
   const std::uint32_t open = entry.on_trial, moved = entry.moved.exchange(0);
-  // Only an echo opens a blocked path again. Otherwise shards would come home to a node that is as sick as before.
-  const std::uint32_t still = is_blocked(node) ? open : open & ~moved;
+  // An answer does not open a blocked path again. Otherwise shards would come home to a node that is as sick as before.
+  const std::uint32_t still = is_blocked(node) && moved != kBytesHaveMoved ? open : open & ~moved;
   const Duration counted = liveness_.is_connected(node, now) ? elapsed : Duration{};
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};

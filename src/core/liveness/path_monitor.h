@@ -2,7 +2,7 @@
 //
 // A path is blocked when a lane's trial (path_prober.h) has stood still for stall_limit, counting only time in which
 // the peer answered pings over its connection. The conductor then neither answers nor hears that peer, until an echo
-// comes.
+// comes or bytes move again.
 //
 // One blocked path does not say which end is at fault. So long before that, both ends examine themselves: they hold
 // trials with all their partners, and ask for trials in return, since the fault may spare the connections that one end

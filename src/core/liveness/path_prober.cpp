@@ -6,7 +6,6 @@ namespace {
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
-constexpr std::uint32_t kAllLanes = UINT32_MAX;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
 }  // namespace
@@ -43,7 +42,7 @@ void PathProber::on_round(const Survey& survey) {
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kAllLanes;
+    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kBytesHaveMoved;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;

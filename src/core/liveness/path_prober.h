@@ -18,6 +18,8 @@
 
 namespace ferry {
 
+inline constexpr std::uint32_t kBytesHaveMoved = UINT32_MAX;  // In NodeEntry::moved, where it has every lane's bit.
+
 // A payload for a probe. It lasts for ever.
 Bytes probe_filler(std::size_t bytes);
 
