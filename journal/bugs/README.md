@@ -7,25 +7,21 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 These are the README's [known issues](../../README.md#known-issues).
 
-- [An agent's queues ignore how little its machine has to spare](agent_memory_is_not_counted.md)
-- [Without a launcher, an agent whose ranks end during a long cut ends too](agent_without_ranks_ends_in_cut.md)
 - [Armci has one copy](armci_has_one_copy.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
+- [A busy node with little memory is never drained](busy_small_node_is_never_drained.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
-- [A warned machine that is expelled exits with 0](expelled_leaver_exits_0.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
-- [Groups grow the agent](groups_grow_the_agent.md)
-- [A half-failed machine is slow to fail](half_failed_machine_is_slow_to_fail.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
-- [A Python block misses a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
-- [Without a launcher, an agent that has no ranks can outlive its job](rankless_agent_outlives_job.md)
+- [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
+- [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
-- [A stranger can delete the log in etcd](stranger_deletes_log_in_etcd.md)
+- [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
@@ -37,7 +33,10 @@ These are the README's [known issues](../../README.md#known-issues).
 
 - [Ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
+- [An access lost another thread's write](access_loses_other_threads_write.md)
+- [An agent's queues ignored how little its machine had to spare](agent_memory_is_not_counted.md)
 - [A paused mirror used up the memory of its primary (K38)](agent_without_memory_exits.md)
+- [Without a launcher, an agent whose ranks ended during a long cut ended too](agent_without_ranks_ends_in_cut.md)
 - [Every rank was killed, and every launcher exited with 0](all_ranks_killed_exit_0.md)
 - [An allocation was refused after a pause](alloc_refused_after_pause.md)
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
@@ -45,10 +44,13 @@ These are the README's [known issues](../../README.md#known-issues).
 - [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
 - [Libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
+- [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
+- [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
+- [`ferry status`, `metrics`, `info` and `bench` exited with 0 though their output was lost](commands_hide_lost_output.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
@@ -56,6 +58,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
+- [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
@@ -68,35 +71,46 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A job hung when its etcd came back empty](etcd_comes_back_empty.md)
 - [An etcd with an old disk confirmed a machine that had been expelled](etcd_comes_back_old.md)
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
+- [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
 - [An export could replace a user's file](export_replaces_file_without_links.md)
 - [Exports to Zarr and HDF5 were not synced](exports_not_synced.md)
 - [A save that filled the disk at its manifest kept the room](failed_manifest_keeps_its_room.md)
 - [A rank failed after `ferry_finalize`, and other machines exited with 0](failed_rank_exit_0_elsewhere.md)
 - [A fence gave `FERRY_OK` while its data had one whole copy](fence_ok_with_one_copy.md)
+- [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
 - [A folder that misbehaved gave the log two histories](folder_log_forks.md)
 - [A folder that took no more files stopped the job](folder_log_stalls.md)
+- [A folder that took no writes expelled healthy nodes](folder_without_writes_expels_healthy_node.md)
 - [A firewall's reset ended an agent that others needed](forged_reset_ends_agent.md)
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
+- [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
+- [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
+- [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
+- [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
+- [Groups grew the agent](groups_grow_the_agent.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
 - [A machine with a wrong MTU expelled healthy nodes](half_failed_machine_expels_others.md)
+- [A half-failed machine was slow to fail](half_failed_machine_is_slow_to_fail.md)
 - [Two calls on a half-failed node outlasted their timeout](half_failed_node_outwaits_timeout.md)
+- [A log that was half removed looked whole](half_removed_log_looks_whole.md)
 - [Strangers' handshakes starve etcd](handshakes_starve_etcd.md)
+- [A hard limit on processor time killed both holders](hard_time_limit_kills_agents.md)
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
@@ -107,8 +121,10 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An inexact sum under an access was forgotten when its writer died](inexact_sum_under_access_is_forgotten.md)
 - [A rank that ran out of heap in `ferry_init` could never join](init_without_heap_cannot_be_repeated.md)
 - [A rank without heap left ferry_init_mpi alone](init_without_heap_leaves_alone.md)
+- [A kernel without memory would kill the agent first](kernel_kills_agent_first.md)
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
+- [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
@@ -117,7 +133,10 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
 - [A launcher that stands by outlives its job](launcher_stands_by_for_ever.md)
 - [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
+- [A machine that left in good order killed the filters of its ranks' output](leaver_kills_filter_of_output.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
+- [A machine took a live keeper for dead](live_keeper_is_taken_for_dead.md)
+- [An atomic within the node returned unapplied](local_atomic_returns_unapplied.md)
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
 - [Local stranger stalls agent](local_stranger_stalls_agent.md)
 - [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
@@ -135,6 +154,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Half-done work replaced a save, because its refusal had been used up](lost_save_uses_up_refusal.md)
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
+- [Many paused nodes used up a rank's buffers](many_paused_nodes_use_up_buffers.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
 - [Many readers never finished](many_readers_never_finish.md)
 - [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
@@ -151,6 +171,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An outage of the network ended the job](network_outage_ends_the_job.md)
 - [A new mirror without the store stopped healthy memory](new_mirror_loses_store.md)
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
+- [A new partner made a sick node trust itself](new_partner_clears_sick_node.md)
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
@@ -186,18 +207,25 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
+- [A pause had a Python task run twice if it used a block](python_block_reruns_its_task.md)
 - [A buffer that was read after its job crashed the rank](python_buffer_after_session.md)
 - [A collective that was done raised `NoMemory` on one rank](python_catching_up_refuses_done_call.md)
 - [An exception in one rank hung the job](python_exception_hangs_mpi_job.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
+- [A signal could leave a Python block open, or hang a pool](python_interrupt_at_an_end.md)
+- [An interrupted Python collective hid an inexact sum, a loss or a failed rank](python_interrupt_hides_warning.md)
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
+- [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
+- [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
+- [A segment had no parts after its job](python_segment_seems_empty_after_job.md)
 - [A Python block's store was sent though the rank's put had replaced it](python_store_outlives_own_put.md)
 - [Two ranks drew the same ticket under a Python block](python_store_undoes_atomics.md)
 - [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
+- [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
@@ -220,10 +248,13 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
+- [Saves believed that a name was missing](saves_believe_a_missing_name.md)
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
+- [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
 - [Second init finds port taken](second_init_finds_port_taken.md)
 - [A second silent node was not failed over](second_silence_is_not_failed_over.md)
+- [With `--meet-in`, a second task of `srun` on a machine was not refused](second_task_of_srun_is_not_refused.md)
 - [A second thread waited for two timeouts](second_thread_waits_two_timeouts.md)
 - [A handle of an earlier job named a segment of the next](segment_ids_reused_in_next_job.md)
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
@@ -238,8 +269,10 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
 - [Stranger takes next socket name](stranger_takes_next_socket_name.md)
+- [A stranger could take the ports that a spare held for its member of etcd](stranger_takes_spares_port.md)
 - [A refused call counted against a group that it was not for](stray_call_refuses_another_group.md)
 - [Stuck last holders lost their memory](stuck_last_holders_lose_data.md)
+- [A sum under an access warned falsely](sum_under_copy_warns_falsely.md)
 - [The surviving holder was expelled by a node that had not noticed the other's crash](survivor_expelled_before_crash_is_noticed.md)
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
@@ -256,9 +289,11 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
 - [Importing ferry broke `np.add.at` for other libraries](ufunc_at_breaks_other_libraries.md)
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
+- [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
+- [A stride that is not used failed a pool](unused_stride_fails_pool.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
