@@ -9,8 +9,7 @@ that much of private memory. Where a machine has no more, the kernel kills.
 [least that an agent needs](tight_limit_stalls_agent.md). The nodes of a machine share half of what it has free, the slack included that segments
 must leave. Lanes that have work look again four times a second, so the bounds follow as segments and programs fill the machine.
 
-The backlog of a copy that a drain is making does not follow the machine. When it did, a busy node could not be drained
-(`InAControlGroup.ABusyNodeCanBeDrained`). So a drain can still take 64 MiB for each shard on the move that nothing has set aside.
+So does the backlog of a copy that a drain is making, now that [writers keep to its pace](busy_small_node_is_never_drained.md).
 
 The queues are not charged to `FERRY_MEMORY` itself, which says what segments may take. [Bounce buffers](bounce_buffers_overfill_machine.md)
 have room of their own. If the program uses up the rest, [a rank is killed and not its agent](kernel_kills_agent_first.md).

@@ -53,13 +53,8 @@ void LaneThread::adopt(Fd socket, const Hello& hello) {
 
 void LaneThread::fit_queues(Instant now) {
   file_.share_machine(now);
-  const std::uint64_t room = file_.room_for_queues();
-  if (std::exchange(room_for_queues_, room) == room) return;
-  const std::uint32_t ranks = file_.memory().shape().local_ranks;
-  LaneLimits limits = LaneLimits::within(room, ranks);
-  // This bound slows no writer down. It gives moves up, so with less of it a busy node could never be drained.
-  limits.third_copy_backlog = LaneLimits::within(file_.most_room_for_queues(), ranks).third_copy_backlog;
-  lane_.set_limits(limits);
+  if (const std::uint64_t room = file_.room_for_queues(); std::exchange(room_for_queues_, room) != room)
+    lane_.set_limits(LaneLimits::within(room, file_.memory().shape().local_ranks));
 }
 
 Instant LaneThread::count_busy_time() {

@@ -316,6 +316,43 @@ TEST_P(Moves, GetsDoNotWaitForAThirdCopysNodeThatHasGrantedNoLease) {
   EXPECT_TRUE(is_idle(Rank{raw(kOrigin)}));
 }
 
+// The third copy's node is much further away than the mirror, which would let writers run far ahead of it.
+class BusyMoves : public Moves {
+ protected:
+  void drain_mirror_under_load() {
+    config_.limits = {.stream_window = 600, .shard_quota = 1200, .third_copy_backlog = 2400};
+    config_.latency = 1ms;
+    start(config_);
+    for (NodeId node{2}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
+      job->network.slow_down(n0, node, kLease / 16);
+    for (int i = 0; i < 6000; ++i)
+      for (Rank rank : {r0, r1}) issue(rank, put);
+    job->drain(n1, true);
+    await([&] { return placement(r0).invited != kNoNode; });
+    third_ = placement(r0).invited;
+  }
+};
+
+TEST_P(BusyMoves, WritersDoNotOutrunAThirdCopy) {
+  drain_mirror_under_load();
+  await([&] { return placement(r0).invited == kNoNode; });
+  EXPECT_EQ(placement(r0).mirror, third_);
+  EXPECT_FALSE(is_idle(r0));
+}
+
+TEST_P(BusyMoves, WritersSoonStopWaitingForAThirdCopyThatIsSilent) {
+  drain_mirror_under_load();
+  pass(kLease / 8);
+  job->pause(third_, 2 * kLease);
+  pass(kLease / 16);  // Its last acknowledgements are on their way.
+  const Placement before = placement(r0);
+  pass(kLease / 4 + kLease / 16);
+  EXPECT_EQ(before.invited, third_);
+  EXPECT_NE(placement(r0), before);  // They have filled its backlog.
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BusyMoves, testing::Combine(testing::Range(1, 4), testing::Bool()));
+
 // A failed node's last write has reached the mirror, and not the third copy, which then takes over.
 TEST_P(Moves, AMirrorThatMayBeReplacedShowsNoSealedWriteThatTheThirdCopyLacks) {
   leave_proposal_hanging(4 * kLease);

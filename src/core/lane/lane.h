@@ -26,9 +26,8 @@ class Lane {
   // Where the payload of a Data message may be received in place. Ask again before each part: it can be withdrawn.
   MutableBytes landing(NodeId from, const Message& message);
 
-  void set_limits(const LaneLimits& limits) {
-    context_.limits = limits;
-  }  // Only those of LaneLimits::within may differ.
+  // Only those of LaneLimits::within may differ.
+  void set_limits(const LaneLimits& limits) { context_.limits = limits; }
 
   bool poll(Instant now);
   bool has_work() const;

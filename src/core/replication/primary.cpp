@@ -66,7 +66,9 @@ bool Primary::poll() {
     wants_move_since_ = kNever;
     open_to_ranks();
   }
-  return worked || (!held_acks_.empty() && !waits_for_third_copy());
+  if (held_acks_.empty()) return worked;
+  poll_at_ = std::min(poll_at_, first_ack_counts_at());
+  return worked || first_ack_counts_at() <= context_.outbox.now();
 }
 
 void Primary::start() {
@@ -166,6 +168,7 @@ void Primary::follow_invitation() {
   last_transfer_ = placement_.transfer();
   bar_gate();
   third_copy_.emplace(context_, shard_, last_transfer_, placement_.invited, replica_);
+  third_copy_heard_at_ = context_.outbox.now();
 }
 
 void Primary::abandon_third_copy() {
@@ -178,6 +181,7 @@ void Primary::drop_third_copy() {
   wants_move_since_ = kNever;
   if (move_.to_third_copy) move_ = {};
   third_copy_.reset();
+  for (HeldAck& ack : held_acks_) ack.due = 0;
 }
 
 bool Primary::should_move() const {
@@ -479,9 +483,10 @@ void Primary::commit(NodeId origin, const wire::Write& write, Result result, Pay
   }
   if (!is_logged() || planted(Bug::flush_without_mirror)) confirm(origin, write.sequence);
   if (!is_logged()) return;
-  // Nobody waits for a third copy, so it keeps bytes of its own, and is given up if it falls far behind.
-  if (third_copy_ && !waits_for_third_copy() && third_copy_->log.weight() >= context_.limits.third_copy_backlog)
-    abandon_third_copy();
+  // Nobody waits long for a third copy, so it keeps bytes of its own, and is given up if it falls far behind the
+  // mirror.
+  const std::size_t too_much = log_.weight() + context_.limits.third_copy_backlog;
+  if (third_copy_ && !waits_for_third_copy() && third_copy_->log.weight() >= too_much) abandon_third_copy();
   if (third_copy_) third_copy_->log.append(entry, Payload(payload.bytes()));
   log_.append(entry, std::move(payload), stripes);
 }
@@ -491,14 +496,16 @@ void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (release_ && release_->listens_to(from, logged.epoch))
     return release_->advance(logged.index, {}, [](const ReplicationLog::Entry&, bool) {});
   if (third_copy_ && third_copy_->log.listens_to(from, logged.epoch)) {
+    third_copy_heard_at_ = context_.outbox.now();
     if (!waits_for_third_copy()) return third_copy_->on_logged(logged, listed);
     return third_copy_->log.advance(logged.index, listed, [this](const ReplicationLog::Entry& entry, bool is_listed) {
       if (const auto* write = std::get_if<wire::LogWrite>(&entry.message); write && is_listed) undo_allocation(*write);
     });
   }
   if (!log_.listens_to(from, logged.epoch)) return;
-  if (!waits_for_third_copy() && held_acks_.empty()) return settle(logged.index, listed);
-  held_acks_.push_back({third_copy_ ? third_copy_->log.end() : 0, logged.index, Payload(listed).keep()});
+  if (!waits_for_third_copy() && !is_outrunning_third_copy() && held_acks_.empty()) return settle(logged.index, listed);
+  held_acks_.push_back(
+      {third_copy_ ? third_copy_->log.end() : 0, logged.index, Payload(listed).keep(), context_.outbox.now()});
 }
 
 // Of two nodes that follow the log, one may have carried the allocation out. It could take over and confirm that, so
@@ -510,12 +517,25 @@ void Primary::undo_allocation(const wire::LogWrite& write) {
   abandon_third_copy();
 }
 
+// Not during a swap, which needs the log to drain whatever the third copy does.
+bool Primary::is_outrunning_third_copy() const {
+  return third_copy_ && (move_.step == Move::Step::none || move_.to_third_copy) &&
+         third_copy_->log.weight() >= context_.limits.third_copy_backlog / 2;
+}
+
+// Writers keep to the pace of a third copy that falls behind, or a busy shard could never move. But the move is
+// optional, so no write waits for more than a quarter of a lease, and none for a node that has been silent so long.
+Instant Primary::first_ack_counts_at() const {
+  const HeldAck& ack = held_acks_.front();
+  if (!third_copy_ || third_copy_->log.durable() >= ack.due) return ack.arrived;
+  if (waits_for_third_copy()) return kNever;
+  if (!is_outrunning_third_copy()) return ack.arrived;
+  return std::min(ack.arrived, third_copy_heard_at_) + context_.view->rules().lease / 4;
+}
+
 void Primary::settle_held_acks() {
-  for (; !held_acks_.empty(); held_acks_.pop_front()) {
-    const HeldAck& ack = held_acks_.front();
-    if (waits_for_third_copy() && third_copy_->log.durable() < ack.due) return;
-    settle(ack.index, ack.listed.bytes());
-  }
+  for (; !held_acks_.empty() && first_ack_counts_at() <= context_.outbox.now(); held_acks_.pop_front())
+    settle(held_acks_.front().index, held_acks_.front().listed.bytes());
 }
 
 void Primary::settle(std::uint64_t index, Bytes listed) {

@@ -109,6 +109,8 @@ class Primary {
 
   void commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes);
   void settle(std::uint64_t index, Bytes listed);
+  bool is_outrunning_third_copy() const;
+  Instant first_ack_counts_at() const;
   void settle_held_acks();
   void undo_allocation(const wire::LogWrite& write);
   void confirm(NodeId origin, std::uint64_t sequence);
@@ -129,8 +131,9 @@ class Primary {
   ReplicationLog log_;
   std::optional<Repair> repair_;  // Through log_, until the mirror is whole.
   std::optional<Transfer> third_copy_;
+  Instant third_copy_heard_at_;
   std::optional<ReplicationLog> release_;  // To the retiring mirror.
-  std::uint32_t last_transfer_ = 0;  // Each invitation is tried once.
+  std::uint32_t last_transfer_ = 0;        // Each invitation is tried once.
   Refetch refetch_{context_, shard_, placement_, replica_};
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
@@ -167,10 +170,11 @@ class Primary {
     bool to_third_copy = false;
     std::uint64_t due = 0;
   } move_;
-  // An acknowledgement of the mirror, which counts once the third copy's log is durable as far as `due`.
+  // An acknowledgement of the mirror, which counts once the third copy's log is durable as far as `due`, or sooner.
   struct HeldAck {
     std::uint64_t due, index;
     Payload listed;
+    Instant arrived;
   };
   std::deque<HeldAck> held_acks_;
   Instant wants_move_since_ = kNever;

@@ -19,7 +19,6 @@ class NodeFile {
   // What the agent's queues must fit into, beside the file: by its ulimits, in proportion to FERRY_MEMORY, and by this
   // node's share of what its machine has free. For any thread.
   std::uint64_t room_for_queues() const { return std::min(plan_.room_for_queues, share_of_machine_.load()); }
-  std::uint64_t most_room_for_queues() const { return plan_.room_for_queues; }  // However much is free.
   void share_machine(Instant now);  // Lanes call this while they work. Now and then it asks the kernel.
   std::optional<off_t> offset_of(const std::byte* pointer) const {
     const std::uint64_t offset =
