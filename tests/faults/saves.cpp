@@ -70,6 +70,7 @@ extern "C" [[gnu::visibility("default")]] int open(const char* path, int flags, 
   va_start(rest, flags);
   const mode_t mode = flags & O_CREAT ? va_arg(rest, mode_t) : 0;
   va_end(rest);
+  if (!missed_name.empty() && std::string_view(path).starts_with(missed_name + '/')) return errno = ENOENT, -1;
   if (!missed_name.empty() && path == missed_name.substr(0, missed_name.rfind('/'))) missed_name.clear();
   return reinterpret_cast<int (*)(const char*, int, ...)>(dlsym(RTLD_NEXT, "open"))(path, flags, mode);
 }
@@ -532,6 +533,16 @@ TEST_F(Saves, AreFoundByAMachineThatHasMissedTheManifestBefore) {
     EXPECT_NE(saved, nullptr);
     ferry_saved_close(saved);
   });
+}
+
+// A program looks for a save as it starts, and the folder is made only afterwards, on another machine.
+TEST_F(Saves, AreWrittenByAMachineThatHasMissedTheFolderBefore) {
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  job.on(1, [path = path] { missed_name = path.text; });
+  ASSERT_EQ(save(job, segment), FERRY_OK);
+  expect_restored(job, 10);
 }
 
 TEST_F(Saves, GiveTheirRoomBackWhenTheDiskFillsAtTheManifest) {

@@ -51,6 +51,11 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 // An NFS client remembers for up to a minute that a name was missing, unless its folder is opened again.
 void refresh(const fs::path& folder) { const Fd opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
 
+void refresh_way_to(const fs::path& folder) {
+  if (folder.is_relative()) refresh(".");
+  for (fs::path above; const fs::path& name : folder) refresh(above /= name);
+}
+
 // Of a name that is exactly the prefix and a number.
 std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& prefix) {
   const std::string name = path.filename();
@@ -88,7 +93,7 @@ std::set<std::uint64_t> SaveFolder::numbers() const {
 // A job may be saving meanwhile. The save only moves up, so a search upwards meets it, unless it moves to a new folder.
 // A folder that cannot be searched may be the save, so reading it reports that, unless a higher one is saved.
 std::uint64_t SaveFolder::newest_save() const {
-  for (fs::path above; const fs::path& name : path_) refresh(above /= name);
+  refresh_way_to(path_);
   if (!fs::exists(path_)) return 0;
   for (;;) {
     const std::set<std::uint64_t> listed = numbers();
@@ -113,6 +118,7 @@ bool SaveFolder::has_lost_manifest(std::uint64_t attempt) const {
 }
 
 std::optional<std::uint64_t> SaveFolder::identity_of(std::uint64_t attempt) const try {
+  refresh_way_to(folder_of(attempt));  // Another machine has made it, and perhaps those above it.
   std::uint64_t identity;
   File::open(proof(attempt, "identity")).read(0, std::as_writable_bytes(std::span(&identity, 1)));
   return identity;
@@ -131,6 +137,7 @@ std::uint64_t SaveFolder::highest_number() const {
 // A folder may be listed late, so only making one shows that its number is free. And only the highest is sure to be
 // new: a lower one may have been used and discarded while this rank slept, and its first owner may still commit it.
 std::uint64_t SaveFolder::begin_attempt() const {
+  refresh_way_to(path_);
   make_folder(path_);
   std::uint64_t attempt = 0;
   do attempt = std::max(attempt, highest_number()) + 1;
