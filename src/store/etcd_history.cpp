@@ -6,11 +6,13 @@
 namespace ferry {
 
 bool EtcdHistory::Tip::may_lead_to(const Entry& head) const {
+  if (head == compared_head && head.revision > written) return true;
   return head.revision > known || (head.value == key && (key.empty() || head.revision == written));
 }
 
 EtcdHistory::Tip EtcdHistory::tip() const {
-  return batches_.empty() ? Tip{"", 0, revision_} : Tip{batches_.back().key, batches_.back().revision, revision_};
+  if (batches_.empty()) return {"", 0, revision_, compared_head_};
+  return {batches_.back().key, batches_.back().revision, revision_, compared_head_};
 }
 
 // No machine writes a batch twice, so a key that has been may once have held one.
@@ -37,7 +39,9 @@ std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& en
 EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   const auto list = [&](std::int64_t from) {
     news = etcd_.list(run_.log(), from);
-    const bool has_head = std::ranges::count(news.entries, run_.head(), &Entry::key) > 0;
+    const auto head = std::ranges::find(news.entries, run_.head(), &Entry::key);
+    const bool has_head = head != news.entries.end();
+    compared_head_ = has_head ? *head : Entry{};
     std::erase_if(news.entries, [&](const Entry& entry) { return is_no_batch(entry); });
     return has_head;
   };

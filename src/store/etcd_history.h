@@ -25,6 +25,7 @@ class EtcdHistory {
   struct Tip {
     std::string key;              // Of the last batch, if any.
     std::int64_t written, known;  // The revisions of that batch, and of the whole history.
+    Entry compared_head;          // It names no batch if it alone has been put back, or a stranger has written it.
     // Whether a store that shows this head later on can have all that came before.
     bool may_lead_to(const Entry& head) const;
   };
@@ -65,6 +66,7 @@ class EtcdHistory {
   std::vector<Entry> batches_;
   std::set<std::string> keys_;  // Of those.
   std::int64_t revision_;
+  Entry compared_head_{};
   bool is_tampered_with_ = false, has_ended_ = false;
   std::string probe_;
   bool has_seen_probe_ = false;

@@ -248,6 +248,17 @@ TEST_F(EtcdLog, IsPutBackIfAStrangerDeletesIt) {
   EXPECT_TRUE(etcd.keys().empty());
 }
 
+// Nothing is appended meanwhile, which would write the head anew.
+TEST_F(EtcdLog, StillConfirmsIfAStrangerDeletesOrOverwritesItsHead) {
+  write_and_check(10);
+  for (const std::string& order : {"del " + run.head(), "put " + run.head() + " junk"}) {
+    etcd.control(order);
+    for (Recorder& client : clients) ASSERT_EQ(client.confirm(), 30u);
+  }
+  write_and_check(10);
+  EXPECT_EQ(removals, 0);
+}
+
 // Writing a key again moves it to the end of the log, as a later reader sees it.
 TEST_F(EtcdLog, IsNotReadInAnOrderThatAStrangerHasChosen) {
   write_and_check(10);
