@@ -225,6 +225,7 @@ std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listene
 
 std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {
   is_in_folder_ = true;
+  has_folder_failed_ = false;
   FolderLogOptions options{.folder = own_->log_folder(), .known = received_, .digest = digest_, .is_keeper = is_keeper};
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
@@ -232,6 +233,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
+    has_folder_failed_ = end == FolderLogOptions::End::failing;
     (end == FolderLogOptions::End::removed ? news_.removed : news_.has_left_folder) = true;
     wakeup_.signal();
   };
@@ -253,7 +255,7 @@ bool JobStore::is_needed_by_others(const View& view) const {
 
 // Questions are counted, and not time, so that a launcher that has been paused does not blame the store.
 // Keepers that answer nothing may only be cut off, so a machine that `holds_data` waits for them without limit. So it
-// does for a folder that hangs.
+// does for a folder that hangs or fails.
 bool JobStore::is_lost(bool holds_data, bool is_over) {
   if (!(own_ || (etcd_ && is_over)) || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
   asked_at_ = Clock::now();
@@ -269,7 +271,7 @@ bool JobStore::is_lost(bool holds_data, bool is_over) {
     const OwnStore::Fate fate = own_->fate_of_keepers(roster_, tethers_);
     is_calling_keepers_ = true;
     if (fate == paused) unanswered_ = 0;
-    const bool waits_on = holds_data && fate == unreachable;
+    const bool waits_on = holds_data && (fate == unreachable || has_folder_failed_);
     if (waits_on && unanswered_ == most_for(fate))
       spdlog::warn("the job's log has long been out of reach; this machine waits for it, until you end its launcher");
     is_given_up_ = has_called && !waits_on && unanswered_ > most_for(fate);

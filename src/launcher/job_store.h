@@ -90,7 +90,8 @@ class JobStore {
   Endpoint keeper_;          // The last single one that this launcher knows of.
   bool may_use_folder_ = false, is_in_folder_ = false;
   LauncherTethers tethers_;
-  std::atomic<bool> is_keeper_there_ = false;  // Another machine's launcher, which is not known to have ended.
+  std::atomic<bool> is_keeper_there_ = false;    // Another machine's launcher, which is not known to have ended.
+  std::atomic<bool> has_folder_failed_ = false;  // At its last use. It may still have the log.
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false, is_removed_ = false;

@@ -64,7 +64,8 @@ class FolderLog final : public EventLog {
     if (const int error = files_.refresh()) return error == ENOENT ? on_removal() : on_trouble(error);
     // Over a longer time, files may have been both added and removed. A gap must not pass for the end.
     std::set<std::uint64_t> places;
-    if (!last_ || began - sure_at_ >= kShortAbsence) places = files_.places();
+    if (!last_ || began - sure_at_ >= kShortAbsence)
+      if (const int error = files_.list(places)) return on_trouble(error);
     if (!(last_ ? check_last() : find_start(places))) return false;
     int error;
     for (LogBatch batch; (error = files_.read(next_, batch)) == 0;)
@@ -150,7 +151,11 @@ class FolderLog final : public EventLog {
   }
 
   void on_refusal(int error) {
-    if (!options_.is_keeper && options_.is_keeper_there()) return void(leave_folder(""));
+    if (!options_.is_keeper && options_.is_keeper_there()) {
+      logger_->debug("the folder fails this machine, which turns to the keeper ({})", std::strerror(error));
+      place_ = Place::nowhere;
+      return options_.on_end(End::failing);
+    }
     if (!std::exchange(has_warned_, true))
       logger_->warn("cannot use the job's log in its folder; failovers and the end of the job wait for it ({})",
                     error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
@@ -167,7 +172,8 @@ class FolderLog final : public EventLog {
   // there.
   bool close_old_log() {
     if (const int error = files_.refresh()) return error == ENOENT || on_trouble(error);
-    const std::set<std::uint64_t> places = files_.places();
+    std::set<std::uint64_t> places;
+    if (const int error = files_.list(places)) return on_trouble(error);
     LogBatch batch;
     const int error = places.empty() ? 0 : files_.read(*places.rbegin(), batch);
     if (error != 0 && error != EBADMSG) return false;
@@ -224,7 +230,9 @@ bool can_keep_log_in(const fs::path& folder) { return LogFiles(folder).try_out()
 
 bool has_log(const fs::path& folder) {
   const LogFiles files(folder);
-  return files.refresh() == 0 && !files.places().empty();
+  std::set<std::uint64_t> places;
+  if (files.refresh() == 0) files.list(places);
+  return !places.empty();
 }
 
 }  // namespace ferry

@@ -29,7 +29,8 @@ struct FolderLogOptions {
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
 
   enum class End {
-    ask_keeper,  // The folder does not have the log, or fails this machine. The keeper may do better.
+    ask_keeper,  // The folder does not have the log. The keeper may.
+    failing,     // The folder fails this machine, perhaps only for now. The keeper may do better.
     removed,     // It has been removed or has gone back, perhaps with events that not everybody has had.
   };
   std::function<void(End)> on_end = [](End) {};  // Nothing follows it.

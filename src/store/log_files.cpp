@@ -95,11 +95,11 @@ int LogFiles::refresh() const {
   return !no_link && !open_folder(above / folder_.filename()) && errno == ENOENT ? ENOENT : ESTALE;
 }
 
-std::set<std::uint64_t> LogFiles::places() const {
-  std::set<std::uint64_t> all;
-  for (const std::string& name : list_folder(folder_))
-    if (name.starts_with(kPrefix)) all.insert(std::strtoull(&name[kPrefix.size()], nullptr, 10));
-  return all;
+int LogFiles::list(std::set<std::uint64_t>& places) const {
+  std::error_code error;
+  for (const std::string& name : list_folder(folder_, error))
+    if (name.starts_with(kPrefix)) places.insert(std::strtoull(&name[kPrefix.size()], nullptr, 10));
+  return error.value();
 }
 
 int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
@@ -125,7 +125,9 @@ int LogFiles::close_at(std::uint64_t place) const {
 }
 
 void LogFiles::remove_all() const {
-  for (const std::uint64_t place : places()) unlink(name_of(place).c_str());
+  std::set<std::uint64_t> places;
+  list(places);
+  for (const std::uint64_t place : places) unlink(name_of(place).c_str());
 }
 
 bool LogFiles::try_out() const {

@@ -34,7 +34,7 @@ class LogFiles {
   // Before the others, since an NFS client remembers that a name was missing. Gives ENOENT only if the folder has gone
   // for everybody.
   int refresh() const;
-  std::set<std::uint64_t> places() const;
+  int list(std::set<std::uint64_t>& places) const;
   int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
   // Gives EEXIST if another batch has its place. It may be there after any other error.
   int add(const LogBatch& batch) const;

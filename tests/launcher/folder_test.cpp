@@ -559,6 +559,34 @@ TEST_F(FolderWithEtcd, TakesTheEventsThatTheKeeperCannotWrite) {
   for (const char* text : {"rank 0 is done", "rank 1 is done"}) EXPECT_THAT(job.output(), HasSubstr(text));
 }
 
+// The keeper dies just after machine 1 has turned to it. The log is in the folder all the same, which recovers.
+TEST_F(FolderWithEtcd, AMachineThatItHasFailedOutlivesTheKeeper) {
+  if (Child("unshare -rm mount -t tmpfs none /dev/shm").wait() != 0) GTEST_SKIP() << "no mount namespaces";
+  const Scratch scratch, second_mount;
+  const std::string script =
+      fmt::format(R"(
+    cd {0} && mount --bind {1} {2} || exit
+    start() {{
+      exec {3} run --meet-in $2 --interface lo --job job --machines 2 --machine $1 --survive -- {4} >$1 2>&1
+    }}
+    start 0 {1} & keeper=$!
+    start 1 {2} & other=$!
+    until grep -qs 'rank 0 of' 0 && grep -qs 'rank 1 of' 1; do sleep 0.02; done
+    mount -o remount,bind,ro {2}
+    kill -STOP $keeper
+    until grep -qs 'turns to the keeper' 1; do sleep 0.02; done
+    kill -KILL $keeper
+    mount -o remount,bind,rw {2}
+    echo recovered; wait $other; echo "status $?"; cat 1)",
+                  scratch.path(), shared.path(), second_mount.path(), FERRY_PROGRAM, program.command());
+  Child job("FERRY_LOG=debug FERRY_LEASE=1s FERRY_EXPEL=2s exec unshare -rm sh " + scratch.write("job", script));
+  job.await_output("recovered");
+  program.finish();
+  job.wait();
+  EXPECT_THAT(job.output(), HasSubstr("status 0"));
+  EXPECT_THAT(job.output(), HasSubstr("rank 1 is done"));
+}
+
 // Machine 1 hangs in the folder for longer than it would wait for a keeper that has gone, and then finds a damaged
 // file.
 TEST_F(FolderWithEtcd, AMachineThatItSendsBackLateDoesNotTakeTheKeeperForDead) {

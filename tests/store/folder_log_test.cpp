@@ -1,5 +1,7 @@
 #include "store/folder_log.h"
 
+#include <dirent.h>
+#include <dlfcn.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -13,6 +15,7 @@
 namespace {
 std::atomic<bool> links_are_sent_twice = false, links_are_refused = false;
 std::atomic<int> error_of_opening = 0, error_of_creating = 0;
+std::atomic<int> failing_listings = 0;
 }  // namespace
 
 extern "C" int __wrap_link(const char* from, const char* to) {
@@ -24,6 +27,13 @@ extern "C" int __wrap_link(const char* from, const char* to) {
 extern "C" int __wrap_open(const char* path, int flags, mode_t mode) {
   const int error = flags & O_CREAT ? error_of_creating.load() : error_of_opening.load();
   return error ? (errno = error, -1) : openat(AT_FDCWD, path, flags, mode);
+}
+
+// The C++ library makes this call, which the linker cannot wrap.
+extern "C" [[gnu::visibility("default")]] dirent* readdir(DIR* folder) {
+  if (failing_listings > 0) return --failing_listings, errno = EIO, nullptr;
+  static const auto next = reinterpret_cast<dirent* (*)(DIR*)>(dlsym(RTLD_NEXT, "readdir"));
+  return next(folder);
 }
 
 namespace ferry::test {
@@ -205,6 +215,17 @@ TEST_F(FolderLog, AKeeperThatHasLostItsAccessWaits) {
   error_of_opening = error_of_creating = 0;
   keeper.await_size(3);
   EXPECT_TRUE(fs::is_regular_file(folder / ".log-2"));
+}
+
+TEST_F(FolderLog, ThatCannotBeListedIsNotTakenForRemoved) {
+  Recorder(client({.past = past, .is_keeper = true})).confirm();
+  for (const bool is_keeper : {true, false}) {
+    failing_listings = 1;
+    Recorder next(client({.known = 2, .is_keeper = is_keeper, .sure_at = Clock::now() - 1min}));
+    await("its answer",
+          [&] { return next->confirm(Clock::now()), next.has_confirmation_since({}) || removals + referrals > 0; });
+    EXPECT_EQ(removals + referrals, 0);
+  }
 }
 
 // Otherwise only those machines that have something to append would seem to have lost it.

@@ -17,12 +17,15 @@ inline std::optional<std::string> contents_of(const std::filesystem::path& file)
 }
 
 // The names that it has, as far as they can be read.
-inline std::vector<std::string> list_folder(const std::filesystem::path& folder) {
+inline std::vector<std::string> list_folder(const std::filesystem::path& folder, std::error_code& error) {
   std::vector<std::string> names;
-  std::error_code error;
   for (std::filesystem::directory_iterator at(folder, error), end; !error && at != end; at.increment(error))
     names.push_back(at->path().filename());
   return names;
+}
+inline std::vector<std::string> list_folder(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  return list_folder(folder, ignored);
 }
 
 }  // namespace ferry

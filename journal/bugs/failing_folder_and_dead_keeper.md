@@ -1,0 +1,12 @@
+# A machine that the folder had failed ended with the keeper
+
+**How it showed.** Of two machines, the keeper was paused, and the folder was read-only for the other. That one [turned to the keeper](folder_without_writes_expels_healthy_node.md),
+which was then killed. The folder had the whole log and took writes again, but the machine gave up, and ended with the last copies.
+
+**Cause.** Only a machine that was in the folder waited for it. One that had been sent away stays away for 5 s, and could reach its limit for a dead keeper meanwhile.
+
+**Fix.** The folder's log now says whether it is missing or only failing. After a failure, a machine that holds data waits without limit, and tries the folder again.
+
+**Test.** `launcher.FolderWithEtcd.AMachineThatItHasFailedOutlivesTheKeeper`.
+
+**Cost.** If the folder never recovers, such a machine warns and waits until its launcher is ended.
