@@ -13,3 +13,6 @@ ended, it turns to that. And since a keeper that cannot write now answers, the o
 `TakesTheEventsThatTheKeeperCannotWrite`.
 
 **Cost.** A machine that alone cannot write, and has no keeper to turn to, is now waited for until another writes. It used to be expelled.
+
+**Attack.** A reviewer who did not write it killed the keeper just after a machine had turned to it. [That machine ended too](failing_folder_and_dead_keeper.md), which is now fixed.
+Whole jobs of two and three machines on an imitated NFS, where up to half of all links succeeded but reported a failure, counted every accumulate once.

@@ -10,3 +10,6 @@ it knew, and none after it. It took that for the end of the log, and so went on 
 **Test.** `store.FolderMeeting.RemovesItsLogFromTheStart`.
 
 **Cost.** One more listing at the end of a job.
+
+**Attack.** A reviewer who did not write it read the removal against each step of a machine that wakes, and woke expelled keepers on an imitated NFS. None went on.
+The reading found that [a listing could fail unnoticed](failed_listing_passes_for_removal.md).

@@ -12,3 +12,6 @@ already beyond the limit met a round without any calls, and no answers meant dea
 **Test.** `launcher.FolderWithEtcd.AMachineThatItSendsBackLateDoesNotTakeTheKeeperForDead`.
 
 **Cost.** Half a second more, in those cases, before a keeper that is dead is given up.
+
+**Attack.** A reviewer who did not write it ran whole jobs whose folder hung, or gave `EIO` or `ESTALE`, for longer than that limit, with the keeper alive, paused or killed.
+With [one more fix](failing_folder_and_dead_keeper.md), no healthy machine gave up.

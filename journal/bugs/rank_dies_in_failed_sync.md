@@ -12,3 +12,6 @@ one's manifest is copied, and the copy is renamed over it and synced (`SaveFolde
 
 **Cost.** One copy of the manifest, after a crash in the last step of a save. If the disk holds both saves and has no room for that copy, saves
 fail until some is made. An ordinary save has up to two syncs fewer.
+
+**Attack.** A reviewer who did not write it read it for a rank that wakes in the middle of the copy, and for a copy that could undo a withdrawal, and found no way to either harm.
+Whole jobs whose folder failed one call in four, with crashes, always kept their last confirmed save. No power was cut.

@@ -12,3 +12,7 @@ save opens each folder before it looks for a name there, as the meeting does.
 **Test.** `Saves.LeaveTheEarlierOneWhenTheManifestsRenameOnlySeemsToFail` and `Saves.AreFoundByAMachineThatHasMissedTheManifestBefore`.
 
 **Cost.** Opening a save opens each folder on its path. Not measured.
+
+**Attack.** A reviewer who did not write it ran 32 whole jobs with crashes, pauses and rejoins on an imitated NFS: names remembered as missing or present, late listings,
+and links, renames and new folders that succeeded but reported a failure. The last confirmed save was always found. But
+[no save could be written](saves_miss_their_new_folder.md) after a look for a folder that did not exist yet. A save whose rename only seems to fail still gives an error.

@@ -19,3 +19,8 @@ leave out `--etcd`, so that the job runs its own.
 [`open.stranger_deletes_log_in_etcd`](../../tests/open/stranger_deletes_log_in_etcd.sh), which is expected to fail, for what remains.
 
 **Cost.** One more write at the end of a job. Deleting its keys is no longer a way to end one. After a deletion, failovers wait for 3 s.
+
+**Attack.** A reviewer who did not write it deleted the keys or revoked the lease under jobs of three machines: hundreds of times in a row, during a failover, as the job ended, and while an
+expelled machine slept, with and without a compaction. All eight jobs ended well and left no key, and no sleeper went on. Deleting only the head
+[stopped all confirmations](spoilt_head_stops_confirmations.md), which is now fixed. By reading, a stranger who puts back an earlier copy of the keys after the end
+can still show a sleeper the log as it was, like [an etcd that comes back old](etcd_comes_back_old_to_nobody.md).
