@@ -10,3 +10,5 @@ landed in other memory, and `-fcheck=bounds` could not see it. A fill of 2⁶² 
 **Test.** `direct_access`, in `Bindings.Fortran`.
 
 **Cost.** A second call for each pointer. Not measured.
+
+**Attack.** A reviewer who did not write it only read it, for counts that are negative, zero or huge, and for a pointer one byte too long. Nothing came of it.

@@ -11,3 +11,5 @@ not for the beginning of a block, or for its catching up.
 **Test.** `test_a_task_whose_block_waits_is_run_once`, in `Bindings.PythonSilence`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it only read it. Each call of a block that can time out is excused, from its beginning to its end.

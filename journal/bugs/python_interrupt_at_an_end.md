@@ -13,3 +13,7 @@ of which the second does nothing if the first has finished. Two interruptions wi
 With real signals, 1,492 pools and 12,000 blocks were interrupted without harm.
 
 **Cost.** Not measured.
+
+**Attack.** A reviewer who did not write it interrupted the pool's end itself, which [forgot the pool](python_interrupt_forgets_pool.md), and then
+ran pools and blocks under real alarms. By reading: a signal in the few bytecodes of `contextlib` around a block leaves it to be ended when the
+exception is dropped.

@@ -14,3 +14,6 @@ exception still takes that exception's place, as it may any other.
 **Test.** `test_an_interruption_hides_no_inexact_sum`, in `Bindings.Python`; `Bindings.PythonInterruptedSurvival`.
 
 **Cost.** One more Python call in each fence and collective. Not measured.
+
+**Attack.** A reviewer who did not write it interrupted a pool's end, and the catching up that follows a collective. Both
+[still hid a status](python_interrupt_forgets_pool.md).

@@ -13,3 +13,5 @@ same step as the call.
 `Bindings.PythonInterruptedSurvival`.
 
 **Cost.** Not measured.
+
+**Attack.** A reviewer who did not write it read it, and waited again for reads of many tiles under real alarms. None had a hole.

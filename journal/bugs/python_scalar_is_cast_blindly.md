@@ -10,3 +10,5 @@ that is all masked stored 0. An ndarray of integers raises for each. `fill()` an
 **Test.** `test_a_scalar_that_numpy_would_not_assign_is_refused`, in `Bindings.PythonCommunicator`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it compared assignment, `fill` and `assign` with an ndarray, for 15 awkward scalars and 9 types. All agreed.

@@ -9,3 +9,5 @@
 **Test.** `test_a_segment_of_an_earlier_job_does_not_pass_for_empty`, in `Bindings.PythonCommunicator`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it only read it, and found nothing.

@@ -249,7 +249,9 @@ class Interface(unittest.TestCase):
         uses = ["x[1, 2] = 0", "x[1][::-2] = 0", "x[[0, 1], [1, 1]] = 0", "x[1, 2] += 1", "x[:, 1] += 1", "x *= 0",
                 "x[0, 0] = x[2, 1]", "x[0] = x[2]", "x[...] = x + 1", "x.T.fill(0)", "x.real = 0", "x.flat[3] = 0",
                 "x.reshape(-1)[-1] = 0", "np.copyto(x, 0)", "np.add.at(x, (0, 0), 1)", "np.dot(np.eye(3), 0 * x, out=x)",
-                "x[0, 0] = np.concatenate([x[1], x[2]]).sum()", "x[0, 0] = int(x[1, 1, ...])", "x[0, 0] = sum(x[1])"]
+                "x[0, 0] = np.concatenate([x[1], x[2]]).sum()", "x[0, 0] = int(x[1, 1, ...])", "x[0, 0] = sum(x[1])",
+                "x[0] = x.T.ravel()[-4:]", "x[0] = x[1:, :2].reshape(-1)", "x[0, 0] = x[0].dot(x[2])",
+                "x[0, 0] = np.block([[x[1]], [x[2]]]).sum()", "x.resize(2, 6); x[1] = 0; x.resize(3, 4)"]
         for mirrored in True, False:
             for owner, written in (self.me, self.next), (self.next, (self.me + 2) % 4):
                 with ferry.alloc((3, 4), mirrored=mirrored) as segment:
@@ -270,18 +272,31 @@ class Interface(unittest.TestCase):
         with ferry.alloc((3, 4)) as segment:
             with segment[self.me].access(write=True) as array:
                 views, copies = [array[1], array.T, array[2]], [array.copy(), np.zeros_like(array), array + 0, array[[1]]]
+                views.append(array.astype(float, copy=False))
+                copies.append(array.T.reshape(-1))
             self.assertRaises(ValueError, views[0].__setitem__, 0, 1)
             self.assertRaises(ValueError, views[1].fill, 1)
             self.assertRaises(ValueError, np.add.at, views[2], 0, 1)
+            self.assertRaises(ValueError, views[3].fill, 1)
             self.assertEqual({(type(copy), copy.flags.writeable) for copy in copies}, {(np.ndarray, True)})
 
-    def test_a_store_that_cannot_catch_up_is_refused(self):
+    def test_a_store_waits_until_it_has_caught_up(self):
+        def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh_part):
+            return next(statuses) or refresh(*arguments)
+
+        message = ferry._c.lib["ferry_barrier"]
         with ferry.alloc(2) as segment:
-            with segment[self.next].access(write=True) as array:
-                with mock.patch.object(ferry._c.lib, "ferry_access_refresh_part", return_value=ferry.errors.UNREACHABLE):
-                    self.assertRaises(ferry.Unreachable, array.__setitem__, 0, 1)
-                array[1] = 2
-            assert_array_equal(segment[self.next], [0, 2])
+            for status in ferry.errors.UNREACHABLE, ferry.errors.TIMEOUT, ferry.errors.NO_MEMORY:
+                for step in range(3):  # The statement catches up three times, and the sum is made after the first.
+                    statuses = itertools.chain([0] * step, [status], itertools.repeat(0))
+                    with segment[self.next].access(write=True) as array:
+                        message()
+                        segment[self.me].put(step)
+                        message()
+                        with mock.patch.object(ferry._c.lib, "ferry_access_refresh_part", refresh):
+                            array[:1] += 1
+                    assert_array_equal(segment[self.next], [step + 1, step])
+                    ferry.barrier()
 
     def test_a_block_without_memory_to_catch_up_has_no_collective_refused(self):
         def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh):
@@ -399,6 +414,23 @@ class Interface(unittest.TestCase):
                 segment[self.me].accumulate(2.0**60)
                 self.assertTrue(is_interrupted(getattr(ferry, name), after_saying("exact", name)))
                 self.assertRaises(ferry.Inexact, ferry.barrier)
+
+    def test_an_interruption_while_a_block_catches_up_hides_no_inexact_sum(self):
+        with ferry.alloc(1, sums="exact", quantum=1) as sums, ferry.alloc(1) as data, data[self.me].access():
+            sums[self.me].accumulate(2.0**60)
+            self.assertTrue(is_interrupted(ferry.barrier, lambda frame: frame.f_code.co_name == "catch_up"))
+            self.assertRaises(ferry.Inexact, ferry.barrier)
+
+    def test_an_interruption_hides_no_unfinished_pool(self):
+        with ferry.zeros(1) as total:
+            for go_on in list, lambda _: ferry.barrier():
+                for _ in (pool := ferry.tasks(50, outputs=[total])):
+                    break
+                self.assertRaises(ferry.ArgumentError, ferry.flush, 99)  # It replaces the last message.
+                self.assertTrue(is_interrupted(pool.close, after_saying("FERRY_ERR_TASK", "ferry_tasks_end")))
+                self.assertRaises(ferry.TaskError, go_on, pool)
+            self.addCleanup(shutil.rmtree, "python-unfinished-save", ignore_errors=True)
+            self.assertRaises(ferry.NotSaved, total.save, "python-unfinished-save")
 
     def test_errors(self):
         with ferry.alloc(4, np.int64) as segment:
@@ -572,6 +604,19 @@ class Silence(unittest.TestCase):
                     count += 1
             pool.close()
         self.assertEqual(survival.finished(survival.started(counter[1].get)), [2])
+
+    def test_a_pool_whose_end_was_interrupted_in_a_silence_ends_later(self):
+        total, counter = ferry.zeros(1), survival.collective(ferry.alloc, 1, np.int64, mirrored=False)
+        pool = ferry.tasks(4, outputs=[total])
+        if ferry.rank() == 0:
+            stop_node(self.agent)
+            self.addCleanup(os.killpg, self.agent, signal.SIGCONT)
+            survival.started(counter[1].put, 1).abandon()
+            self.assertTrue(is_interrupted(pool.close, lambda frame: frame.f_code.co_name == "bear"))
+            os.killpg(self.agent, signal.SIGCONT)
+        for _ in pool:
+            total.accumulate(0, 1)
+        self.assertEqual(total[0], 4)
 
 
 def stop_node(agent):

@@ -181,6 +181,11 @@ def _after_ending_pools(collective):
 on_unheard_status: list = []
 
 
+def pass_on(status):
+    for tell in on_unheard_status:
+        tell(status)
+
+
 def _passing_on_unheard_status(call):
     def heard(*arguments):
         statuses = []
@@ -188,8 +193,8 @@ def _passing_on_unheard_status(call):
             statuses.extend(itertools.starmap(call, [arguments]))  # No bytecode runs in between.
             return statuses[0]
         except BaseException:
-            for status, tell in itertools.product(statuses, on_unheard_status):
-                tell(status)
+            for status in statuses:
+                pass_on(status)
             raise
     return heard
 

@@ -4,19 +4,16 @@ Ranks may order their work by a message that ferry never sees. A store of the va
 leave no trace, and a sum would start from the old value.
 """
 
+import functools
+
 import numpy as np
 
 from ._c import lib
-from .errors import NO_MEMORY, TIMEOUT, UNREACHABLE, check
 from .patience import persist_even_without_memory
 from .read_only import ReadOnlyArray
 from .ufunc_at import root_of
 
-open_copies: dict = {}  # By id: each array that the library may still write to, and whether its block is patient.
-
-# These describe the array, or give a view of it, which catches up when it is used.
-_WITHOUT_VALUES = frozenset("""T base dtype flags imag itemsize nbytes ndim ravel real reshape setflags shape size squeeze
-                               strides swapaxes transpose view""".split())
+open_copies: dict = {}  # By id: the arrays that the library may still write to.
 
 
 class BlockArray(ReadOnlyArray):
@@ -28,8 +25,8 @@ class BlockArray(ReadOnlyArray):
 
     def _catch_up(self, index=...):
         copy = root_of(self)
-        if (block := open_copies.get(id(copy))) is not None:
-            _refresh(*block, _view_around(self.view(np.ndarray), index))
+        if id(copy) in open_copies:
+            _refresh(copy, _view_around(self.view(np.ndarray), index))
         elif not copy.flags.writeable:
             self.flags.writeable = False
 
@@ -45,16 +42,6 @@ class BlockArray(ReadOnlyArray):
         self._catch_up(index)
         super().__setitem__(index, values)
 
-    def __getattribute__(self, name):
-        if name in _WITHOUT_VALUES or name.startswith("_"):
-            return super().__getattribute__(name)
-        return getattr(self._plain(), name)
-
-    def __setattr__(self, name, value):
-        if name in ("flat", "real", "imag"):
-            _catch_up_any([self, value])
-        super().__setattr__(name, value)
-
     def __array_function__(self, function, types, arguments, options):
         _catch_up_any([*arguments, *options.values()])
         if not hasattr(function, "_implementation"):  # This array is only the `like` of a new one.
@@ -64,29 +51,54 @@ class BlockArray(ReadOnlyArray):
         return result.view(np.ndarray) if is_new else result
 
 
-def _on_plain(name):
-    return lambda self, *arguments: getattr(self._plain(), name)(*arguments)
+def _method(name):
+    """A view that it gives catches up in its turn. All else is as for a plain array."""
+    @functools.wraps(getattr(np.ndarray, name))
+    def call(self, /, *arguments, **options):
+        _catch_up_any([*arguments, *options.values()])
+        plain = self._plain()
+        result = getattr(plain, name)(*arguments, **options)
+        if type(result) is not np.ndarray or root_of(result) is not root_of(self):
+            return result
+        return self if result is plain else result.view(BlockArray)
+    return call
 
 
+def _property(name, *, gives_view=False):
+    inherited = getattr(np.ndarray, name)
+
+    def store(self, values):
+        _catch_up_any([self, values])
+        inherited.__set__(self, values)
+
+    return property(inherited.__get__ if gives_view else lambda self: getattr(self._plain(), name), store)
+
+
+_WITHOUT_VALUES = {"resize", "setflags", "squeeze", "swapaxes", "transpose", "view"}
+for _name, _attribute in vars(np.ndarray).items():
+    if callable(_attribute) and not _name.startswith("_") and _name not in _WITHOUT_VALUES:
+        setattr(BlockArray, _name, _method(_name))
 for _name in "bool int float complex index str format contains copy deepcopy".split():
-    setattr(BlockArray, f"__{_name}__", _on_plain(f"__{_name}__"))
+    setattr(BlockArray, f"__{_name}__", _method(f"__{_name}__"))
+for _name in "ctypes", "data", "flat", "real", "imag":
+    setattr(BlockArray, _name, _property(_name, gives_view=_name in ("real", "imag")))
 
 
 def _catch_up_any(operands):
     for operand in operands:
-        for item in operand if isinstance(operand, (list, tuple)) else [operand]:
-            if isinstance(item, BlockArray):
-                item._catch_up()
+        if isinstance(operand, BlockArray):
+            operand._catch_up()
+        elif isinstance(operand, (list, tuple)):
+            _catch_up_any(operand)
 
 
-def _refresh(copy, patient, part):
-    """A block that another thread has just ended needs nothing, and one whose memory is gone hears of that at its end."""
+def _refresh(copy, part):
+    """It waits out a silent node. A refusal would say that it is safe to repeat a statement which may be half done.
+
+    A block that another thread has just ended needs nothing, and one whose memory is gone hears of that at its end.
+    """
     start = copy.ctypes.data
-    arguments = start, *(address - start for address in _bounds(part))
-    if patient:
-        persist_even_without_memory(lib.ferry_access_refresh_part, *arguments)
-    elif (status := lib.ferry_access_refresh_part(*arguments)) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
-        check(status)
+    persist_even_without_memory(lib.ferry_access_refresh_part, start, *(address - start for address in _bounds(part)))
 
 
 def _view_around(array, index):

@@ -12,7 +12,7 @@ import contextlib
 
 import numpy as np
 
-from ._c import COLLECTIVES, lib
+from ._c import COLLECTIVES, lib, pass_on
 from .attempts import Attempts
 from .block_array import BlockArray, open_copies
 from .errors import TIMEOUT, UNREACHABLE, check, with_message
@@ -40,7 +40,7 @@ def block(address, shape, dtype, write, *, patient):
 
     try:
         try:
-            open_copies[id(array)] = array, patient
+            open_copies[id(array)] = array
             check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
             after_read(array)
             yield shown if write else read_only(array)
@@ -63,7 +63,7 @@ def catch_up(*, thorough=True, but=None):
 
     The caller's own work is done by now, so no refusal may be raised in its name: the program would do it again.
     """
-    for array in [array for array, _ in list(open_copies.values()) if array is not but]:
+    for array in [array for array in list(open_copies.values()) if array is not but]:
         persist_even_without_memory(lib.ferry_access_refresh, array.ctypes.data, thorough)
 
 
@@ -72,7 +72,11 @@ def _then_catching_up(collective):
         status = collective(*arguments)
         if open_copies and status not in (UNREACHABLE, TIMEOUT):
             status = with_message(status)
-            catch_up()
+            try:
+                catch_up()
+            except BaseException:
+                pass_on(status)
+                raise
         return status
     return call
 

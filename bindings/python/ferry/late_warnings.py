@@ -8,8 +8,8 @@ import functools
 import warnings
 
 from ._c import COLLECTIVES, lib, on_unheard_status
-from .errors import (OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, NotSaved, RanksFailed, Unprotected, class_of, held,
-                     status_of, with_message)
+from .errors import (OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, NotSaved, RanksFailed, TaskError, Unprotected,
+                     class_of, held, status_of, with_message)
 
 _postponed: dict = {}  # By class: what the library has reported, and the program has not heard of.
 
@@ -53,17 +53,18 @@ def postpone(warning):
 
 def with_postponed(status, outranked=(OK, UNPROTECTED)):
     """The status of a fence or collective, had the library kept those warnings itself."""
-    if status in outranked and (warning := _postponed.pop(Lost, None) or _postponed.pop(Inexact, None)):
-        return with_message(status_of(warning), str(warning))
+    for kind in TaskError, Lost, Inexact:
+        if status in outranked and (warning := _postponed.pop(kind, None)):
+            return with_message(status_of(warning), str(warning))
     return status
 
 
 def _keep_unheard(status):
     """Failed ranks cannot be reported again, as the other ranks may have heard. But the next save can be refused."""
     kind = class_of(status)
-    if kind in (Inexact, Lost):
+    if kind in (Inexact, Lost, TaskError):
         postpone(kind(with_message(status).message))
-    elif kind in (RanksFailed, NotSaved):
+    if kind in (RanksFailed, NotSaved, TaskError):
         lib.ferry_refuse_next_save()
 
 

@@ -9,7 +9,7 @@ from typing import Callable, Iterator, Sequence
 
 from . import _c, job, survival
 from ._c import lib
-from .errors import OK, Inexact, RanksFailed, StateError, TaskError, check, class_of
+from .errors import OK, Error, Inexact, RanksFailed, StateError, TaskError, check, class_of
 from .global_array import GlobalArray
 from .late_warnings import postpone, with_postponed
 from .patience import persist
@@ -63,7 +63,8 @@ class Pool:
         self._changed = threading.Condition(self._lock)
         self._asking: set[threading.Thread] = set()  # Those that are in ferry_tasks_next.
         self._holders: set[threading.Thread] = set()  # Those that have a task.
-        self._failure: Exception | None = None  # Of the end, which every thread's loop must raise.
+        self._is_ending = False  # Or it has ended, and then it has no handle.
+        self._failure: Error | None = None  # Of the end, which every thread's loop must raise.
         self._bar, self._shown = None, 0
         _c.open_pools.append(self)
 
@@ -87,11 +88,12 @@ class Pool:
             self._end()
             if self._failure:
                 raise self._failure
+        check(with_postponed(OK))  # What an interrupted end has met.
 
     def _next(self, me: threading.Thread) -> int:
         task = ctypes.c_int64(-1)
         with self._lock:
-            if not self._handle.id:
+            if self._is_ending:
                 return -1
             self._holders.add(me)
             self._asking.add(me)
@@ -120,24 +122,29 @@ class Pool:
 
     def _end(self) -> None:
         self._changed.wait_for(lambda: not self._asking)
-        handle, self._handle = self._handle, _c.Handle()
-        if not handle.id:
+        self._is_ending = True
+        if not self._handle.id:
             return
-        _c.open_pools.remove(self)
         self._holders.clear()
         try:
             try:
-                check(persist(lib.ferry_tasks_end, handle))
+                check(persist(lib.ferry_tasks_end, self._handle))
             except RanksFailed:
                 survival.pass_over()
                 check(with_postponed(OK))
-        except Exception as failure:
+        except Error as failure:
             self._failure = failure
             raise
         finally:
+            if self._failure or not self._is_open():  # An end that has timed out may be interrupted.
+                self._handle = _c.Handle()
+                _c.open_pools[:] = [pool for pool in _c.open_pools if pool is not self]
             bar, self._bar = self._bar, None
             if bar is not None:
                 bar.close()
+
+    def _is_open(self) -> bool:
+        return lib.ferry_tasks_progress(self._handle, _c.TasksReport(ctypes.sizeof(_c.TasksReport))) == OK
 
     def close(self) -> None:
         """Collective. Ends the pool, unless it has ended."""

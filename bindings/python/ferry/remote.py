@@ -175,8 +175,8 @@ class RemoteArray(RemoteValues):
     def access(self, write: bool = False) -> ContextManager[np.ndarray]:
         """Yields this contiguous view as an array. Stores count as writes made at the end of the block. Other ranks'
         writes show after a collective, a lock, an atomic, or a get of up to 4 KiB. With `write` they also do whenever
-        NumPy uses the array or a view of it, which is then a get and may raise Unreachable. After the block the array is a
-        read-only copy, with the values that it had then."""
+        NumPy uses the array or a view of it, which is then a get that waits out a silent node. After the block the array
+        is a read-only copy, with the values that it had then."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
         return blocks.block(self._address, self.shape, self.dtype, write, patient=bool(_c.open_pools))
