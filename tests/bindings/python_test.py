@@ -84,11 +84,15 @@ class Interface(unittest.TestCase):
                     model[index] = value
                     assert_array_equal(remote.get(), model)
         with ferry.alloc(1_000_000) as segment:
-            before = ferry.node_counters()["bytes_sent"]
-            segment[self.next].fill(0.1, wait=False).wait()
-            ferry.barrier()
-            self.assertLess(ferry.node_counters()["bytes_sent"] - before, 100_000)
-            assert_array_equal(segment[self.me].get(), 0.1)
+            sent = []
+            for value in 0.1, 0.2, 0.3:  # Now and then the counter also has a probe of the path and its echo, 128 KiB.
+                before = ferry.node_counters()["bytes_sent"]
+                segment[self.next].fill(value, wait=False).wait()
+                ferry.barrier()
+                sent.append(ferry.node_counters()["bytes_sent"] - before)
+                assert_array_equal(segment[self.me].get(), value)
+                ferry.barrier()
+            self.assertLess(sorted(sent)[1], 100_000)
 
     def test_scattered_elements(self):
         with ferry.alloc((3, 4)) as segment:
