@@ -184,6 +184,13 @@ class Values(unittest.TestCase):
                 for protocol in 0, pickle.HIGHEST_PROTOCOL:
                     self.assertRaises(TypeError, pickle.dumps, {"state": handle}, protocol)
 
+    def test_numpy_does_not_call_a_handle_unequal(self):
+        with ferry.array(self.model) as a:
+            for handle in self.segment, self.remote.get(wait=False), a.get(wait=False):
+                for compare in np.array_equal, np.array_equiv:
+                    self.assertRaises(TypeError, compare, handle, self.model)
+                    self.assertRaises(TypeError, compare, self.model, handle)
+
     def test_shape_and_type_cannot_be_set(self):
         with ferry.zeros(6) as a:
             for handle in a, self.segment, self.remote[...]:

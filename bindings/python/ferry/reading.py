@@ -21,6 +21,7 @@ class Reading(NoValue):
     """
 
     _advice = "wait() gives its result, and test() says whether it is done"
+    __array_function__ = NoValue._refuse
 
     def __init__(self, array, selection, empty=np.empty):
         self._array = array  # Keeps it from being freed as unused.

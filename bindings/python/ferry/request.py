@@ -18,6 +18,7 @@ class Request(NoValue):
     """An accepted operation. It keeps its arrays alive, and belongs to one thread at a time."""
 
     _advice = "wait() gives its result, and test() says whether it is done"
+    __array_function__ = NoValue._refuse
 
     def __init__(self, local, returns):
         self._handle = _c.Handle()

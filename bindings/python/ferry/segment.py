@@ -23,6 +23,7 @@ class Segment(NoValue):
     """One array on each rank: segment[r] is rank r's. In a `with` block it is freed at the end."""
 
     _advice = "segment[rank] is that rank's array"
+    __array_function__ = NoValue._refuse
 
     def __init__(self, shape, dtype):
         vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype)

@@ -154,7 +154,10 @@ def _fetched(operand):
 
 
 class NoValue(FixedAttributes, SeenBySciPy):
-    """For a handle, which stands for data without being it. It can be compared only with its own kind, and None."""
+    """For a handle, which stands for data without being it. It can be compared only with its own kind, and None.
+
+    One without an __array__ of its own also refuses NumPy's functions, since np.array_equal() takes any error for False.
+    """
 
     _advice = ""
 

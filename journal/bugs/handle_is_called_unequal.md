@@ -1,0 +1,12 @@
+# NumPy called an unfinished read unequal to its own data
+
+**How it showed.** `np.array_equal(a.get(wait=False), x)` gave `False` though the array equalled `x`. So did a request or a segment,
+and `np.array_equiv`. This is [scipy_sparse_equals](scipy_sparse_equals.md) with another caller.
+
+**Cause.** These handles refuse to become arrays, and those two functions answer `False` to any exception from that.
+
+**Fix.** The handles refuse NumPy's functions themselves, as a global array does. One that is inside a list is still not asked.
+
+**Test.** `test_numpy_does_not_call_a_handle_unequal` in `Bindings.PythonValues`.
+
+**Cost.** None.
