@@ -12,4 +12,4 @@ child left, in any group or session, and says so if it then has to kill one.
 **Cost.** A job that leaves a daemon behind ends 10 s later.
 
 **Attack.** A reviewer who did not write it tried a filter that needs 12 s. It was killed, and the status was 0. A leftover that reads from a pipe
-now gets 10 minutes (`Run.WaitsLongerForAFilterThanForOtherLeftovers`). Filters are still killed at once when a job fails.
+now gets 10 minutes (`Run.WaitsLongerForAFilterThanForOtherLeftovers`). A job that failed [still killed them at once](failed_rank_loses_its_output.md).

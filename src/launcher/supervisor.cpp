@@ -19,6 +19,7 @@ constexpr Duration kSettleLimit = 10s;
 constexpr Duration kSameBlow = 500ms;    // What has ended our nodes may be about to end those of other machines.
 constexpr Duration kLeftoverTime = 10s;  // For what the ranks have left running.
 constexpr Duration kFilterTime = 10min;  // For what of that reads from a pipe, as a filter of their output does.
+constexpr Duration kLastOutput = 3s;     // For such a filter if a rank has failed, since it may hold the reason.
 
 void wait_for(int one, int other) {
   pollfd fds[] = {{.fd = one, .events = POLLIN}, {.fd = other, .events = POLLIN}};
@@ -53,7 +54,8 @@ int Supervisor::run() {
 // stays until it has found that the job goes on, since no other may have a survivor either.
 bool Supervisor::has_work() {
   if (!nodes_.empty() || !restarts_.empty()) return idle_since_ = kNever, true;
-  if (ending_ || is_finished()) return false;
+  if (ending_) return !ending_->terminated && is_last_output_awaited();
+  if (is_finished()) return false;
   idle_since_ = std::min(idle_since_, Clock::now());
   if (!view_.started() || Clock::now() - idle_since_ < kSameBlow) return true;
   return !look_for_others() || store_.is_needed_by_others(view_);
@@ -185,7 +187,8 @@ void Supervisor::on_event(const Event& event) {
       aborted_ = true;
       store_.on_end();
       end_here(event.status,
-               fmt::format("machine {} has ended the job with status {}{}", event.machine, event.status, culprit));
+               fmt::format("machine {} has ended the job with status {}{}", event.machine, event.status, culprit), 0s,
+               blames_rank(event));
       break;
     }
     default:
@@ -222,13 +225,15 @@ void Supervisor::check_deserters() {
 void Supervisor::tend_nodes() {
   const bool has_healthy_ranks =
       std::ranges::any_of(nodes_, [](const Node& node) { return node.has_ranks() && !node.lost_at; });
-  if (ending_ && !ending_->terminated && (Clock::now() >= ending_->terminate_at || !has_healthy_ranks)) {
+  if (ending_ && !ending_->terminated && (Clock::now() >= ending_->terminate_at || !has_healthy_ranks) &&
+      !is_last_output_awaited()) {
     ending_->terminated = true;
+    ending_->terminate_at = Clock::now();
     for (const Node& node : nodes_) node.terminate();
   }
   nodes_.remove_if([&](Node& node) {
     if (should_kill(node)) node.signal(SIGKILL);
-    return node.tend(ending_ || node.lost_at);
+    return node.tend((ending_ && ending_->terminated) || node.lost_at);
   });
 }
 
@@ -245,24 +250,41 @@ void Supervisor::report_gone_nodes() {
 // The ranks of a healthy node may go on for as long as they like after ferry_finalize. Those of a lost node get the
 // time that it takes them to find out.
 bool Supervisor::should_kill(const Node& node) const {
-  if (ending_) return Clock::now() >= ending_->terminate_at + kTermGrace;
+  if (ending_) return ending_->terminated && Clock::now() >= ending_->terminate_at + kTermGrace;
   if (!over_at_ || (node.has_ranks() && !node.lost_at)) return false;
   return node.is_stopped() || Clock::now() >= *over_at_ + plan_.settings.timeout + kExitTime;
 }
 
-// Once the ranks have ended by themselves, what they have left running may still be writing their output.
-bool Supervisor::are_leftovers_awaited() {
+std::vector<pid_t> Supervisor::leftovers() {
   const EtcdMember* member = store_.own() ? store_.own()->member() : nullptr;
-  std::vector<pid_t> leftovers = janitor_.leftovers(member ? member->pid() : 0);
-  std::erase_if(leftovers, [&](pid_t pid) { return owners_.contains(pid); });
-  if (leftovers.empty()) return false;
-  const auto is_filter = [&](pid_t pid) {
+  std::vector<pid_t> found = janitor_.leftovers(member ? member->pid() : 0);
+  std::erase_if(found, [&](pid_t pid) { return owners_.contains(pid); });
+  return found;
+}
+
+bool Supervisor::is_any_a_filter(const std::vector<pid_t>& processes) const {
+  return std::ranges::any_of(processes, [&](pid_t pid) {
     const ino_t pipe = pipe_at(fmt::format("/proc/{}/fd/0", pid));
     return pipe != 0 && pipe != input_pipe_;
-  };
+  });
+}
+
+// Filters share a process group with the ranks that are left, so those are not ended meanwhile either.
+bool Supervisor::is_last_output_awaited() {
+  if (!ending_->filters_until || !is_any_a_filter(leftovers())) return false;
+  if (Clock::now() < *ending_->filters_until) return true;
+  spdlog::warn("ending what the ranks have left behind; output may be cut short");
+  ending_->filters_until.reset();
+  return false;
+}
+
+// Once the ranks have ended by themselves, what they have left running may still be writing their output.
+bool Supervisor::are_leftovers_awaited() {
+  const std::vector<pid_t> left = leftovers();
+  if (left.empty()) return false;
   leftovers_since_ = std::min(leftovers_since_, Clock::now());
   const Duration waited = Clock::now() - leftovers_since_;
-  if (waited <= kLeftoverTime || (waited <= kFilterTime && std::ranges::any_of(leftovers, is_filter))) return true;
+  if (waited <= kLeftoverTime || (waited <= kFilterTime && is_any_a_filter(left))) return true;
   spdlog::warn("killing what the ranks have left behind, after {} s; output may be cut short", waited / 1s);
   return false;
 }
@@ -294,7 +316,7 @@ void Supervisor::settle() {
 void Supervisor::abort_job(int status, const std::string& cause, Event event, Duration grace) {
   if (ending_) return;
   if (plan_.rejoin) return end_here(status, cause + "; the job goes on without this machine");
-  end_here(status, cause + "; ending the job", grace);
+  end_here(status, cause + "; ending the job", grace, blames_rank(event));
   aborted_ |= event.epoch != kUnlessStarted;
   event.kind = EventKind::abort;
   event.status = status;
@@ -302,10 +324,11 @@ void Supervisor::abort_job(int status, const std::string& cause, Event event, Du
   store_.append(event);
 }
 
-void Supervisor::end_here(int status, const std::string& message, Duration grace) {
+void Supervisor::end_here(int status, const std::string& message, Duration grace, bool awaits_filters) {
   if (ending_) return;
   spdlog::error("{}", message);
   ending_ = {status, Clock::now() + grace};
+  if (awaits_filters) ending_->filters_until = Clock::now() + kLastOutput;
 }
 
 std::string Supervisor::name_of(Rank rank) const {

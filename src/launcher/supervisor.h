@@ -53,10 +53,14 @@ class Supervisor {
   bool look_for_others();
   void take_leave();
   void settle();
+  std::vector<pid_t> leftovers();
+  bool is_any_a_filter(const std::vector<pid_t>& processes) const;
+  bool is_last_output_awaited();
   bool are_leftovers_awaited();
 
+  static bool blames_rank(const Event& abort) { return abort.subject == kNoNode && abort.rank != kNoRank; }
   void abort_job(int status, const std::string& cause, Event event, Duration grace = 0s);
-  void end_here(int status, const std::string& message, Duration grace = 0s);
+  void end_here(int status, const std::string& message, Duration grace = 0s, bool awaits_filters = false);
   bool is_finished() const { return over_at_ || aborted_; }
   std::string name_of(Rank rank) const;
   std::string ranks_of(NodeId node) const;
@@ -113,6 +117,7 @@ class Supervisor {
     int status;
     Instant terminate_at;
     bool terminated = false;
+    std::optional<Instant> filters_until;
   };
   std::optional<Ending> ending_;  // This machine's processes are being ended before their time.
 };

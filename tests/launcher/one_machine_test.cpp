@@ -142,6 +142,18 @@ TEST(Run, LetsFiltersOfTheOutputFinish) {
   EXPECT_THAT(job.output(), HasSubstr("filter 2 is done"));
 }
 
+// The rank writes more than a pipe holds, so its filter has started by the time that it ends.
+TEST(Run, LetsTheFilterOfARankThatHasFailedFinish) {
+  const std::string start = "exec 3> >(cat >/dev/null; sleep 0.2; echo filtered); head -c 200000 /dev/zero >&3";
+  Launcher("", fmt::format("bash -c '{}; exit 3'", start)).expect_end(3, "filtered\n");
+  Launcher("", fmt::format("bash -c '{}; kill -KILL $$'", start)).expect_end(128 + SIGKILL, "filtered\n");
+}
+
+TEST(Run, AFilterThatNeverFinishesDoesNotKeepAFailedJob) {
+  Launcher job("", "bash -c 'exec 3> >(cat >/dev/null; exec sleep 600); head -c 200000 /dev/zero >&3; exit 3'");
+  job.expect_end(3, "output may be cut short");
+}
+
 // The file is written again when an agent is restarted, and it names its own draft.
 TEST(Run, FollowsNoLinkInPlaceOfThePidFilesDraft) {
   const Barriers program;
