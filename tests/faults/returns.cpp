@@ -412,6 +412,25 @@ TEST(Pause, OfANodeAndTheStoreOnlyDelaysAPool) {
   });
 }
 
+// The store stays away for longer than a timeout and twice FERRY_EXPEL together. The pool's counter is on node 0.
+TEST(Pause, OfTheStoreForLongOnlyDelaysAPool) {
+  Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_TIMEOUT=500ms", "FERRY_EXPEL=3s"}});
+  static ferry_tasks pool;
+  job.on_all([] { ASSERT_OK(patiently([] { return ferry_tasks_begin(1, nullptr, 0, &pool); })); });
+  job.pause_store();
+  job.crash_node(0);
+  job.start(1, [] {
+    int64_t task;
+    ASSERT_OK(ferry_tasks_next(pool, &task));
+    EXPECT_EQ(task, 0);
+    ASSERT_OK(ferry_tasks_next(pool, &task));
+    EXPECT_EQ(ferry_tasks_end(pool), FERRY_ERR_RANKS_FAILED);
+  });
+  std::this_thread::sleep_for(8s);
+  job.resume_store();
+  job.finish(1);
+}
+
 // The new mirror of rank 4 can only be on node 1, which is paused. One put is confirmed before the crash.
 TEST(Repair, NoFenceSucceedsOrWarnsWhileASecondCopyIsToCome) {
   Shape shape = ring(3, 2);

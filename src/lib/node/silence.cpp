@@ -16,12 +16,12 @@ bool store_may_be_paused(const Attachment& attachment) {
   return now >= until && now - attachment.settings().expel < until;
 }
 
-// Such an outage need not show in the view: nothing moves while all links are equally bad. But a timeout below a lease
-// asks for an error even before anything could have moved.
+// Such an outage need not show in the view, nor end in an expulsion: nothing moves while the store is away, or while
+// all links are equally bad. But a timeout below a lease asks for an error even before anything could have moved.
 Duration longest_outage(const Attachment& attachment, ShardId shard) {
   const Settings& settings = attachment.settings();
   const bool has_two_copies = !is_unmirrored(shard) && attachment.memory().shape().nodes > 1;
-  return has_two_copies && settings.timeout >= settings.lease ? settings.expel : Duration{};
+  return has_two_copies && settings.timeout >= settings.lease ? std::max(settings.expel, settings.give_up) : Duration{};
 }
 
 }  // namespace

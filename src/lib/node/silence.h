@@ -20,7 +20,8 @@ class Silence {
   static void note_answer(ShardId shard) { call_.answered_last = shard; }
   static void forget_answer() { call_.answered_last.reset(); }
   static void show_waits(std::atomic<ShardId>* awaited) { call_.awaited = awaited; }  // To threads that wait for it.
-  // For a pool's own calls, at whose first error the usual loop ends. They wait FERRY_EXPEL longer for mirrored memory.
+  // For a pool's own calls, at whose first error the usual loop ends. They wait FERRY_GIVE_UP longer for mirrored
+  // memory.
   static void outlast_outages() { call_.outlasts_outages = true; }
   static void keep_timeout() { call_.keeps_timeout = true; }  // Even in a task, whose sums cannot suffer from that.
 

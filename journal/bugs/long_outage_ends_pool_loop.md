@@ -1,0 +1,17 @@
+# A long outage ended the README's loop
+
+**How it showed.** The faults of [network_outage_ends_the_job](network_outage_ends_the_job.md) and
+[survivor_gives_up_without_store](survivor_gives_up_without_store.md) were made while a pool ran. The job outlived them with all its data. But
+`ferry_tasks_next` gave `FERRY_ERR_TIMEOUT`, which ends a loop without recovery code. With default settings that takes an outage of 40 to 70 s.
+
+**Cause.** A pool's calls waited [only `FERRY_EXPEL` longer](bad_links_end_pool_loop.md), as if a longer outage had to end in an expulsion.
+It does not if the store is away, or if no node hears any other.
+
+**Fix.** They wait `FERRY_GIVE_UP` beyond their timeout, which is 5 minutes unless it is set, and at least `FERRY_EXPEL`. To wait without
+limit was tried too, but then `FERRY_GIVE_UP` would never end a Python or Fortran pool in a job that can expel nobody.
+
+**Test.** `faults.Pause.OfTheStoreForLongOnlyDelaysAPool`. Real machines were also run through outages of five times `FERRY_EXPEL`: of
+all links, of all but those to etcd, of large packets, and of etcd with a crash.
+
+**Cost.** A rank that is cut off for good gets its error that much later. Python and Fortran count such a call as one timeout, so with
+default settings their pools give up only after hours. Speed was not measured.
