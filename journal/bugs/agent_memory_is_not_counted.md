@@ -21,3 +21,6 @@ shown a control group. No real one was tried.
 
 **Attack.** A reviewer who did not write the part about `FERRY_MEMORY` showed six nodes of eight ranks a control group of 1 GiB, whose slack is
 96 MiB. In a pause one agent took 117 MiB. Now it takes 7.
+
+Another reviewer had the group seem full and empty by turns, every 0.3 s, while Halcyon ran through a drain, a pause and a crash. Nothing stalled for
+good, and its check passed.

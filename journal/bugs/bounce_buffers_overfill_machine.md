@@ -11,4 +11,8 @@ of the machine or group, so that a crowded one can still allocate. Beyond that, 
 
 **Test.** `InAControlGroup.SegmentsLeaveRoomForBounceBuffers`, in `limits`.
 
-**Cost.** From six ranks on a machine, segments get 11 MiB less for each. Buffers that are in use already are counted twice.
+**Cost.** From six ranks on a machine, segments get 11 MiB less for each, less what [its buffers have taken](bounce_buffers_counted_twice.md).
+
+**Attack.** A reviewer who did not write it found that [buffers in use were counted twice](bounce_buffers_counted_twice.md). Halcyon ran on 32 nodes of
+eight ranks through a drain, a pause and a crash, shown as much memory for each rank as 4,096 ranks have on a machine of 125 GiB. The full size was
+not run. There segments and repairs have to leave up to 45 GiB.

@@ -21,3 +21,8 @@ runs the simulator's faults on nodes that remember few groups or none.
 
 **Cost.** The protocol has changed. Beyond 128 groups between two collectives of the whole job, each round of a further group takes three passes
 through its tree. Not measured.
+
+**Attack.** A reviewer who did not write it followed old, repeated and lost messages through changes of the tree, and found none that misleads.
+Dropping those that were overtaken is safe, since flow control does not reorder a conductor's messages. Jobs of ten nodes allocated, sealed, read and freed
+in hundreds of groups, while ranks and nodes were killed and paused. All members had the same ids and warnings, and no id came twice.
+The simulator's check believed any outcome that said that its series closes. It now allows that only where nodes remember fewer groups than usual.

@@ -11,3 +11,5 @@ can get there before its ranks do. So a job with `--survive` could lose both cop
 **Test.** `AJob.ThatIsToSurviveIsRefusedUnderAHardLimitOnTime`.
 
 **Cost.** Such jobs are refused even if they would never have reached the limit.
+
+**Attack.** A reviewer who did not write it read it and ran its test, and found nothing new. A plain `ulimit -t` sets both limits, and so is refused too.

@@ -11,3 +11,6 @@ agent, and the end of a rank loses nothing that was fenced. That does not help w
 **Test.** `AnAgent.IsNotTheFirstToBeKilledForWantOfMemory` compares the scores. No machine was really filled.
 
 **Cost.** Ranks, and processes that they start, also go before unrelated processes on their machine.
+
+**Attack.** A reviewer who did not write it only read it. A rank starts its agent before it raises its own score, and lowers that again when it leaves.
+It changes nothing for a job that begins at 1000, as in a container that has asked for no memory.

@@ -310,6 +310,22 @@ void leave_room_for_bounce_buffers() {
   OK(ferry_alloc(4 * MiB, nullptr, &segment));
 }
 
+// What buffers have taken is missing from what the group has free, so no more room need be left for it. The group that
+// is shown here stays empty, and so seems to gain 2 MiB for each rank.
+void count_bounce_buffers_once() {
+  join();
+  ferry_segment segment, large;
+  const std::vector<char> data(MiB / 4);
+  OK(ferry_alloc(data.size(), nullptr, &segment));
+  REQUIRE(ferry_alloc(21 * MiB / 2, nullptr, &large) == FERRY_ERR_NO_MEMORY);
+  for (int i = 0; i < 80; ++i) {  // Enough for a huge page of buffers.
+    OK(ferry_put({segment, (me + ranks / 2) % ranks, 0}, data.data(), data.size(), nullptr));
+    OK(ferry_fence());
+  }
+  OK(ferry_barrier());
+  OK(ferry_alloc(21 * MiB / 2, nullptr, &large));
+}
+
 // Rank 0 drains node 1, and then tells the others to stop writing.
 void drain_under_load() {
   join();
@@ -385,6 +401,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"measured-pause", [] { measure_agent_during_a_pause(false); }},
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
     {"bounce-buffers", leave_room_for_bounce_buffers},
+    {"used-bounce-buffers", count_bounce_buffers_once},
     {"drain", drain_under_load},
     {"oom-scores", compare_oom_scores},
     {"status", look_from_outside}};

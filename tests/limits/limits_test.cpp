@@ -128,6 +128,9 @@ TEST_F(InAControlGroup, ABusyNodeCanBeDrained) {
   run(of(768) + " env -u FERRY_LEASE DRAIN='timeout 60 " FERRY_PROGRAM " drain'", "drain",
       "--nodes 4 --ranks-per-node 2");
 }
+TEST_F(InAControlGroup, BounceBuffersInUseAreCountedOnce) {
+  run(of(512), "used-bounce-buffers", "--nodes 2 --ranks-per-node 8");
+}
 TEST_F(InAControlGroup, SegmentsLeaveRoomForBounceBuffers) {
   run(of(1024), "bounce-buffers", "--nodes 4 --ranks-per-node 8");
 }

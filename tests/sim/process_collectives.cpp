@@ -49,6 +49,7 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
 
   const RankSet before = outcomes[team].empty() ? team : outcomes[team].back().present;
   const bool closes = answer.tally.closes;
+  world_.require(!closes || memory_.shape().kept_teams < NodeShape{}.kept_teams, "a series was closed needlessly");
   world_.require(!closes || (team != everybody_ && rounds_of_era_[team] == 0), "a series was closed too late");
   const std::uint64_t number = team == everybody_ ? round
                                : closes           ? std::uint64_t{1} << 63 | answer.tally.stamp

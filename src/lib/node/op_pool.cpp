@@ -23,6 +23,7 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
       ops_(memory.ops(local_rank)),
       staging_(memory.at(memory.staging(local_rank))),
       lendable_(memory.local_rank(local_rank).first_staging_page),
+      used_pages_(memory.local_rank(local_rank).staging_pages),
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
       whole_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
       free_weight_(whole_weight_),
@@ -39,6 +40,12 @@ void OpPool::consider_huge_page(std::size_t bytes) {
   if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || by_shard_.total() > 0) return;
   huge_ = true;
   (void)reserve_pages(staging_, kHugePageBytes);
+  note_use(kHugePageBytes / kPageBytes);
+}
+
+// The lowest free pages go first, so nearly all below the highest have been used too.
+void OpPool::note_use(std::uint32_t pages) {
+  if (pages > used_pages_.load(std::memory_order_relaxed)) used_pages_.store(pages, std::memory_order_relaxed);
 }
 
 // The agent forfeits the page only while an op uses a buffer in it, so nobody can set the flag while this clears it.
@@ -90,6 +97,7 @@ bool OpPool::take_pages(OpSlot& slot, std::size_t words) {
     if (starts == 0) continue;
     slot.first_page = word * 64 + std::countr_zero(starts);
     free_pages_[word] &= ~page_bits(slot);
+    note_use(slot.first_page + slot.pages);
     return true;
   }
   return false;

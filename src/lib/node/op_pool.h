@@ -51,11 +51,13 @@ class OpPool {
   bool take_pages(OpSlot& slot, std::size_t words);  // From the first so many.
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
+  void note_use(std::uint32_t pages);  // Of the first so many.
 
   const NodeMemory& memory_;
   Op* ops_;
   std::byte* staging_;
   LendablePage& lendable_;
+  std::atomic<std::uint32_t>& used_pages_;
   // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;
