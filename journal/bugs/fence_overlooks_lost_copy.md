@@ -18,3 +18,8 @@ What has been flushed before waits only for the repair after a crash, as it did.
 
 **Cost.** A flush of such writes now waits for the repair after a pause too, and on two nodes or full ones for the silent node. It would
 have done so had the write come a moment later. Two more bits for each rank in each process. Speed not measured.
+
+**Attack.** A reviewer who did not write it lost such a write before a barrier, in a task, in unmirrored memory and in a partial sum.
+All four went unreported: see [other_fences_overlook_lost_write](other_fences_overlook_lost_write.md). Races between threads' flushes, and
+the loop that asks for copies, were only read, without a find. A flush of one target could speak of any shard of the caller's node, and now only of
+those whose partial sums the rank has added to.

@@ -27,6 +27,20 @@ void await_alone(Job& job) {
         [&] { return job.counter(0, &ferry_counters::shards_at_risk) == size_t(job.ranks()); });
 }
 
+void expect_lost(ferry_address word) {
+  uint64_t value;
+  EXPECT_STATUS(patiently([&] { return ferry_get(&value, word, sizeof value, nullptr); }), FERRY_ERR_LOST);
+}
+
+// Both holders of rank 0's memory, in a ring of four nodes.
+void lose_rank_0(Job& job, ferry_address word) {
+  job.pause_store();
+  for (const int node : {0, 1}) job.pause_node(node);
+  for (const int node : {0, 1}) job.crash_node(node);
+  job.resume_store();
+  job.on_all([=] { expect_lost(word); });
+}
+
 // Rank 4 is stopped in its fence, so that the mirror crashes before that returns. The new one can only be on node 1.
 TEST(Fence, WaitsForACopyThatWasLostWhileItWaitedForAnotherTarget) {
   Job job(ring(3, 2));
@@ -67,7 +81,7 @@ TEST(Fence, WaitsForASilentHolderOfWritesThatNoneHasCovered) {
 }
 
 // The last term stays in a partial sum in rank 0's own memory. The flush of that shows that it has been confirmed.
-TEST(Fence, AFlushWaitsForASilentHolderOfAPartialSum) {
+void expect_wait_for_partial_sum(bool is_fence) {
   Shape shape = ring(2, 1);
   shape.settings.push_back("FERRY_PHASE_NODES=2");
   Job job(shape);
@@ -79,7 +93,7 @@ TEST(Fence, AFlushWaitsForASilentHolderOfAPartialSum) {
   });
   job.pause_node(1);
   await_alone(job);
-  job.on(0, [] { expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(1); }); });
+  job.on(0, [=] { expect_timeout(FERRY_ERR_TIMEOUT, [=] { return is_fence ? ferry_fence() : ferry_flush(1); }); });
   job.resume(1);
   job.on_all([=] {
     EXPECT_OK(patiently([=] { return ferry_accumulate_end(hot.segment); }));
@@ -87,20 +101,70 @@ TEST(Fence, AFlushWaitsForASilentHolderOfAPartialSum) {
   });
 }
 
+TEST(Fence, AFlushWaitsForASilentHolderOfAPartialSum) { expect_wait_for_partial_sum(false); }
+TEST(Fence, WaitsForASilentHolderOfAPartialSum) { expect_wait_for_partial_sum(true); }
+
 TEST(Fence, ReportsTheLossOfAWriteThatNoneHasCovered) {
   Job job(ring(4, 1));
   const ferry_address word = {job.allocate(8), 0, 0};
   job.on(3, [=] { put(word, 1), flush(0); });
   job.on(2, [=] { put_without_fence(word, 2); });
-  job.pause_store();
-  for (const int node : {0, 1}) job.pause_node(node);
-  for (const int node : {0, 1}) job.crash_node(node);
-  job.resume_store();
-  job.on_all([=] {
-    uint64_t value;
-    EXPECT_STATUS(patiently([&] { return ferry_get(&value, word, sizeof value, nullptr); }), FERRY_ERR_LOST);
+  lose_rank_0(job, word);
+  job.on_all([] {
     EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 2 ? FERRY_ERR_LOST : FERRY_OK);
     EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
+TEST(Fence, SoDoesACollective) {
+  for (const bool is_flushed : {true, false}) {
+    Job job(ring(4, 1));
+    const ferry_address word = {job.allocate(8), 0, 0};
+    job.on(2, [=] { put_without_fence(word, 2); });
+    if (is_flushed) job.on(2, [] { flush(0); });
+    lose_rank_0(job, word);
+    job.on_all([=] {
+      EXPECT_STATUS(patiently(ferry_barrier), is_flushed ? FERRY_ERR_RANKS_FAILED : FERRY_ERR_LOST);
+      EXPECT_OK(patiently(ferry_fence));
+    });
+  }
+}
+
+TEST(Fence, ReportsTheLossOfAnUnmirroredWriteThatNoneHasCovered) {
+  Job job(ring(4, 1));
+  const ferry_address word = {job.allocate(8, {.unmirrored = 1}), 0, 0};
+  job.on(3, [=] { put(word, 1), flush(0); });
+  for (const int rank : {1, 2}) job.on(rank, [=] { put_without_fence(word, rank); });
+  job.crash_node(0);
+  job.on_all([=] { expect_lost(word); });
+  job.on(1, [] {
+    EXPECT_OK(patiently([] { return ferry_flush(2); }));
+    EXPECT_STATUS(patiently([] { return ferry_flush(0); }), FERRY_ERR_LOST);
+  });
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 2 ? FERRY_ERR_LOST : FERRY_OK);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
+// The counter is on nodes 0 and 1, and the word on nodes 2 and 3.
+TEST(Fence, ThatOfATaskKeepsTheLossOfItsPutForTheEndOfThePool) {
+  static ferry_tasks pool;
+  static int64_t task;
+  Job job(ring(4, 1));
+  const ferry_address word = {job.allocate(8), 2, 0};
+  job.on_all([] { EXPECT_OK(patiently([] { return ferry_tasks_begin(2, nullptr, 0, &pool); })); });
+  const auto next = [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); };
+  job.on(0, [=] { next(), put_without_fence(word, 2); });
+  job.pause_store();
+  for (const int node : {2, 3}) job.pause_node(node);
+  for (const int node : {2, 3}) job.crash_node(node);
+  job.resume_store();
+  job.on(0, [=] { expect_lost(word), next(); });
+  job.on_all([=] {
+    do next();
+    while (task >= 0);
+    EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_LOST);
   });
 }
 

@@ -378,7 +378,7 @@ ferry_status ferry_flush(int rank) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
     Silence::keep_timeout();
-    const Status status = client.rma.flusher.flush_and_check_mirrors(Rank(rank));
+    const Status status = client.rma.flusher.flush(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
     if (!client.attachment.is_lost(shard)) return status;
     if (status == FERRY_ERR_INEXACT) client.rma.flusher.report_later(shard, status);  // It may be of other memory.
@@ -390,6 +390,6 @@ ferry_status ferry_fence() {
   return in_job(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
     Silence::keep_timeout();
-    return client.rma.flusher.flush_and_check_mirrors(std::nullopt);
+    return client.rma.flusher.flush(std::nullopt);
   });
 }

@@ -23,7 +23,7 @@ struct Outcome final : GetHandler {
 
 Status Rounds::begin() {
   if (is_world()) history_.era = history_.entered + 1;
-  const Status status = rma_.flusher.flush_and_check_mirrors(std::nullopt, false);
+  const Status status = rma_.flusher.flush(std::nullopt, false);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   if (is_world()) history_.entered = history_.era;
   warn(status);
@@ -51,7 +51,7 @@ Status Rounds::conclude(Status status) {
 
 Status Rounds::fence(Status* found) {
   Status status;
-  do status = rma_.flusher.flush(std::nullopt);
+  do status = rma_.flusher.flush(std::nullopt, false);
   while (status == FERRY_ERR_TIMEOUT);
   if (found) *found = status;
   if (status == FERRY_ERR_EXPELLED) return status;

@@ -10,18 +10,6 @@ bool Flusher::has_nothing_to_cover() const {
          in_flight_.write_errors().is_empty();
 }
 
-Status Flusher::flush(std::optional<Rank> target) {
-  if (has_nothing_to_cover()) return FERRY_OK;
-  Lock lock = in_flight_.lock();
-  if (const Status status = settle(lock, target)) return status;
-  return conclude(target);
-}
-
-Status Flusher::conclude(std::optional<Rank> target) {
-  in_flight_.written().on_flush(target, in_flight_.ops());
-  return in_flight_.write_errors().take(target, attachment_);
-}
-
 Status Flusher::settle() {
   Lock lock = in_flight_.lock();
   return settle(lock, std::nullopt);
@@ -46,16 +34,17 @@ Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
   return wait_for_writes(lock, target);
 }
 
-Status Flusher::flush_and_check_mirrors(std::optional<Rank> target, bool reports_loss) {
+Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss) {
   const NodeMemory& memory = attachment_.memory();
   if (!has_nothing_to_cover() || memory.header().shards_at_risk.get() != 0) {
     Lock lock = in_flight_.lock();
     // A copy may be lost during any wait, so the look at the copies comes last.
     for (bool has_asked = true; std::exchange(has_asked, false);) {
       if (const Status status = settle(lock, target)) return status;
-      if (const Status status = check_copies(lock, target, reports_loss, has_asked)) return status;
+      if (const Status status = check_copies(lock, target, reports_old_loss, has_asked)) return status;
     }
-    if (const Status status = conclude(target)) return status;
+    in_flight_.written().on_flush(target, in_flight_.ops());
+    if (const Status status = in_flight_.write_errors().take(target, attachment_)) return status;
   }
   if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
   const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
@@ -63,26 +52,31 @@ Status Flusher::flush_and_check_mirrors(std::optional<Rank> target, bool reports
 }
 
 // A silent node may be dead. So its copy is enough for what has been flushed, but no flush vouches for it anew.
-// Writes that went to partial sums lie in the shards of this node's ranks.
-Status Flusher::check_copies(Lock& lock, std::optional<Rank> target, bool reports_loss, bool& has_asked) {
+// Any partial sum that the rank has added to may be one of the target's.
+Status Flusher::check_copies(Lock& lock, std::optional<Rank> target, bool reports_old_loss, bool& has_asked) {
   const NodeMemory& memory = attachment_.memory();
   const NodeHeader& header = memory.header();
   if (header.shards_at_risk.get() == 0 && header.failures == 0 && !header.unprotected) return FERRY_OK;
   const WrittenShards& written = in_flight_.written();
-  const bool is_narrow = target && !written.has_diverted(*target);
+  WriteErrors& errors = in_flight_.write_errors();
+  const bool is_narrow = target && !written.of(*target).diverted;
   const std::uint32_t first = is_narrow ? raw(*target) : 0, end = is_narrow ? first + 1 : attachment_.ranks();
   for (Rank owner{first}; raw(owner) < end; owner = Rank{raw(owner) + 1}) {
-    if (!written.ever(owner)) continue;
+    const WrittenShards::Marks marks = written.of(owner);
+    const bool is_covered = target.value_or(owner) == owner, has_sums = marks.hosted && !is_narrow;
+    if (is_covered && marks.unmirrored && attachment_.is_lost(shard_of(owner, true)))
+      errors.add(shard_of(owner, true), FERRY_ERR_LOST);
+    if (!(is_covered && marks.ever) && !has_sums) continue;
     const RankEntry& entry = memory.entry(owner);
     const ShardId shard = shard_of(owner, false), destination = shard_of(target.value_or(owner), false);
-    if (shard != destination && entry.home != memory.shape().node) continue;
-    const bool is_unflushed = shard != destination || written.has_unflushed(owner);
+    const bool is_unflushed = has_sums || marks.mirrored;
     if (is_unflushed ? entry.awaits_holder : entry.awaits_second_copy) {
-      if (const Status status = ask_for_two_copies(lock, shard, destination, reports_loss)) return status;
+      if (const Status status = ask_for_two_copies(lock, shard, destination, is_unflushed || reports_old_loss))
+        return status;
       has_asked = true;
-    } else if (is_unflushed && reports_loss) {
-      if (shard != destination && entry.unprotected) in_flight_.write_errors().add(destination, FERRY_ERR_UNPROTECTED);
-      if (attachment_.is_lost(shard)) in_flight_.write_errors().add(destination, FERRY_ERR_LOST);
+    } else if (is_unflushed) {
+      if (entry.unprotected) errors.add(destination, FERRY_ERR_UNPROTECTED);
+      if (attachment_.is_lost(shard)) errors.add(destination, FERRY_ERR_LOST);
     }
   }
   return FERRY_OK;

@@ -15,10 +15,9 @@ class Flusher {
       : attachment_(attachment), in_flight_(in_flight), route_(route), deferred_(deferred), writer_(writer) {}
 
   // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
-  Status flush(std::optional<Rank> target);
-  // The same, but if earlier writes have lost a copy, it waits for the new one, or warns that none can be had.
-  // If their last copy goes meanwhile, it says so only if it `reports_loss`.
-  Status flush_and_check_mirrors(std::optional<Rank> target, bool reports_loss = true);
+  // If earlier writes have lost a copy, it waits for the new one, or warns that none can be had. If their last copy
+  // goes meanwhile, and a flush has covered them before, it says so only if it `reports_old_loss`.
+  Status flush(std::optional<Rank> target, bool reports_old_loss = true);
   // Waits as a fence does, but leaves what the writes met for a flush to report.
   Status settle();
   // The same, but it gives up once a shard has been silent for a small part of the timeout. Returns whether it is done.
@@ -31,9 +30,8 @@ class Flusher {
  private:
   bool has_nothing_to_cover() const;
   Status settle(Lock& lock, std::optional<Rank> target);
-  Status check_copies(Lock& lock, std::optional<Rank> target, bool reports_loss, bool& has_asked);
+  Status check_copies(Lock& lock, std::optional<Rank> target, bool reports_old_loss, bool& has_asked);
   Status ask_for_two_copies(Lock& lock, ShardId shard, ShardId destination, bool reports_loss);
-  Status conclude(std::optional<Rank> target);
   Status wait_for_writes(Lock& lock, std::optional<Rank> target);
 
   const Attachment& attachment_;

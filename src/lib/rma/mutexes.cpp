@@ -169,7 +169,7 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
 Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap) {
   Status fenced = FERRY_OK, status;
   try {
-    fenced = rma_.flusher.flush_and_check_mirrors(std::nullopt);
+    fenced = rma_.flusher.flush(std::nullopt);
     if (fenced == FERRY_ERR_TIMEOUT && swap.request == RequestId::none)
       return explain_if_possible(FERRY_ERR_UNREACHABLE,
                                  [] { return "the fence that unlocking begins with timed out"; });

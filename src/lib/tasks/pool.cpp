@@ -181,7 +181,7 @@ Status Pool::finish(Worker& me) {
   Status fenced;
   {
     const Metered metered(CallKind::flush);
-    fenced = rma_.flusher.flush(std::nullopt);
+    fenced = rma_.flusher.flush(std::nullopt, false);
   }
   if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
   std::unique_lock lock(mutex_);

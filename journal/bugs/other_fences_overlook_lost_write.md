@@ -1,0 +1,22 @@
+# Other fences overlooked a lost write
+
+**How it showed.** What [fence_overlooks_lost_copy](fence_overlooks_lost_copy.md) left. A put is confirmed, but no flush has covered it.
+
+1. Both its holders crash. A barrier gave only `FERRY_ERR_RANKS_FAILED`, and the next fence `FERRY_OK`. Nothing ever reported the write.
+2. So it was if a task had made the put, and `ferry_tasks_next` came first.
+3. It went to unmirrored memory, whose node crashes. A flush of that very target gave `FERRY_OK`.
+4. It went to a partial sum, whose mirror falls silent. After a flush of the rank that hosts that sum, a fence gave `FERRY_OK`.
+
+**Cause.** Collectives passed over every loss, and the fences of pools and between rounds had a flush of their own that looked at no copy.
+Yet each marked the writes as covered. Unmirrored shards had no mark, and a partial sum shared that of its host.
+
+**Fix.** There is one flush. It reports the loss of any put or accumulate that none has covered, whoever calls it. Unmirrored shards and
+partial sums have marks of their own (`lib/completion/written_shards.h`).
+
+An atomic still leaves no mark. It is confirmed by its own wait, as a put is by a flush.
+
+**Test.** In `Fence`: `SoDoesACollective`, `ThatOfATaskKeepsTheLossOfItsPutForTheEndOfThePool`, `ReportsTheLossOfAnUnmirroredWriteThatNoneHasCovered`
+and `WaitsForASilentHolderOfAPartialSum`.
+
+**Cost.** A collective gives `FERRY_ERR_LOST` for such a write, as it did if the write was still under way. `ferry_tasks_next` waits for a repair
+as a fence does. A byte for each rank in each process. Speed was not measured.
