@@ -13,3 +13,7 @@ were already writing those bytes, each of which leaves a note while it runs (`li
 **Test.** `OnEveryPath.AnAccessThatBeginsDuringAnotherThreadsWriteKeepsIt`.
 
 **Cost.** One more compare-and-swap in each write, on a line of the thread's own, and 16 KiB a rank. Speed was not measured.
+
+**Attack.** A reviewer who did not write it raced accesses against locks and unlocks, which were undone: see
+[access_undoes_other_threads_lock](access_undoes_other_threads_lock.md). They only read what requests, deferred writes, the end of an access,
+more than 256 threads, phases, saves, `libarmci` and Python's blocks do with it, and found nothing more.

@@ -20,7 +20,7 @@ struct Client {
   SegmentTable segments;
   Rma rma{attachment, segments, buffers};
   Accesses accesses{attachment, rma};
-  Mutexes mutexes{attachment, rma};
+  Mutexes mutexes{attachment, rma, accesses};
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
   Team group;  // The one that is allocating. A rank must be able to name it even without heap, to refuse there.

@@ -166,13 +166,6 @@ Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& ta
   return check(target, Patch(&target, at.offset, bytes), bytes, bytes);
 }
 
-// Ending the access would put back the word as it was, whoever holds the mutex by then.
-Status find_mutex(Client& client, ferry_address at, Target& target) {
-  if (const Status status = find_word(client, at, 8, target)) return status;
-  if (!client.accesses.may_cover_with_stores(target, Patch(&target, at.offset, 8))) return FERRY_OK;
-  return explain(FERRY_ERR_STATE, "this rank has a write access open on the mutex; end it first");
-}
-
 Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
               std::int64_t* old, ferry_request* request) {
   if (request) request->id = 0;
@@ -323,7 +316,7 @@ ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expec
 ferry_status ferry_lock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
-    const Status status = find_mutex(client, mutex, target);
+    const Status status = find_word(client, mutex, 8, target);
     return status != FERRY_OK ? status : client.mutexes.lock(target, mutex.offset);
   });
 }
@@ -331,8 +324,9 @@ ferry_status ferry_lock(ferry_address mutex) {
 ferry_status ferry_unlock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
-    const Status status = find_mutex(client, mutex, target);
-    return status != FERRY_OK ? status : client.mutexes.unlock(target, mutex.offset);
+    const Status status = find_word(client, mutex, 8, target);
+    const auto unlock = [&] { return client.mutexes.unlock(target, mutex.offset); };
+    return status != FERRY_OK ? status : client.accesses.on_mutex(target, mutex.offset, unlock);
   });
 }
 

@@ -67,6 +67,18 @@ class Accesses {
     return count_ > 0 && covers(PartRange::of(target, patch), true);
   }
 
+  // Runs body() for the word of a mutex, unless the rank has a write access open there. None begins meanwhile, since
+  // its end would put back the word as it was, whoever holds the mutex by then.
+  template <class Body>
+  Status on_mutex(const Target& target, std::size_t offset, Body body) {
+    const Patch word(&target, offset, 8);
+    if (const Bypass bypass(*this, target, word); bypass) return body();
+    Turn turn(*this, PartRange::of(target, word));
+    if (const Status status = turn.await()) return status;
+    if (!may_cover_with_stores(target, word)) return body();
+    return explain(FERRY_ERR_STATE, "this rank has a write access open on the mutex; end it first");
+  }
+
   // If they are accepted, every write access shows them when they return, and nothing lands there later. So it is with
   // read accesses, but for those in place after FERRY_ERR_TIMEOUT.
   Status write(const Target& target, const Write& write, const Patch& patch, const Effect& effect);

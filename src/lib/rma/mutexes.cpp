@@ -59,7 +59,9 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
   bool is_retaken = false;  // The holder's rank has let go and locked again, unseen.
   for (Duration nap = 5us, longest_hold{};;) {
     const Instant asked = Clock::now();
-    const Status status = attempt(target, offset, {mine.value(), expected}, old);
+    const Status status = accesses_.on_mutex(target, offset, [&] {
+      return attempt(target, offset, {mine.value(), expected}, old);
+    });
     if (!is_done(status)) return status;
     const MutexWord found = MutexWord::read(old, attachment_.ranks());
     const bool is_copy = !found.was_locked_in(segment);

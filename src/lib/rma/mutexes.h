@@ -5,17 +5,18 @@
 
 #include <map>
 
+#include "lib/rma/accesses.h"
 #include "lib/rma/mutex_word.h"
-#include "lib/rma/rma.h"
 
 namespace ferry {
 
 class Mutexes {
  public:
-  Mutexes(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
+  Mutexes(const Attachment& attachment, Rma& rma, Accesses& accesses)
+      : attachment_(attachment), rma_(rma), accesses_(accesses) {}
 
   Status lock(const Target& target, std::size_t offset);
-  Status unlock(const Target& target, std::size_t offset);
+  Status unlock(const Target& target, std::size_t offset);  // To be called through Accesses::on_mutex.
 
  private:
   // One use of a mutex, from the lock to the end of the unlock. Each has a word of its own, so that undoing a swap
@@ -42,6 +43,7 @@ class Mutexes {
 
   const Attachment& attachment_;
   Rma& rma_;
+  Accesses& accesses_;
   std::atomic<std::uint32_t> cut_off_ = 0;  // Every shard knows of this many failures.
   std::mutex mutex_;
   Seats seats_;

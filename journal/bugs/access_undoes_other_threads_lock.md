@@ -1,0 +1,13 @@
+# An access undid another thread's lock or unlock
+
+**How it showed.** No fault. One thread locks or unlocks a mutex, while another opens the bytes around it for writing and ends that access.
+Both gave `FERRY_OK`, but the word was as before: the mutex was free under its holder, or held for good.
+
+**Cause.** As in [access_loses_other_threads_write](access_loses_other_threads_write.md). A mutex under a write access is refused, but the call looked only once, as it began.
+
+**Fix.** Each attempt to lock, and each unlock, keeps accesses from beginning on the word (`Accesses::on_mutex`). It counts, or gives `FERRY_ERR_STATE`.
+
+**Test.** `OnEveryPath.AnAccessThatBeginsDuringAnotherThreadsLockOrUnlockKeepsIt`.
+
+**Cost.** A lock that is waiting is refused too, if the rank opens such an access meanwhile. An access on the word waits for an unlock's fence.
+Speed was not measured.
