@@ -12,3 +12,6 @@ Python then raises at once, and does not wait a second time.
 `test_an_atomic_that_has_timed_out_waits_no_second_time` for Python.
 
 **Cost.** Such an atomic blocks while the agent makes it. Usually the rank makes it itself, as before.
+
+**Attack.** A reviewer who did not write it made such atomics from eight threads under a read access, beside a put that got stuck: see
+[applied_atomic_times_out](applied_atomic_times_out.md). Python's side was only read.

@@ -1,4 +1,7 @@
 // A rank that is stopped in the middle of a write to memory on its own node. Node n starts out mirrored on node n + 1.
+#include <atomic>
+#include <thread>
+
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -224,6 +227,39 @@ TEST(StoppedHolder, AWriteWithinTheNodeSaysSoIfAPausedAgentHasNotMadeIt) {
       EXPECT_EQ(*static_cast<volatile uint64_t*>(pointer), form);
     });
   }
+}
+
+// Another thread's put gets stuck while the atomics are being made. Each is done, or leaves a request that tells of it.
+TEST(StoppedHolder, AnAtomicUnderAReadAccessThatTimesOutCanBeResumed) {
+  constexpr size_t kThreads = 8;
+  static std::atomic<size_t> started;
+  Job job(ring(2));
+  const ferry_address memory = {job.allocate(MiB, {.unmirrored = true}), 0, 0}, words = beyond(memory, 64 * KiB);
+  stop_inside_a_write(job, memory);
+  job.pause_agent(0);
+  job.on(0, [=] {
+    void* data = nullptr;
+    ASSERT_OK(ferry_access_begin(words, 8 * kThreads, FERRY_READ, &data));
+    std::vector<std::jthread> threads;
+    for (size_t i = 0; i < kThreads; ++i)
+      threads.emplace_back([word = beyond(words, 8 * i)] {
+        ferry_status status;
+        ++started;
+        do status = ferry_fetch_add(word, FERRY_INT64, 1, nullptr, nullptr);
+        while (status == FERRY_OK);
+        ferry_request request{};
+        if (status == FERRY_ERR_TIMEOUT) {
+          EXPECT_OK(ferry_resume(&request));
+        }
+        EXPECT_OK(ferry_abandon(&request));
+      });
+    while (started < kThreads) std::this_thread::yield();
+    const uint64_t value = 1;
+    EXPECT_STATUS(ferry_put(beyond(memory, kBytes), &value, sizeof value, nullptr), FERRY_ERR_TIMEOUT);
+    threads.clear();
+    EXPECT_OK(ferry_access_end(data));
+  });
+  wake(job);
 }
 
 TEST(StoppedHolder, TheMutexOfARankThatDiedWithABlockedWriteIsTakenOver) {

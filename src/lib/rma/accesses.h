@@ -118,7 +118,7 @@ class Accesses {
   // These two come before and after a write is issued. `is_stored` is as in put_stores.
   Status foresee(const PartRange& range, const Patch& patch, const Effect& effect, bool is_stored, const Access* ending,
                  Outcomes& outcomes);
-  Status show(ShardId shard, Outcomes& outcomes, Status issued);
+  Status show(ShardId shard, Outcomes& outcomes, Status issued, bool is_applied = false);
   Status await_applied(ShardId shard);
   // This needs mutex_ too.
   void show_stores(const PartRange& range, const Patch& patch);

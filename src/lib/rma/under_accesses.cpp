@@ -31,9 +31,10 @@ Status Accesses::atomic(const Target& target, const Action& action, AtomicOperan
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, {action.bytes, update}, false, nullptr, outcomes)) return status;
   const auto in_place = std::ranges::find_if(outcomes, &Outcome::is_for_rank_to_store);
-  return show(range.shard, outcomes,
-              in_place == outcomes.end() ? rma_.writer.atomic(target, action, operands, old, id)
-                                         : atomic_in_place(rma_.writer, target, action, *in_place, before, old, id));
+  const Status status = in_place == outcomes.end()
+                            ? rma_.writer.atomic(target, action, operands, old, id)
+                            : atomic_in_place(rma_.writer, target, action, *in_place, before, old, id);
+  return show(range.shard, outcomes, status, id == RequestId::none);
 }
 
 Status Accesses::put_stores(const Target& target, const PartRange& range, const std::byte* stores,
@@ -78,11 +79,11 @@ Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effec
 
 // A write lands in a read access in place by itself. The rank must not store there until it has, or a sum would count
 // twice.
-Status Accesses::show(ShardId shard, Outcomes& outcomes, Status issued) {
+Status Accesses::show(ShardId shard, Outcomes& outcomes, Status issued, bool is_applied) {
   if (issued != FERRY_OK && issued != FERRY_ERR_TIMEOUT) return issued;
   const auto is_landed_in = [](const Outcome& outcome) { return !outcome.access->copy && !outcome.access->writes(); };
   Status status = issued;
-  if (status == FERRY_OK && std::ranges::any_of(outcomes, is_landed_in)) status = await_applied(shard);
+  if (status == FERRY_OK && !is_applied && std::ranges::any_of(outcomes, is_landed_in)) status = await_applied(shard);
   const std::lock_guard lock(mutex_);
   for (Outcome& outcome : outcomes) {
     if (is_landed_in(outcome) && status != FERRY_OK)
