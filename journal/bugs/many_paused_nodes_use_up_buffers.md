@@ -13,3 +13,6 @@ The pool is still finite. By its arithmetic the default one now lasts for about 
 **Test.** `PausedNodes.LeaveBuffersForAHealthyOne`, in its job of 14 nodes.
 
 **Cost.** A rank that keeps dozens of nodes busy has about a tenth fewer large pieces under way. Speed was not measured.
+
+**Attack.** A reviewer who did not write it filled the least pool with puts to three paused nodes of three ranks each. A large get from a healthy node
+was then refused, as the limit above says. Beside another thread's small gets it did not even time out: see [wait_for_room_never_ends](wait_for_room_never_ends.md).

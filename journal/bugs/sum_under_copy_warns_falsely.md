@@ -8,8 +8,9 @@ on every path. But in a private copy the flush gave `FERRY_ERR_INEXACT`, and in 
 **Fix.** The rank works the sum out in its copy anyway. The rows under that copy now travel as pieces of their own, whose warning it passes over.
 The target still remembers it, since its sum is the one that stays if the rank dies in the access.
 
-A Python block stands only for the elements that it has changed, so there the target's warning still counts.
-
 **Test.** `OnEveryPath.AnExactSumIsNotWarnedOfBytesThatHaveBeenStoredOver`.
 
 **Cost.** One more piece where such a sum reaches beyond the access. Speed was not measured.
+
+**Attack.** A reviewer who did not write it tried the same in the kind of access that Python's blocks are, and with a read access open as well.
+Both warned: see [sum_in_block_warns_falsely](sum_in_block_warns_falsely.md).

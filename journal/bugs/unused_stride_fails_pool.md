@@ -10,3 +10,5 @@ value in the stride whose count is 1, as it may if that is left uninitialised. T
 **Test.** `TaskInAPause.MayDifferInAStrideThatIsNotUsed`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it only read its test and the comparison of runs, and found nothing.

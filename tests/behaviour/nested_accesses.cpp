@@ -233,6 +233,54 @@ TEST_P(OnEveryPath, AnAccessThatBeginsDuringAnotherThreadsWriteKeepsIt) {
   expect_model();
 }
 
+// Each call is refused or counts. Were an unlock undone, the next lock would find the mutex taken.
+TEST_P(OnEveryPath, AnAccessThatBeginsDuringAnotherThreadsLockOrUnlockKeepsIt) {
+  constexpr int64_t kRounds = 400;
+  expose(8);
+  std::atomic<int64_t> asked = 0, ended = 0;
+  std::thread opener([&] {
+    for (int64_t round = 1; round <= kRounds; ended = round++, ended.notify_one()) {
+      while (asked < round) std::this_thread::yield();
+      void* data = nullptr;
+      EXPECT_OK(ferry_access_begin(at(0), 8, FERRY_WRITE, &data));
+      EXPECT_OK(ferry_access_end(data));
+    }
+  });
+  int missed = 0;
+  for (int64_t round = 1; round <= kRounds; ++round) {
+    const bool locks = round % 2 == 1;
+    const auto call = [&] { return locks ? ferry_lock(at(0)) : ferry_unlock(at(0)); };
+    const int64_t before = asked++;
+    if (missed > 0) continue;
+    for (size_t turns = below(3); turns > 0; --turns) std::this_thread::yield();
+    const ferry_status status = call();
+    ended.wait(before);
+    EXPECT_OK(status == FERRY_ERR_STATE ? call() : status);
+    missed += (get<int64_t>(at(0)) != 0) != locks;
+  }
+  opener.join();
+  EXPECT_EQ(missed, 0);
+}
+
+// The read access lacks the store, so its sum is of no account.
+TEST_P(OnEveryPath, AnExactSumIsNotWarnedOfWhatOnlyAReadAccessHolds) {
+  expose(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const double huge = 1e300, one = 1;
+  void *read = nullptr, *written = nullptr;
+  EXPECT_OK(ferry_put(at(0), &huge, 8, nullptr));
+  EXPECT_OK(ferry_access_begin(at(0), 8, FERRY_READ, &read));
+  EXPECT_OK(ferry_access_begin(at(0), 8, FERRY_WRITE, &written));
+  *static_cast<double*>(written) = 0;
+  EXPECT_OK(ferry_accumulate(at(0), &one, 8, FERRY_DOUBLE, nullptr, nullptr));
+  EXPECT_OK(ferry_access_end(written));
+  EXPECT_OK(ferry_flush(target));
+  EXPECT_EQ(get<double>(at(0)), 1);
+
+  EXPECT_OK(ferry_accumulate(at(0), &huge, 8, FERRY_DOUBLE, nullptr, nullptr));
+  EXPECT_STATUS(ferry_flush(target), FERRY_ERR_INEXACT) << "a true warning stays";
+  EXPECT_OK(ferry_access_end(read));
+}
+
 // The sum covers the access, or reaches beyond it.
 TEST_P(OnEveryPath, AnExactSumIsNotWarnedOfBytesThatHaveBeenStoredOver) {
   expose(16, {.sums = FERRY_SUMS_EXACT, .quantum = 1});

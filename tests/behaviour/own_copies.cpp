@@ -113,5 +113,24 @@ TEST_P(OnEveryPath, OnlyAnOpenOwnCopyCanCatchUp) {
   EXPECT_OK(ferry_access_end(data));
 }
 
+// The copy stands for the first element, and the target for the second.
+TEST_P(OnEveryPath, ASumInAnOwnCopyIsWarnedOnlyOfTheBytesThatStay) {
+  expose(16, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const double huge = 1e300, ones[2] = {1, 1};
+  for (const size_t huge_at : {0, 1, 2}) {
+    std::vector<double> copy(2);
+    EXPECT_OK(ferry_fill(at(0), 16, FERRY_DOUBLE, nullptr, nullptr));
+    if (huge_at < 2) {
+      EXPECT_OK(ferry_put(at(8 * huge_at), &huge, 8, nullptr));
+    }
+    ASSERT_OK(ferry_access_begin_copy(at(0), 16, 8, FERRY_WRITE, copy.data()));
+    copy[0] = huge_at == 2 ? huge : 5;
+    EXPECT_OK(ferry_accumulate(at(0), ones, 16, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_OK(ferry_access_end(copy.data()));
+    EXPECT_STATUS(ferry_flush(target), huge_at == 0 ? FERRY_OK : FERRY_ERR_INEXACT) << huge_at;
+    EXPECT_EQ(get<double>(at(0)), huge_at == 2 ? huge : 6);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::test

@@ -48,9 +48,13 @@ thread_local RequestId interrupted_atomic;
   // them, in case this rank fails. It is worked out before it is issued.
   Write sum{target.shard, model, factor};
   const auto add = [&](std::byte* to, const std::byte* from, std::uint64_t, std::size_t bytes) {
-    if (!apply_scaled_row(model, factor, to, from, bytes)) sum.model.receipt.inexact = true;
+    return apply_scaled_row(model, factor, to, from, bytes);
   };
-  const Status status = client.accesses.write(target, sum, patch, {size_of(ferry_type(model.type)), add});
+  const auto add_and_warn = [&](auto... row) {
+    if (!add(row...)) sum.model.receipt.inexact = true;
+  };
+  const Effect effect{.element = size_of(ferry_type(model.type)), .apply = add, .apply_for_good = add_and_warn};
+  const Status status = client.accesses.write(target, sum, patch, effect);
   if (!sum.model.receipt.inexact || (status != FERRY_OK && status != FERRY_ERR_TIMEOUT)) return status;
   if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
     path.gate().note_inexact(model.receipt);  // Nothing is sent to memory without a mirror.

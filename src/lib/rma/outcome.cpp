@@ -14,6 +14,8 @@ bool Outcome::work_out(const Patch& patch, const Effect& effect) {
   const auto at = [&](const PartRange& row) { return &bytes[row.begin - span.begin]; };
   for_each_row_in(*access, patch, [&](const std::byte*, const PartRange& row, std::size_t skipped) {
     whole &= skipped % effect.element == 0 && row.size() % effect.element == 0;
+    splits_elements |= access->element > 0 && (access->element % effect.element != 0 ||
+                                               (row.begin - access->range.begin) % effect.element != 0);
     std::memcpy(at(row), access->settled_at(row.begin), row.size());
     if (!rows.empty() && rows.back().offset + rows.back().bytes == row.begin)
       rows.back().bytes += row.size();  // So that no element is cut where the patch was.
@@ -22,7 +24,20 @@ bool Outcome::work_out(const Patch& patch, const Effect& effect) {
   });
   if (!whole) return false;
   for_each_row_in(*access, patch, [&](const std::byte* from, const PartRange& row, std::size_t) {
-    effect.apply(at(row), from, row.begin, row.size());
+    std::uint64_t next = row.begin;
+    const auto apply_up_to = [&](std::uint64_t end, const auto& apply) {
+      if (next < end) apply(at(row) + (next - row.begin), from + (next - row.begin), next, end - next);
+      next = end;
+    };
+    const auto apply_to_stores = [&](const PartRange& run) {
+      apply_up_to(run.begin, effect.apply);
+      apply_up_to(run.end, effect.apply_for_good);
+    };
+    if (effect.apply_for_good && decides_on_stores())
+      access->for_each_store(row, apply_to_stores);
+    else if (effect.apply_for_good && access->writes())
+      apply_to_stores(row);  // Neither side can be trusted alone, so both may warn.
+    apply_up_to(row.end, effect.apply);
   });
   return true;
 }

@@ -11,6 +11,8 @@ struct Effect {
   std::size_t element;
   std::function<void(std::byte* to, const std::byte* from, std::uint64_t offset, std::size_t bytes)> apply;
   bool replaces = false;  // Nothing is left of what the bytes held.
+  // If it is set, it takes the place of `apply` for the bytes whose outcome is the one that stays.
+  decltype(apply) apply_for_good{};
 
   static Effect of_put();
 };
@@ -22,10 +24,13 @@ struct Outcome {
   bool replaces = false;            // As the Effect does.
   std::vector<std::byte> bytes{};   // Of all of the span.
   std::vector<ferry_piece> rows{};  // They point into `bytes`.
+  bool splits_elements = false;     // The access's own elements do not hold whole ones of the write.
 
   // Returns false if the access begins or ends inside an element.
   bool work_out(const Patch& patch, const Effect& effect);
   bool is_for_rank_to_store() const { return access->writes_in_place(); }
+  // Whether the access decides what becomes of the bytes that it counts as stored. The target decides about the rest.
+  bool decides_on_stores() const { return access->writes() && !splits_elements; }
   void store();
   void show();  // Stores if nobody else has, and keeps Access::agreed and Access::changed true.
 };
