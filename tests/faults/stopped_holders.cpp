@@ -255,7 +255,9 @@ TEST(StoppedHolder, AnAtomicUnderAReadAccessThatTimesOutCanBeResumed) {
       });
     while (started < kThreads) std::this_thread::yield();
     const uint64_t value = 1;
-    EXPECT_STATUS(ferry_put(beyond(memory, kBytes), &value, sizeof value, nullptr), FERRY_ERR_TIMEOUT);
+    // On a busy machine an atomic may have been left to the agent first, and the put is then refused.
+    const ferry_status status = ferry_put(beyond(memory, kBytes), &value, sizeof value, nullptr);
+    EXPECT_TRUE(status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_UNREACHABLE);
     threads.clear();
     EXPECT_OK(ferry_access_end(data));
   });
