@@ -431,5 +431,31 @@ TEST(PausedNodes, LeaveBuffersForAHealthyOne) {
   }
 }
 
+// Stuck puts leave room for small gets, but not for a large one. Those of another thread bring it no nearer.
+TEST(PausedNodes, AWaitForTheirBuffersEndsThoughAnotherThreadGetsAnswers) {
+  Job job(
+      {5,
+       3,
+       {"FERRY_TIMEOUT=200ms", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_STAGING=1MiB", "FERRY_DIRECT_GETS=0"}});
+  const ferry_address healthy = {job.allocate(MiB, {.unmirrored = true}), 12, 0};
+  for (const int node : {1, 2, 3}) job.pause_node(node);
+  job.on(0, [=] {
+    std::vector<std::byte> data(256 * KiB);
+    for (const auto& [rank, bytes] : {std::pair(3, 256 * KiB), {6, 256 * KiB}, {7, 128 * KiB}, {9, 8}, {10, 64 * KiB}})
+      EXPECT_OK(ferry_put({healthy.segment, rank, 0}, data.data(), bytes, nullptr));
+    std::atomic<bool> has_returned = false;
+    const std::jthread other([&] {
+      for (const auto end = std::chrono::steady_clock::now() + 20s; !has_returned;) {
+        ASSERT_LT(std::chrono::steady_clock::now(), end) << "the large get still waits";
+        get(healthy);
+      }
+    });
+    EXPECT_STATUS(ferry_get(data.data(), healthy, data.size(), nullptr), FERRY_ERR_UNREACHABLE);
+    has_returned = true;
+  });
+  for (const int node : {1, 2, 3}) job.resume(node);
+  job.on_all([] { EXPECT_OK(patiently(ferry_barrier)); });
+}
+
 }  // namespace
 }  // namespace ferry::test

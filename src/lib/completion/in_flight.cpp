@@ -31,6 +31,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
   std::optional<OpSlot> slot = take_slot(shard, bytes, use);
   bool has_answered = false;
+  const std::uint64_t last_before_call = last_serial_;
   for (std::uint64_t oldest_before = 0, sleeps = 0; !slot; ++sleeps) {
     poll();
     // Any op may make room, and the oldest of this shard is the likeliest.
@@ -46,7 +47,9 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
       continue;
     }
     const PendingOp& awaited = same != tracked_.end() ? **same : *tracked_.front();
-    const Status status = timeout.check(attachment_, awaited.slot.shard);
+    // Ops that other threads issue meanwhile give back only what they have taken. So their answers are no progress.
+    const bool is_passer_by = has_answered && awaited.serial > last_before_call;
+    const Status status = timeout.check(attachment_, (is_passer_by ? *tracked_.front() : awaited).slot.shard);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
         return "earlier operations on " + attachment_.describe(shard) +
