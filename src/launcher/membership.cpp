@@ -25,6 +25,8 @@ Membership::Membership(const Keeper& self, const std::vector<Keeper>& members, c
       voters_(wanted_),
       may_have_predecessor_(arrival == Arrival::again) {
   become_spare();
+  if (arrival == Arrival::again && seat_ == Seat::none)
+    spdlog::warn("this machine runs no member of etcd until its ports are free: {} and {}", self.port, self.peer_port);
   if (arrival == Arrival::first && std::ranges::count(members, self.machine, &Keeper::machine) > 0) {
     seat_ = Seat::member;
     std::vector<std::string> peers;

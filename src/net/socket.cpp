@@ -45,7 +45,14 @@ Fd listen_with(Endpoint at, std::initializer_list<int> options) {
 
 }  // namespace
 
-Fd listen_tcp(Endpoint at) { return at.port == 0 ? listen_with(at, {}) : listen_with(at, {SO_REUSEADDR}); }
+// Connections inherit SO_REUSEADDR, and without it they would bar the port for a minute after their end. It is set
+// late where the system chooses, so that this does not choose a port that somebody has bound.
+Fd listen_tcp(Endpoint at) {
+  if (at.port != 0) return listen_with(at, {SO_REUSEADDR});
+  Fd fd = listen_with(at, {});
+  enable(fd.get(), SOL_SOCKET, SO_REUSEADDR);
+  return fd;
+}
 
 // SO_REUSEADDR shares a port that does not listen with anybody, and SO_REUSEPORT only with the same user.
 Fd hold_port(Endpoint at) {

@@ -303,6 +303,28 @@ TEST_F(Leaving, AStrangerCannotTakeASparesPorts) {
   expect_success_on({1, 2, 3});
 }
 
+// The system may give the ports of a machine that is down to anybody, such as another job.
+TEST(APort, CanBeHeldAsSoonAsAnotherJobHasDoneWithIt) {
+  Fd listener = listen_tcp({kLoopback, 0}), call;
+  const Endpoint port = local_endpoint(listener.get());
+  const Fd caller = dial_tcp(port);
+  await("the call", [&] { return bool(call = accept_tcp(listener.get())); });
+  call = {}, listener = {};
+  shutdown(caller.get(), SHUT_WR);  // The kernel remembers this connection for a minute.
+  EXPECT_NO_THROW(hold_port(port));
+}
+
+TEST_F(Leaving, AMachineThatRejoinsSaysThatItsPortIsTakenAndWaitsForIt) {
+  start_all(5, "FERRY_LEASE=3s FERRY_LOG=info");
+  const json keeper = json::parse(shell("cat " + shared / ".ferry-*/*/.call"))["decision"]["keepers"].at(0);
+  Fd taker = listen_on_held_port({kLoopback, keeper["peer_port"].get<std::uint32_t>()});
+  crash(0, 4);
+  start(0, "--rejoin").await_output("until its ports are free");
+  taker = {};
+  machines[5].await_output("now runs a member");
+  expect_success_on({1, 2, 3, 4, 5});
+}
+
 // Observers go on calling a machine that has left, and anybody may listen at its port by then.
 TEST_F(Leaving, AStrangerAtALaunchersPortCanNeitherBorrowASignatureNorAnswer) {
   start_all(2, kWithoutEtcd);
