@@ -9,10 +9,10 @@
 namespace ferry {
 namespace {
 
-// Such a launcher reads the standard error that this agent has from its rank, for as long as it runs the job.
-bool has_other_launcher_gone() {
+// It reads the standard error that this agent has from its rank, for as long as it runs the job.
+bool has_mpirun_gone() {
   pollfd output{.fd = STDERR_FILENO};
-  return is_under_another_launcher() && poll(&output, 1, 0) == 1;
+  return is_under_mpirun() && poll(&output, 1, 0) == 1;
 }
 
 }  // namespace
@@ -78,18 +78,19 @@ bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
   bool all = true;
   for (const auto& [node, endpoint] : agents) {
     const Probe* probe = probes_.contains(node) ? &probes_.at(node) : nullptr;
-    int& silence = silences_[node];
-    if (probe && probe->was_accepted()) silence = 0;
+    Silence& silence = silences_[node];
+    if (probe && probe->was_accepted()) silence = {.has_outlived_mpirun = had_mpirun_gone_};
     // A firewall can forge the reset, but it cannot close the tether.
     if (probe && probe->was_reset() && !tethers_.holds(node)) continue;
-    if (++silence > patience && has_other_launcher_gone()) continue;
+    if (++silence.probes > patience && had_mpirun_gone_ && !silence.has_outlived_mpirun) continue;
     all = false;
-    if (silence == patience + 1)
+    if (silence.probes == patience + 1)
       spdlog::warn("this agent stays for node {}, which is silent; if the job has ended, say `kill -9 {}`", raw(node),
                    getpid());
   }
   probes_.clear();
   if (all) return true;
+  had_mpirun_gone_ = has_mpirun_gone();
   for (const auto& [node, endpoint] : agents) probes_.emplace(node, endpoint);
   return false;
 }

@@ -4,9 +4,9 @@
 // leaves early only on evidence that a process has ended, and waits out any silence.
 // Node 0 leaves once no node has both ranks and an agent. The store goes with it, which tells the others.
 //
-// A machine that has lost power gives no such evidence, and ranks may end during a mere cut. But mpirun and srun end
-// the whole job after a loss of power. So once they too have gone from this machine, ten times FERRY_EXPEL of silence
-// will do.
+// A machine that has lost power gives no such evidence, and ranks may end during a mere cut. But mpirun ends the
+// whole job after a loss of power. So once it too has gone, ten times FERRY_EXPEL of silence will do, from a node that
+// has not answered since. srun leaves a machine with its last task there, which says nothing of the job.
 #pragma once
 
 #include <map>
@@ -33,6 +33,11 @@ class OrphanDetector {
   static constexpr Duration kProbeTime = 500ms;
   static constexpr NodeId kHost = Tethers::kHost;
 
+  struct Silence {
+    int probes = 0;  // They are counted, and not time, so that an agent that has been stopped blames nobody.
+    bool has_outlived_mpirun = false;  // Then what has gone may only have been a filter of the output.
+  };
+
   bool has_host_ended(Instant now);
   std::map<NodeId, Endpoint> reasons_to_stay() const;
   bool have_all_ended(const std::map<NodeId, Endpoint>& agents);
@@ -44,8 +49,9 @@ class OrphanDetector {
   Outbox& outbox_;
   Tethers& tethers_;
   std::map<NodeId, Probe> probes_;
-  std::map<NodeId, int> silences_;  // Probes are counted, and not time, so that a stopped agent blames nobody.
-  std::optional<Probe> call_;       // To a silent store, for want of a tether.
+  std::map<NodeId, Silence> silences_;
+  bool had_mpirun_gone_ = false;  // Before the last probes were sent.
+  std::optional<Probe> call_;     // To a silent store, for want of a tether.
   Instant call_at_, probe_at_ = kNever, looked_at_ = Clock::now();
   Duration store_silence_{};  // Time for which this process was itself stopped does not count.
   bool told_of_desertion_ = false, told_of_silence_ = false;

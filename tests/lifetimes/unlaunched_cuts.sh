@@ -1,7 +1,8 @@
 #!/bin/bash
 # unlaunched_cuts.sh RANK_PROGRAM STORY: three nodes as under mpirun, of which node 0 keeps the view.
 #   cut       Nothing gets through for over ten times FERRY_EXPEL. Nothing may be lost.
-#   deserted  The same, but two nodes' ranks are killed as the cut begins. One of those has no mpirun, and its output is lost.
+#   deserted  The same, but two nodes' ranks are killed as the cut begins. One of those is under srun, whose step ends there.
+#   unread    The same, but that node is under mpirun, and has lost its rank and the reader of its output before the cut.
 #   host      Node 0 loses power. The others say what to do, and end once mpirun has ended the job.
 #   holders   The other two lose power. Node 0 does the same.
 #   rankless  As host, but node 1's rank has died long before.
@@ -22,7 +23,7 @@ for rank in 0 1 2; do
   cat pipe-$rank >output-$rank &
   mpiruns[rank]=$!
   sign=OMPI_COMM_WORLD_SIZE=3
-  if [[ $2 = deserted && $rank = 1 ]]; then sign=; fi
+  if [[ $2 = deserted && $rank = 1 ]]; then sign="SLURM_STEP_NUM_TASKS=3 PMI_SIZE=3"; fi
   env $sign "$1" . $rank 3 &>pipe-$rank &
   pids[rank]=$!
 done
@@ -34,6 +35,11 @@ sleep 2 # The agents have answered each other.
 
 nft add table ip cut
 nft add chain ip cut input '{ type filter hook input priority 0; }'
+if [ "$2" = unread ]; then
+  kill -9 "${pids[1]}" "${mpiruns[1]}"
+  nft 'add rule ip cut input tcp flags == syn counter' # Node 1's probes.
+  timeout 60 sh -c "until nft list table ip cut | grep -qE 'packets ([4-9]|[0-9]{2})'; do sleep 0.2; done"
+fi
 case $2 in
   cut)
     nft add rule ip cut input drop
@@ -42,9 +48,10 @@ case $2 in
     touch read-{0,1,2}
     for pid in "${pids[@]}"; do wait "$pid"; done
     ;;
-  deserted)
+  deserted | unread)
     nft add rule ip cut input drop
-    kill -9 "${pids[0]}" "${pids[1]}" "${mpiruns[1]}"
+    kill -9 "${pids[0]}"
+    if [ "$2" = deserted ]; then kill -9 "${pids[1]}" "${mpiruns[1]}"; fi
     await 0 "this agent stays"
     sleep 2 # Nothing shows that the other has decided the same.
     nft delete table ip cut

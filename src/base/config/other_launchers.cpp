@@ -1,6 +1,5 @@
 #include "base/config/other_launchers.h"
 
-#include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
 #include <string>
@@ -22,13 +21,10 @@ constexpr Sign kSigns[] = {{"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE"},
 
 }  // namespace
 
-bool is_under_another_launcher() {
-  return std::ranges::any_of(kSigns, [](const Sign& sign) { return std::getenv(sign.copies) != nullptr; });
-}
+bool is_under_mpirun() { return std::getenv("OMPI_COMM_WORLD_SIZE") || std::getenv("MPI_LOCALNRANKS"); }
 
 bool is_one_per_machine_of_srun() {
-  for (const char* other : {"OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS", "SLURM_PTY_PORT"})
-    if (std::getenv(other) != nullptr) return false;
+  if (is_under_mpirun() || std::getenv("SLURM_PTY_PORT") != nullptr) return false;
   const char *tasks = std::getenv("SLURM_STEP_NUM_TASKS"), *machines = std::getenv("SLURM_STEP_NUM_NODES");
   return tasks != nullptr && machines != nullptr && std::atoi(tasks) > 1 && std::atoi(tasks) == std::atoi(machines);
 }

@@ -7,8 +7,8 @@
 
 namespace ferry {
 
-// Whether mpirun or srun has started this process or an ancestor.
-bool is_under_another_launcher();
+// Whether the mpirun of Open MPI or MPICH has started this process or an ancestor.
+bool is_under_mpirun();
 
 // Whether srun itself, and no mpirun inside it, has started this process once on each of several machines.
 bool is_one_per_machine_of_srun();
