@@ -9,3 +9,6 @@
 **Test.** `Info.FailsIfItsOutputIsLost` fails without the fix.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it sent the output of `info` and `status` to a full device, and both gave 1. `--help` and `--version` still
+give 0 then.

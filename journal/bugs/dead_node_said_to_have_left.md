@@ -11,3 +11,5 @@ word, that the job has ended there, counted as leaving. So a death in the same b
 **Test.** `Folder.ANodeThatHasDiedIsNotSaidToHaveLeft` fails without the fix.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read the fix and ran the launcher's tests, but tried no further case. It found nothing.

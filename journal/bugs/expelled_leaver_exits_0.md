@@ -13,3 +13,5 @@ the job ends, or its member of etcd ends just after that function has looked.
 the fix. The script that first showed the bug now passes.
 
 **Cost.** None. A warned machine whose ranks and nodes stay until the job ends still gives the job's status.
+
+**Attack.** A reviewer who did not write it read the fix and ran the launcher's tests, but tried no further case. It found nothing.

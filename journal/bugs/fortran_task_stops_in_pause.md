@@ -11,3 +11,6 @@ that has timed out is accepted, so it is fenced and not issued again. With `stat
 **Test.** `Bindings.FortranTaskInAPause.*`. `Bindings.FortranPoolGivesUp` shows that the wait has an end.
 
 **Cost.** None in speed that we know of; it was not measured.
+
+**Attack.** A reviewer who did not write it read it, and found nothing. Each section of an array is one call, so an accumulate that times out has
+been accepted whole.

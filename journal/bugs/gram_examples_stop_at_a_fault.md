@@ -12,3 +12,5 @@
 **Test.** `Example.FortranSurvives` and `Example.PythonSurvives`.
 
 **Cost.** `gram.f90` is longer. The guide's `tasks.c` is now the only program that shows a counter.
+
+**Attack.** A reviewer who did not write it read both examples, and found nothing.

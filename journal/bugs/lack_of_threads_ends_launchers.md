@@ -12,3 +12,5 @@ store before it, and `JobStore::go_on_in` waits if another process has been quic
 **Test.** `WithoutThreads.LaunchersOutliveTheCrashOfAKeeper` fails without the fix, with the log in the folder and in etcd.
 
 **Cost.** Only at the limit. The loop then stands still while it does such work or waits, and takes no signal meanwhile. A spare cannot start a member.
+
+**Attack.** A reviewer who did not write it read the fix and ran the launcher's tests, but tried no further case. It found nothing.

@@ -10,3 +10,5 @@ filter had not yet written was lost, without a message.
 **Test.** `Leaving.AFilterOfTheOutputMayFinishFirst` fails without the fix.
 
 **Cost.** Such a machine may stay 10 s longer, or 10 minutes for a filter. Its memory has moved by then, and a second SIGTERM ends it at once.
+
+**Attack.** A reviewer who did not write it read the fix and ran the launcher's tests, but tried no further case. It found nothing.

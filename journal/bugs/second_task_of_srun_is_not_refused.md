@@ -10,3 +10,5 @@ the first. Depending on who came when, that makes a failed start, or a second jo
 **Test.** `WrongLauncher.SrunWithASecondTaskOnAMachine` fails without the fix.
 
 **Cost.** Separate jobs in the tasks of one step need `FERRY_SEPARATE_JOBS=on` here too.
+
+**Attack.** A reviewer who did not write it read the fix and ran the launcher's tests, but tried no further case. It found nothing.

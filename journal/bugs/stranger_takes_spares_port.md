@@ -11,3 +11,6 @@ nobody listens.
 **Test.** `Leaving.AStrangerCannotTakeASparesPorts` fails without the fix.
 
 **Cost.** None. Whoever takes a port of `--port` before the launcher has it can still keep the job from starting.
+
+**Attack.** A reviewer who did not write it read it and ran its test. Another job of the same user cannot share the port either, since a port is
+first taken without `SO_REUSEPORT`.

@@ -20,3 +20,6 @@ would then refuse the same right call, only sooner.
 [`open.stray_call_is_misread`](../../tests/open/stray_call_is_misread.sh), which is expected to fail.
 
 **Cost.** A call with such a set no longer returns before the other ranks have made theirs.
+
+**Attack.** A reviewer who did not write it read the fix for a set that names every rank, and reran the script of the member that had gone on, which
+still passes.

@@ -10,3 +10,5 @@
 **Test.** `Folder.ARankThatDoesNotFinaliseIsASurvivorForEveryMachine` fails without the fix.
 
 **Cost.** None. Which ranks of such a machine were lost is said only by its own launcher.
+
+**Attack.** A reviewer who did not write it read the fix and ran the launcher's tests, but tried no further case. It found nothing.
