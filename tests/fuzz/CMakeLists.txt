@@ -33,7 +33,7 @@ endforeach()
 # The shell, on the sockets of caller.cpp in place of TCP.
 find_package(spdlog REQUIRED)
 file(GLOB shell CONFIGURE_DEPENDS ${root}/src/net/*.cpp ${root}/src/agent/*.cpp ${root}/src/store/log_*.cpp
-     ${root}/src/store/memory_log.cpp)
+     ${root}/src/store/memory_log.cpp ${root}/src/base/config/other_launchers.cpp)
 list(FILTER shell EXCLUDE REGEX "/(socket|main).cpp$")
 add_library(shell OBJECT ${shell} caller.cpp)
 target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
