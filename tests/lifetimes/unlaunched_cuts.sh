@@ -65,8 +65,11 @@ case $2 in
     kill -9 "${pids[@]:1}" "${mpiruns[@]:1}"
     ;;
   holders)
+    # If they ran on behind the cut for a lease, one would give node 0 a copy of what the two share.
+    agents=($(agent_at 7001) $(agent_at 7002))
+    kill -STOP "${agents[@]}"
     nft 'add rule ip cut input th dport 7001-7002 drop; add rule ip cut input tcp flags & (fin | rst) != 0 drop'
-    kill -9 "${pids[1]}" "${pids[2]}" $(agent_at 7001) $(agent_at 7002)
+    kill -9 "${pids[1]}" "${pids[2]}" "${agents[@]}"
     await 0 "2 --gone"
     kill -9 "${pids[0]}" "${mpiruns[0]}"
     ;;
