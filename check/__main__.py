@@ -78,6 +78,10 @@ KNOWN_RUNS = [
     _usual(*2 * ["write_in_still_pause"], "pause_node", **_flat(2, 3)),
     _large(2, 2, "pause_machine", "reject_machine", own_log=True),
     _usual(*4 * ["hold_up_failover"], **_flat(4, 2), timeout=1.5, unmirrored=True, unmirrored_input=True),
+    _usual("give_up_healthy_node", "give_up_both_holders", "give_up_paused_holders", **_flat(7, 1)),
+    _usual("delete_log", "kill_node", "empty_etcd", "pause_machine", "delete_log", "kill_machine", **_flat(5, 1)),
+    _usual("lose_all_large_packets", *3 * ["pause_most_nodes"], **_flat(8, 1), nested_accesses=True),
+    _large(3, 3, "choke_all_links", "lose_large_packets", "lose_all_large_packets"),
 ]
 
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.

@@ -4,7 +4,7 @@
 """
 
 from .cells import flushes
-from .history import NEVER, Call, Fault, History, Violation, group
+from .history import NEVER, SLACK, Call, Fault, History, Violation, group
 from .losses import takes_copies
 from .repairs import mirrored_writes
 
@@ -15,7 +15,7 @@ def check(history: History):
         loss = min(gets, key=lambda get: get.end)
         write, flush = _last_confirmed(history, target)
         crashes = [f for f in history.faults if takes_copies(history, f) and f.start < loss.end + history.settings.skew]
-        if write and len([crash for crash in crashes if not history.before(_over(crash), write)]) < 2:
+        if write and len([crash for crash in crashes if _came_after(history, crash, write, flush)]) < 2:
             message = "a confirmed write was lost, and fewer than two crashes came after it"
             yield Violation("confirmed", message, (write, flush, *crashes, loss))
 
@@ -27,6 +27,16 @@ def _last_confirmed(history: History, target: int) -> tuple[Call | None, Call | 
         if write.status == "OK" and flush and flush.status == "OK" and not _was_told(history, write, flush):
             return write, flush
     return None, None
+
+
+def _came_after(history: History, crash: Fault, write: Call, flush: Call) -> bool:
+    """A flush vouches for two copies when it returns. It can overlook only a crash that its node has not heard of."""
+    over, settings = _over(crash), history.settings
+    if history.before(over, write):
+        return False
+    hindered = any(f.start < flush.end and over < f.noticed_over and f.effect != "destroy" for f in history.faults)
+    unheard = history.time_awake(flush.rank, over, flush.end) < settings.lease + SLACK + settings.skew
+    return unheard or hindered or flush.op == "collective"
 
 
 def _was_told(history: History, write: Call, flush: Call) -> bool:

@@ -234,7 +234,10 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     MixedLoad load(memory.mixed);
     for (Worker worker(mix(options.seed + 1) ^ ferry_rank()); !stop.stop_requested(); worker.nap(2 * options.pace_us)) {
       const LeaveToWrite leave;
-      options.nested_accesses&& worker.one_in(3) ? load.nest(worker) : load.burst(worker);
+      if (options.nested_accesses && worker.one_in(3))
+        worker.one_in(4) ? load.race(worker) : load.nest(worker);
+      else
+        load.burst(worker);
     }
     load.compare_all();
   });

@@ -140,6 +140,10 @@ ferry_status MixedLoad::atomic(Worker& worker, const Patch& near) {
   return status;
 }
 
+ferry_status MixedLoad::add_or_atomic(Worker& worker, const Patch& word) {
+  return worker.one_in(3) ? atomic(worker, word) : write(worker, word, &kTypes[1]);
+}
+
 ferry_status MixedLoad::compare(const Patch& patch) {
   std::vector<std::byte> found(patch.rows * patch.bytes);
   const ferry_shape shape = shape_of(patch);

@@ -22,6 +22,8 @@ class MixedLoad {
   void burst(Worker& worker);
   // Opens one strip two or three times, and meanwhile stores into it and makes the same operations on it.
   void nest(Worker& worker);
+  // Keeps opening one strip and storing into one of its words, while another thread writes to a second.
+  void race(Worker& worker);
   void compare_all();
 
  private:
@@ -47,6 +49,7 @@ class MixedLoad {
   ferry_status write(Worker& worker, const Patch& patch, const Type* adds);  // A put, if it adds nothing.
   ferry_status fill(Worker& worker, const Patch& patch, const Type& type);
   ferry_status atomic(Worker& worker, const Patch& near);
+  ferry_status add_or_atomic(Worker& worker, const Patch& word);  // It touches only that word.
   ferry_status compare(const Patch& patch);
   bool open(std::vector<Access>& accesses, Access access);
   void look(const Access& access);

@@ -1,5 +1,7 @@
 // The mixed load, under the rank's own direct accesses. In place or in a copy, it must come to the same bits.
+#include <atomic>
 #include <cstring>
+#include <thread>
 
 #include "chatter.h"
 #include "mixed.h"
@@ -66,6 +68,32 @@ void MixedLoad::nest(Worker& worker) {
     accesses.erase(next);
   }
   under_access = false;
+  compare(strip);
+}
+
+void MixedLoad::race(Worker& worker) {
+  sit_out_quiet();
+  constexpr std::size_t kWords = kStripBytes / sizeof(Word);
+  const Patch strip{worker.one_in(4) ? ferry_rank() : worker.any_rank(), worker.below(strips_), 0, kStripBytes};
+  const std::size_t stored = worker.below(kWords), written = (stored + 1 + worker.below(kWords - 1)) % kWords;
+  std::atomic writing = true;
+  std::thread writer([&, seed = worker.below(SIZE_MAX)] {
+    Worker other(seed);
+    const Patch word{strip.target, strip.strip, sizeof(Word) * written, sizeof(Word)};
+    for (int left = 4; left > 0 && done(add_or_atomic(other, word)); --left) other.nap(100);
+    writing = false;
+  });
+  // Nothing looks at the strip meanwhile, since the private copy may be behind or ahead of it.
+  do {
+    Access access{strip, true};
+    const auto begin = [&] { return ferry_access_begin(address_of(strip), strip.bytes, FERRY_WRITE, &access.pointer); };
+    if (!done(recorded("mixed", describe("begin", strip), begin))) break;
+    store(worker, access, stored);
+    const auto end = [&] { return ferry_access_end(access.pointer); };
+    while (recorded("mixed", describe("end", strip), end) == FERRY_ERR_UNREACHABLE) continue;
+    worker.nap(100);
+  } while (writing);
+  writer.join();
   compare(strip);
 }
 

@@ -167,6 +167,17 @@ class Etcd:
     def keys(self) -> list[str]:
         return self._etcdctl("get", "--prefix", "--keys-only", "").stdout.split()
 
+    def delete_keys(self) -> None:
+        self._etcdctl("del", "--prefix", "")
+
+    def restart_empty(self) -> None:
+        for i, member in self.members.items():
+            member.kill()
+            member.wait()
+            shutil.rmtree(f"{self._data.name}/{i}")
+        for i in self.MEMBERS:
+            self.start(i)
+
     def _etcdctl(self, *command: str):
         return self._hub.run("etcdctl", "--endpoints", ",".join(self.urls), *command, check=False)
 

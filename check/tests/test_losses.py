@@ -1,5 +1,6 @@
 """What excuses FERRY_ERR_LOST, and what must follow it. A repair may take 8 s."""
 
+from ..checker.history import SECOND
 from .story import Story
 
 
@@ -54,6 +55,16 @@ class Losses(Story):
         self.breaks()
         self.write(0, 20, version=1)
         self.call(0, "flush", 21, 22, target=3)
+        self.breaks("confirmed")
+
+    def test_a_flush_may_overlook_only_a_recent_crash(self):
+        self.write(0, 0, version=1)
+        self.crash(3, 1)
+        self.crash(2, 8)
+        self.read(0, 9, 0, status="LOST")
+        self.call(0, "flush", 0.5, 2, target=3)
+        self.breaks()
+        self.records[0][-1]["t"] = 7 * SECOND
         self.breaks("confirmed")
 
     def test_a_crash_after_the_repair_was_due_is_a_single_one(self):

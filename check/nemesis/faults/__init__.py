@@ -2,7 +2,7 @@
 
 from ..cluster import Shape
 from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
-from . import blackouts, lasting, machines, outages, tight
+from . import blackouts, lasting, machines, operators, outages, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -44,6 +44,8 @@ ANYWHERE = {
     half.expel_by_exhausting_descriptors: 0.4,
     half.stick_lane: 1.5,
     half.expel_by_sticking_lane: 0.4,
+    passing.pause_most_nodes: 1.5,
+    operators.give_up_healthy_node: 1,
 }
 ON_MACHINES = {
     passing.pause_machine: 1,
@@ -84,6 +86,12 @@ ON_MACHINES = {
     lasting.reject_both_holders: 0.4,
     lasting.reject_everything: 0.3,
     half.fill_all_links: 0.5,
+    half.choke_all_links: 0.5,
+    blackouts.lose_all_large_packets: 0.7,
+    operators.give_up_both_holders: 0.7,
+    operators.give_up_paused_holders: 0.5,
+    operators.delete_log: 1,
+    operators.empty_etcd: 1,
 }
 # With several nodes on each machine, most faults strike a whole one.
 ON_LARGE_MACHINES = {

@@ -20,6 +20,14 @@ def black_out_network(n: Nemesis):
         time.sleep(_long(n))
 
 
+def lose_all_large_packets(n: Nemesis):
+    """Here the view store can be reached. But every link is as bad as the next, so nobody is to blame."""
+    machines = list(range(n.shape.machines))
+    links = between(machines, machines) - {(machine, machine) for machine in machines}
+    with cut_off(n, "lose_all_large_packets", "blackout", machines, links, ("meta length > 1400",)):
+        time.sleep(_long(n))
+
+
 def suspend_job(n: Nemesis):
     """The machines wake one after another, all within a third of FERRY_EXPEL."""
     machines = [with_launcher(n, machine) for machine in n.cluster.launchers]

@@ -110,3 +110,12 @@ def fill_all_links(n: Nemesis):
         struck()
         time.sleep(1.3 * n.shape.expel)
         n.await_rounds("the job to go on over full links")
+
+
+def choke_all_links(n: Nemesis):
+    """So slow that connections time out, and a round need not end. But bytes move, and no rank may fail."""
+    with n.fault("choke_all_links", "slow", nodes=n.nodes_up, mbit=20) as struck, ExitStack() as links:
+        for machine in range(n.shape.machines):
+            links.enter_context(n.cluster.network.throttled(machine, 20))
+        struck()
+        time.sleep(2.5 * n.shape.expel)

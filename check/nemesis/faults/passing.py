@@ -104,6 +104,13 @@ def pause_machine(n: Nemesis):
         time.sleep(any_length(n))
 
 
+def pause_most_nodes(n: Nemesis):
+    """All but one or two, whose ranks then have writes stuck at many nodes."""
+    nodes = n.random.sample(n.nodes_up, max(1, len(n.nodes_up) - n.random.choice([1, 2])))
+    with paused(n, "pause_most_nodes", "hamper", n.cluster.processes_on(nodes), nodes=nodes):
+        time.sleep(any_length(n))
+
+
 def pause_nodes_in_turn(n: Nemesis):
     """The second node stops while the first is catching up, so shards move on from mirrors that are new."""
     for node in n.random.sample(n.nodes_up, 2):
