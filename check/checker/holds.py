@@ -1,4 +1,4 @@
-"""When a live rank may have held the mutex that the load keeps too long. Only that lets a lock give up unhindered."""
+"""When a live rank may have held a mutex too long, as the load does with one. Only that lets a lock give up unhindered."""
 
 from .history import DONE, NEVER, SLACK, Call, History, group
 
@@ -7,14 +7,16 @@ class KeptMutexes:
     def __init__(self, history: History):
         self.history = history
         self.sections = group((s for s in history.of("section") if s.keep), lambda section: section.mutex)
+        self.brief = group((s for s in history.of("section") if not s.keep), lambda section: section.mutex)
         self.locks = group(history.of("lock"), lambda lock: (lock.target, lock.rank))
         self.holds = {mutex: list(self._recorded_holds(sections)) for mutex, sections in self.sections.items()}
 
     def explain(self, lock: Call) -> bool:
         """Whether one live rank may have held the mutex for a whole timeout of this lock."""
-        if lock.target not in self.holds:
-            return False
-        holds = (*self.holds[lock.target], *self._unrecorded_holds(lock))
+        # Any section can last, since unlocking begins with a fence.
+        holds = [(section.start, section.end) for section in self.brief[lock.target] if section.status in DONE]
+        if lock.target in self.holds:
+            holds += [*self.holds[lock.target], *self._unrecorded_holds(lock)]
         return any(min(end, lock.end) - max(start, lock.start) >= self.history.settings.timeout for start, end in holds)
 
     def _recorded_holds(self, sections):

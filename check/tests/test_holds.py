@@ -26,6 +26,13 @@ class KeptMutex(Story):
         self.give_up(4.05)
         self.breaks()
 
+    def test_so_does_one_that_was_meant_to_be_brief(self):
+        self.call(0, "section", 5, 14.1, mutex=1, left=5.1e9, locked="free", keep=0, steps=True)
+        self.call(1, "lock", 4, 16, "UNREACHABLE", target=1)
+        self.breaks("needless-timeout")
+        self.records[0][-1]["t"] = 15.1e9
+        self.breaks()
+
     def test_a_hold_does_not_begin_before_its_lock(self):
         self.hold(0, 4.9, 5, 20)
         self.give_up(4)
