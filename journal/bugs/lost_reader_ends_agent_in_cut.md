@@ -11,4 +11,4 @@ be a filter, and `srun` leaves a machine with its last task there.
 **Test.** `lifetimes.unlaunched_cuts.unread` and `.deserted`, in which one node now has the variables of `srun`. Both failed on the loss.
 
 **Cost.** Under `srun`, [an agent stays](rankless_agent_outlives_job.md) after a loss of power unless Slurm kills what a step leaves behind. No real
-Slurm was tried. A filter that ends within the long cut itself [still looks like the end of the job](filter_ends_agent_in_cut.md).
+Slurm was tried. A filter that ends within the long cut itself [needed a further fix](filter_ends_agent_in_cut.md).

@@ -1,21 +1,9 @@
 #include "agent/orphan_detector.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "base/config/other_launchers.h"
-
 namespace ferry {
-namespace {
-
-// It reads the standard error that this agent has from its rank, for as long as it runs the job.
-bool has_mpirun_gone() {
-  pollfd output{.fd = STDERR_FILENO};
-  return is_under_mpirun() && poll(&output, 1, 0) == 1;
-}
-
-}  // namespace
 
 bool OrphanDetector::has_job_ended(Instant now, bool ranks_have_gone) {
   if (ranks_have_gone && !view_.started()) return true;
@@ -90,7 +78,7 @@ bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
   }
   probes_.clear();
   if (all) return true;
-  had_mpirun_gone_ = has_mpirun_gone();
+  had_mpirun_gone_ = mpirun_.has_gone();
   for (const auto& [node, endpoint] : agents) probes_.emplace(node, endpoint);
   return false;
 }

@@ -12,6 +12,7 @@
 #include <map>
 #include <optional>
 
+#include "agent/mpirun.h"
 #include "agent/tethers.h"
 #include "core/outbox.h"
 #include "core/view/view.h"
@@ -35,7 +36,7 @@ class OrphanDetector {
 
   struct Silence {
     int probes = 0;  // They are counted, and not time, so that an agent that has been stopped blames nobody.
-    bool has_outlived_mpirun = false;  // Then what has gone may only have been a filter of the output.
+    bool has_outlived_mpirun = false;  // Then its end here was not that of the job.
   };
 
   bool has_host_ended(Instant now);
@@ -48,6 +49,7 @@ class OrphanDetector {
   const View& view_;
   Outbox& outbox_;
   Tethers& tethers_;
+  const Mpirun mpirun_;
   std::map<NodeId, Probe> probes_;
   std::map<NodeId, Silence> silences_;
   bool had_mpirun_gone_ = false;  // Before the last probes were sent.

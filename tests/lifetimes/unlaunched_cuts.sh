@@ -2,7 +2,8 @@
 # unlaunched_cuts.sh RANK_PROGRAM STORY: three nodes as under mpirun, of which node 0 keeps the view.
 #   cut       Nothing gets through for over ten times FERRY_EXPEL. Nothing may be lost.
 #   deserted  The same, but two nodes' ranks are killed as the cut begins. One of those is under srun, whose step ends there.
-#   unread    The same, but that node is under mpirun, and has lost its rank and the reader of its output before the cut.
+#   filtered  The same, but that node is under mpirun, and only a filter of its output ends with its rank.
+#   unread    The same, but that node has lost its rank and its mpirun before the cut.
 #   host      Node 0 loses power. The others say what to do, and end once mpirun has ended the job.
 #   holders   The other two lose power. Node 0 does the same.
 #   rankless  As host, but node 1's rank has died long before.
@@ -20,12 +21,19 @@ if [ "$2" = cut ]; then export FERRY_TIMEOUT=1min; fi
 
 for rank in 0 1 2; do
   mkfifo pipe-$rank
-  cat pipe-$rank >output-$rank &
-  mpiruns[rank]=$!
   sign=OMPI_COMM_WORLD_SIZE=3
   if [[ $2 = deserted && $rank = 1 ]]; then sign="SLURM_STEP_NUM_TASKS=3 PMI_SIZE=3"; fi
-  env $sign "$1" . $rank 3 &>pipe-$rank &
-  pids[rank]=$!
+  if [[ $2 = cut || $2 = filtered || ($2 =~ deserted|unread && $rank = 2) ]]; then # This script plays mpirun.
+    cat pipe-$rank >output-$rank &
+    mpiruns[rank]=$!
+    env $sign "$1" . $rank 3 &>pipe-$rank &
+    pids[rank]=$!
+  else # The reader is the rank's parent.
+    mkfifo pid-$rank
+    (env $sign "$1" . $rank 3 &>pipe-$rank & echo $! >pid-$rank && exec cat pipe-$rank >output-$rank) &
+    mpiruns[rank]=$!
+    read -r "pids[rank]" <pid-$rank
+  fi
 done
 await() { timeout 60 sh -c "until grep -qs -e '$2' output-$1; do sleep 0.05; done"; }
 await_no_agent() { timeout 90 sh -c "while ss -Htln 'sport >= :7000 and sport <= :7002' | grep -q .; do sleep 0.2; done"; }
@@ -48,10 +56,10 @@ case $2 in
     touch read-{0,1,2}
     for pid in "${pids[@]}"; do wait "$pid"; done
     ;;
-  deserted | unread)
+  deserted | filtered | unread)
     nft add rule ip cut input drop
     kill -9 "${pids[0]}"
-    if [ "$2" = deserted ]; then kill -9 "${pids[1]}" "${mpiruns[1]}"; fi
+    if [ "$2" != unread ]; then kill -9 "${pids[1]}" "${mpiruns[1]}"; fi
     await 0 "this agent stays"
     sleep 2 # Nothing shows that the other has decided the same.
     nft delete table ip cut

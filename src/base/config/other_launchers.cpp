@@ -1,5 +1,6 @@
 #include "base/config/other_launchers.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
 #include <string>
@@ -21,7 +22,9 @@ constexpr Sign kSigns[] = {{"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE"},
 
 }  // namespace
 
-bool is_under_mpirun() { return std::getenv("OMPI_COMM_WORLD_SIZE") || std::getenv("MPI_LOCALNRANKS"); }
+bool is_under_mpirun() {
+  return std::ranges::any_of(kVariablesOfMpirun, [](const char* name) { return std::getenv(name) != nullptr; });
+}
 
 bool is_one_per_machine_of_srun() {
   if (is_under_mpirun() || std::getenv("SLURM_PTY_PORT") != nullptr) return false;

@@ -7,7 +7,9 @@
 
 namespace ferry {
 
-// Whether the mpirun of Open MPI or MPICH has started this process or an ancestor.
+inline constexpr const char* kVariablesOfMpirun[] = {"OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS"};  // Open MPI, MPICH.
+
+// Whether mpirun has started this process or an ancestor.
 bool is_under_mpirun();
 
 // Whether srun itself, and no mpirun inside it, has started this process once on each of several machines.
