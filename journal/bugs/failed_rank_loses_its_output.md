@@ -9,6 +9,7 @@ file was empty or missing. This is [output_filter_is_killed](output_filter_is_ki
 says so if that was not enough. Ctrl-C and the loss of a node end everything at once, as before. The filters of ranks that have to be
 ended are still signalled with them.
 
-**Test.** `Run.LetsTheFilterOfARankThatHasFailedFinish`, `Run.AFilterThatNeverFinishesDoesNotKeepAFailedJob`.
+**Test.** `Run.LetsTheFilterOfARankThatHasFailedFinish`, `Run.AFilterThatNeverFinishesDoesNotKeepAFailedJob`, and
+`AfterTheJob.ARankThatFailsLetsTheFiltersOfOtherMachinesFinish`, for a machine whose own ranks have succeeded.
 
 **Cost.** A failed job with such a filter ends up to 3 s later.

@@ -41,7 +41,8 @@ int Supervisor::run() {
   }
   std::set_new_handler(on_failed_allocation);
   for (step(); has_work(); step()) wait_for(signals_.fd(), store_.fd());
-  for (; over_at_ && !ending_ && are_leftovers_awaited(); step()) wait_for(signals_.fd(), store_.fd());
+  for (; ending_ ? is_last_output_awaited() : over_at_ && are_leftovers_awaited(); step())
+    wait_for(signals_.fd(), store_.fd());
   take_leave();
   settle();
   if (ending_) return ending_->status;
@@ -54,8 +55,7 @@ int Supervisor::run() {
 // stays until it has found that the job goes on, since no other may have a survivor either.
 bool Supervisor::has_work() {
   if (!nodes_.empty() || !restarts_.empty()) return idle_since_ = kNever, true;
-  if (ending_) return !ending_->terminated && is_last_output_awaited();
-  if (is_finished()) return false;
+  if (ending_ || is_finished()) return false;
   idle_since_ = std::min(idle_since_, Clock::now());
   if (!view_.started() || Clock::now() - idle_since_ < kSameBlow) return true;
   return !look_for_others() || store_.is_needed_by_others(view_);

@@ -73,6 +73,28 @@ TEST_F(AfterTheJob, ARankThatFailsGivesEveryMachineItsStatus) {
   for (Launcher& machine : machines) machine.expect_end(3, "rank 2");
 }
 
+TEST_F(AfterTheJob, ARankThatFailsLetsTheFiltersOfOtherMachinesFinish) {
+  const auto once = [&](const char* name) {
+    return fmt::format("until test -e {}; do sleep 0.02; done", scratch / name);
+  };
+  const std::string endings[] = {
+      fmt::format("exec 3> >(cat; echo alone; {}; sleep 0.2; echo filtered)", once("finish")),
+      once("fail") + "; exit 3"};
+  program.finish();
+  for (int machine : {0, 1})
+    machines.emplace_back(
+        fmt::format("--meet-in {} --interface lo --job job --machines 2 --machine {}", shared.path(), machine),
+        fmt::format("bash -c '{}; {}'", program.command(), endings[machine]));
+  machines[0].await_output("alone");
+  const std::string agent = fmt::format("/proc/{}", machines[0].node(0)["agent"].get<pid_t>());
+  await("the agent to end", [&] { return !fs::exists(agent); });
+  scratch.write("fail", "");
+  machines[0].await_output("has ended the job");
+  scratch.write("finish", "");
+  machines[0].expect_end(3, "filtered\n");
+  machines[1].expect_end(3);
+}
+
 TEST_F(AfterTheJob, AMachineThatDiesIsNotTakenForASuccess) {
   finalise_all("");
   machines[2].signal(SIGKILL);
