@@ -11,7 +11,7 @@ folder has been tried by then. So the move is under way before the repair is, an
 A launcher that has been killed is also found within 0.3 s, and not 2 s.
 
 **What remains.** Two members crash before the first failover, or the second crashes while a spare is replacing one that was killed. Of three
-machines, that loses memory anyway. Of four, it need not.
+machines, that loses memory anyway. Of four, it need not. The move also comes after the repair if [one sync in the folder](slow_folder_keeps_log_in_etcd.md) takes most of a lease.
 
 The first of these cannot be mended for free. Two members must be able to go on without the third and the folder, which that one may serve.
 If the third and the folder could also go on without those two, a cut between the pairs would make two jobs. A job without etcd makes the other choice,
@@ -33,3 +33,6 @@ job finishes, and passed 12 runs of 12. Without its sleep, `in_turn` is only str
 
 That reviewer also thought through two more ways out, and built neither. To move the log at the start would mend this case, but one crash would then stop a job whose folder
 is on one of its machines. To go on from the third member where the two are known to be dead is not safe: they may have taken over memory, and confirmed writes to it, without the third having heard.
+
+A third reviewer found the new end of `after_the_repair` stricter than the old. It passed 125 runs of 125 on a crowded machine, 75 of them on two shared cores, and 3 of 3 under
+ThreadSanitizer. It did fail when [the folder's syncs were slow](slow_folder_keeps_log_in_etcd.md).

@@ -274,7 +274,7 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   is_folder_safer_ &= is_in_doubt;
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
-    trial_ = in_background(std::bind_front(can_keep_log_in, log_folder()));
+    trial_ = in_background(std::bind_front(can_still_keep_log_in, log_folder()));
   }
 }
 

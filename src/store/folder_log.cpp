@@ -228,6 +228,8 @@ std::unique_ptr<EventLog> make_folder_log(FolderLogOptions options, EventLog::Li
 
 bool can_keep_log_in(const fs::path& folder) { return LogFiles(folder).try_out(); }
 
+bool can_still_keep_log_in(const fs::path& folder) { return LogFiles(folder).takes_a_batch(); }
+
 bool has_log(const fs::path& folder) {
   const LogFiles files(folder);
   std::set<std::uint64_t> places;

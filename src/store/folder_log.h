@@ -38,8 +38,9 @@ struct FolderLogOptions {
 
 std::unique_ptr<EventLog> make_folder_log(FolderLogOptions options, EventLog::Listener listener);
 
-// These two may hang with the folder.
+// These three may hang with the folder.
 bool can_keep_log_in(const std::filesystem::path& folder);
+bool can_still_keep_log_in(const std::filesystem::path& folder);
 bool has_log(const std::filesystem::path& folder);
 
 }  // namespace ferry

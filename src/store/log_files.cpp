@@ -56,8 +56,8 @@ int read_file(const fs::path& path, LogBatch& batch) {
   return encode(batch) == bytes ? 0 : EBADMSG;
 }
 
-// The contents are on the server's disk before they get the name, and the name is before this returns.
-int publish(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
+// The contents are on the server's disk before they get the name.
+int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
   const fs::path draft = path.parent_path() / (".draft-" + random_name());
   Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return errno;
@@ -69,6 +69,12 @@ int publish(const LogBatch& batch, const fs::path& path, int (*give_name)(const 
   unlink(draft.c_str());
   // If NFS has to send its request again, it may find the name taken by this very file.
   if (LogBatch there{batch.place}; error == EEXIST && read_file(path, there) == 0 && there == batch) error = 0;
+  return error;
+}
+
+// So is the name, before this returns.
+int publish(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
+  const int error = write_as(batch, path, give_name);
   if (error == 0) fsync(open_folder(path.parent_path()).get());
   return error;
 }
@@ -136,6 +142,13 @@ bool LogFiles::try_out() const {
                      publish({.events = std::vector<Event>(1)}, trial, link) == EEXIST;
   unlink(trial.c_str());
   if (works) prepare_closing();
+  return works;
+}
+
+bool LogFiles::takes_a_batch() const {
+  const fs::path trial = folder_ / (".trial-" + random_name());
+  const bool works = write_as({.events = std::vector<Event>(64)}, trial, link) == 0;
+  unlink(trial.c_str());
   return works;
 }
 

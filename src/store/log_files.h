@@ -43,7 +43,8 @@ class LogFiles {
   int close_at(std::uint64_t place) const;
   void remove_all() const;  // From the start, so that no batch passes for the last if this is cut short.
 
-  bool try_out() const;  // Whether there is room, and a name can be taken only once.
+  bool try_out() const;        // Whether there is room, and a name can be taken only once.
+  bool takes_a_batch() const;  // Whether it still does. This waits for the disk only once, since it races a repair.
 
  private:
   std::filesystem::path name_of(std::uint64_t place) const;

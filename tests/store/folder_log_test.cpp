@@ -15,7 +15,7 @@
 namespace {
 std::atomic<bool> links_are_sent_twice = false, links_are_refused = false;
 std::atomic<int> error_of_opening = 0, error_of_creating = 0;
-std::atomic<int> failing_listings = 0;
+std::atomic<int> failing_listings = 0, syncs = 0;
 }  // namespace
 
 extern "C" int __wrap_link(const char* from, const char* to) {
@@ -28,6 +28,8 @@ extern "C" int __wrap_open(const char* path, int flags, mode_t mode) {
   const int error = flags & O_CREAT ? error_of_creating.load() : error_of_opening.load();
   return error ? (errno = error, -1) : openat(AT_FDCWD, path, flags, mode);
 }
+
+extern "C" int __wrap_fsync(int fd) { return ++syncs, fdatasync(fd); }
 
 // The C++ library makes this call, which the linker cannot wrap.
 extern "C" [[gnu::visibility("default")]] dirent* readdir(DIR* folder) {
@@ -239,6 +241,16 @@ TEST_F(FolderLog, ThatTakesNoWritesStillConfirms) {
   }
   error_of_creating = 0;
   keeper.await_size(4);
+}
+
+// The log leaves etcd only after this trial, which has less than a lease to finish before a repair does.
+TEST_F(FolderLog, IsTriedAgainWithOneSync) {
+  syncs = 0;
+  EXPECT_TRUE(can_still_keep_log_in(folder));
+  EXPECT_EQ(syncs, 1);
+  EXPECT_TRUE(fs::is_empty(folder));
+  error_of_creating = ENOSPC;
+  EXPECT_FALSE(can_still_keep_log_in(folder));
 }
 
 TEST_F(FolderLog, NeedsHardLinks) {
