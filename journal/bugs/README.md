@@ -9,11 +9,11 @@ These are the README's [known issues](../../README.md#known-issues).
 
 - [Armci has one copy](armci_has_one_copy.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
-- [A busy node with little memory is never drained](busy_small_node_is_never_drained.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
+- [A get waits behind a write that was under way at a pause](get_waits_behind_unconfirmed_write.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
@@ -34,19 +34,23 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
 - [An access lost another thread's write](access_loses_other_threads_write.md)
+- [An access undid another thread's lock or unlock](access_undoes_other_threads_lock.md)
 - [An agent's queues ignored how little its machine had to spare](agent_memory_is_not_counted.md)
 - [A paused mirror used up the memory of its primary (K38)](agent_without_memory_exits.md)
 - [Without a launcher, an agent whose ranks ended during a long cut ended too](agent_without_ranks_ends_in_cut.md)
 - [Every rank was killed, and every launcher exited with 0](all_ranks_killed_exit_0.md)
 - [An allocation was refused after a pause](alloc_refused_after_pause.md)
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
+- [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
 - [Local memory of middling size ended with `ARMCI_Finalize` (K36)](armci_local_memory_after_finalize.md)
 - [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
 - [Libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
+- [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
+- [A busy node with little memory was never drained](busy_small_node_is_never_drained.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
@@ -74,10 +78,14 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
 - [An export could replace a user's file](export_replaces_file_without_links.md)
 - [Exports to Zarr and HDF5 were not synced](exports_not_synced.md)
+- [A listing that failed passed for a removed log](failed_listing_passes_for_removal.md)
 - [A save that filled the disk at its manifest kept the room](failed_manifest_keeps_its_room.md)
 - [A rank failed after `ferry_finalize`, and other machines exited with 0](failed_rank_exit_0_elsewhere.md)
+- [A rank that failed lost its last output](failed_rank_loses_its_output.md)
+- [A machine that the folder had failed ended with the keeper](failing_folder_and_dead_keeper.md)
 - [A fence gave `FERRY_OK` while its data had one whole copy](fence_ok_with_one_copy.md)
 - [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
+- [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
@@ -109,11 +117,13 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A half-failed machine was slow to fail](half_failed_machine_is_slow_to_fail.md)
 - [Two calls on a half-failed node outlasted their timeout](half_failed_node_outwaits_timeout.md)
 - [A log that was half removed looked whole](half_removed_log_looks_whole.md)
+- [NumPy called an unfinished read unequal to its own data](handle_is_called_unequal.md)
 - [Strangers' handshakes starve etcd](handshakes_starve_etcd.md)
 - [A hard limit on processor time killed both holders](hard_time_limit_kills_agents.md)
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
+- [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
 - [Idle callers push out a launcher's tether](idle_callers_push_out_tether.md)
 - [Idle connections to the log's port ended a job](idle_connections_end_mpi_job.md)
@@ -147,10 +157,12 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Without a launcher, a long cut from node 0 ended the other agents](long_cut_ends_unlaunched_agents.md)
 - [A long cut of the last holders lost their memory](long_cut_of_last_holders.md)
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
+- [A long outage ended the README's loop](long_outage_ends_pool_loop.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
 - [Lost partial sums spoilt blocks that they were not for](lost_partial_sums_bar_saves.md)
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
+- [An agent took the end of a filter, or of its machine's step, for the end of the job](lost_reader_ends_agent_in_cut.md)
 - [Half-done work replaced a save, because its refusal had been used up](lost_save_uses_up_refusal.md)
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
@@ -186,6 +198,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [One crash and a pause of etcd ended the job](only_member_is_paused.md)
 - [A pause of the only member of etcd, just after a crash, ended the job](only_member_is_paused_at_once.md)
 - [An open save could not be read after chdir](open_save_after_chdir.md)
+- [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
 - [A rank's own write under its access was kept in place and lost in a copy](own_write_under_access_differs.md)
@@ -204,15 +217,18 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
+- [Some methods of a Python block did nothing, or gave old values](python_block_methods_differ.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
+- [A statement in a Python block raised `Unreachable` when it was half done](python_block_refuses_half_a_statement.md)
 - [A pause had a Python task run twice if it used a block](python_block_reruns_its_task.md)
 - [A buffer that was read after its job crashed the rank](python_buffer_after_session.md)
 - [A collective that was done raised `NoMemory` on one rank](python_catching_up_refuses_done_call.md)
 - [An exception in one rank hung the job](python_exception_hangs_mpi_job.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
 - [A signal could leave a Python block open, or hang a pool](python_interrupt_at_an_end.md)
+- [A signal at a Python pool's end hid its failure, or left it open](python_interrupt_forgets_pool.md)
 - [An interrupted Python collective hid an inexact sum, a loss or a failed rank](python_interrupt_hides_warning.md)
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
@@ -233,6 +249,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
+- [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
@@ -249,6 +266,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
+- [Saves failed on machines that had looked for their folder too early](saves_miss_their_new_folder.md)
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
@@ -261,9 +279,11 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
+- [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
+- [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
@@ -272,6 +292,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A stranger could take the ports that a spare held for its member of etcd](stranger_takes_spares_port.md)
 - [A refused call counted against a group that it was not for](stray_call_refuses_another_group.md)
 - [Stuck last holders lost their memory](stuck_last_holders_lose_data.md)
+- [A sum in a Python block, or under a read access, warned falsely](sum_in_block_warns_falsely.md)
 - [A sum under an access warned falsely](sum_under_copy_warns_falsely.md)
 - [The surviving holder was expelled by a node that had not noticed the other's crash](survivor_expelled_before_crash_is_noticed.md)
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
@@ -295,6 +316,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
+- [A wait for buffers did not time out](wait_for_room_never_ends.md)
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
