@@ -116,6 +116,21 @@ TEST(Fence, ReportsTheLossOfAWriteThatNoneHasCovered) {
   });
 }
 
+TEST(Fence, ReportsTheLossOfAnAtomicThatGaveNoOldValue) {
+  Job job(ring(4, 1));
+  const ferry_address word = {job.allocate(8), 0, 0};
+  for (const int rank : {2, 3})
+    job.on(rank, [=] {
+      int64_t old;
+      ferry_request request;
+      ASSERT_OK(ferry_fetch_add(word, FERRY_INT64, 1, rank == 3 ? &old : nullptr, &request));
+      EXPECT_EQ(get(word), uint64_t(rank - 1));
+      EXPECT_OK(rank == 3 ? patiently([&] { return ferry_wait(&request); }) : ferry_abandon(&request));
+    });
+  lose_rank_0(job, word);
+  job.on_all([] { EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 2 ? FERRY_ERR_LOST : FERRY_OK); });
+}
+
 TEST(Fence, SoDoesACollective) {
   for (const bool is_flushed : {true, false}) {
     Job job(ring(4, 1));

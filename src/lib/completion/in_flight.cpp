@@ -75,6 +75,7 @@ PendingOp& InFlight::prepare(const OpSlot& slot) {
   pending.transport = nullptr;
   pending.local_warning = FERRY_OK;
   pending.is_range_checked = false;
+  pending.drops_old_value = false;
 
   Op& op = *pending.op;
   op.state.store(Op::pending, std::memory_order_relaxed);

@@ -16,7 +16,7 @@ class WrittenShards {
   // What this rank has done to the shards of one owner.
   struct Marks {
     bool ever : 1;  // It has written the mirrored one.
-    // The others speak of puts and accumulates that no flush has covered.
+    // The others speak of writes that no flush has covered. An atomic that gives its old value needs none.
     bool mirrored : 1, unmirrored : 1;
     bool diverted : 1;  // One for this owner went to a partial sum.
     bool hosted : 1;    // One went to a partial sum in this owner's shard. Only a fence covers all of those.
@@ -27,7 +27,7 @@ class WrittenShards {
     Marks& marks = marks_[raw(owner_of(pending.slot.shard))];
     marks.ever |= !is_unmirrored(pending.slot.shard);
     const Verb verb = pending.op->action.verb;
-    if (verb != Verb::put && verb != Verb::accumulate) return;  // An atomic needs no flush.
+    if (verb != Verb::put && verb != Verb::accumulate && !pending.drops_old_value) return;
     if (pending.is_diverted())
       marks.hosted = marks_[raw(owner_of(pending.destination))].diverted = true;
     else if (is_unmirrored(pending.slot.shard))

@@ -193,7 +193,8 @@ Status PartialSums::mark(SlotKey key) {
                      .verb = Verb::fetch_add,
                      .type = FERRY_INT32};
   RequestId request{};
-  Status status = rma_.writer.atomic(marks_of(*scratch_, Rank(key.rank)), count, {.value = 1}, nullptr, request);
+  std::int64_t old;  // Asked for only so that no flush waits for the block's home on account of this.
+  Status status = rma_.writer.atomic(marks_of(*scratch_, Rank(key.rank)), count, {.value = 1}, &old, request);
   if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, Timeout::usual(attachment_));
   rma_.requests.abandon(request);
   return status;

@@ -83,6 +83,7 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
     return status;
   pending->op->action = action;
   std::memcpy(pending->buffer, &operands, sizeof operands);
+  pending->drops_old_value = old == nullptr;
   request = in_flight_.requests().open();
   in_flight_.requests()[request].old = old;
   send(*pending, request);
