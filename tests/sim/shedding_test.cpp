@@ -22,15 +22,15 @@ class Shedding : public Scenario {
         job->network.slow_down(NodeId{from}, NodeId{to}, from == raw(one) || to == raw(one) ? of_one : of_others);
   }
   // Keeps every shard's log busy. Returns how often any node became or ceased to be vacating.
-  int work_for(int leases) {
+  int work_for(double leases) {
     int changes = 0;
     for (int step = 0; step < 8 * leases; ++step) {
       for (Process& process : job->processes)
-        if (process.is_idle() && job->view().layout().home(process.rank) != idle_node)
+        if (process.is_idle() && writes(process.rank))
           for (int i = 0; i < 4; ++i) issue(process.rank, put, process.rank);
       pass(kLease / 8);
       if (busy_node) job->agent(*busy_node).memory.header().inboxes[0].busy_ns += kLease / 8 / 1ns;
-      for (std::uint32_t node = 0; node < kNodes; ++node) {
+      for (std::uint32_t node = 0; node < job->nodes(); ++node) {
         const bool is_vacating = job->view().is_vacating(NodeId{node});
         changes += std::exchange(was_vacating_[node], is_vacating) != is_vacating;
       }
@@ -43,8 +43,8 @@ class Shedding : public Scenario {
     });
   }
 
-  std::optional<NodeId> idle_node;  // Nobody writes to the memory that it serves.
-  std::optional<NodeId> busy_node;  // Its first lane says that it works all the time.
+  std::function<bool(Rank)> writes = [](Rank) { return true; };  // To its own memory, and nobody else does.
+  std::optional<NodeId> busy_node;                               // Its first lane says that it works all the time.
 
  private:
   bool was_vacating_[kNodes] = {};
@@ -80,9 +80,41 @@ TEST_P(Shedding, ATestThatMeasuredNothingDoesNotPutOffAReturn) {
 
 TEST_P(Shedding, ASlowNodeThatOnlyMirrorsShedsToo) {
   start_six();
-  idle_node = n1;
+  writes = [&](Rank rank) { return job->view().layout().home(rank) != n1; };
   set_delays(10 * kDelay);  // Without a bandwidth, the probes of its primaries add to what its link seems to carry.
   EXPECT_EQ(work_for(12), 1);
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+// Half of each partner's logs go to it, so on average they lag over half as much as it does.
+TEST_P(Shedding, TheLagThatItCausesDoesNotHideASlowNode) {
+  start({.node_of = {0, 0, 1, 1, 2, 2}, .latency = 20us});
+  set_delays(9 * kDelay);
+  EXPECT_EQ(work_for(7), 1);
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+// It has no sign of lag, as when its logs are too stuck to give samples.
+TEST_P(Shedding, AReferenceThatDidFarWorseTestsItself) {
+  start({.node_of = {0, 1, 2, 3}, .latency = 20us});
+  writes = [&](Rank rank) { return rank == r2; };
+  ASSERT_NE(placement(r2).mirror, n1);
+  set_delays(10 * kDelay);
+  EXPECT_EQ(work_for(12), 1);
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+// In every third test the link seems nearly half as fast as the others, as if TCP had held bytes back until then.
+TEST_P(Shedding, ALuckyTestDoesNotClearASlowLink) {
+  start_six();
+  set_delays(16 * kDelay);
+  NodeHeader& header = job->agent(n1).memory.header();
+  Instant test_end;
+  for (int step = 0, tests = 0; step < 8 * 12 && !job->view().is_vacating(n1); ++step) {
+    work_for(0.125);
+    tests += std::exchange(test_end, header.link.saturate_until) != header.link.saturate_until.load();
+    if (tests % 3 == 0) header.inboxes[0].bytes_received += 384 * KiB;
+  }
   EXPECT_TRUE(job->view().is_vacating(n1));
 }
 

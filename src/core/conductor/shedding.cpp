@@ -1,5 +1,6 @@
 #include "core/conductor/shedding.h"
 
+#include <numeric>
 #include <utility>
 
 #include "core/view/sample.h"
@@ -12,6 +13,7 @@ constexpr int kSuspectReadings = 4;
 constexpr std::uint64_t kReadingsForLosses = 16;  // Four leases.
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
+constexpr std::uint64_t kBrokenBy = 100;
 constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3;
 constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16, kMostInquiriesInVain = 4;
 
@@ -28,11 +30,12 @@ void Shedding::poll(Instant now) {
   if (watchdog_.is_ailing()) test_.discard();
   test_.poll(now);
   if (test_.is_running()) return;
-  answer_askers(now);
+  tell_result(now);
   if (inquiry_ && (inquiry_->awaited.empty() || now >= inquiry_->began + 4 * lease())) end_inquiry(now);
   if (now < traffic_.at + lease() / 4) return;
   take_readings(now);
   suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
+  if (was_outdone(now)) suspicion_ = kSuspectReadings;
   const bool has_grounds = is_shed() || verdicts_in_a_row_ > 0 || suspicion_ == kSuspectReadings;
   // Lag shows sooner than loss does, so the rest after an inquiry into the first must not put off one into the second.
   const bool has_news = !is_shed() && keeps_losing_packets() && !losses_.judged;
@@ -44,12 +47,25 @@ void Shedding::poll(Instant now) {
 // A node whose own link may be full blames no mirror, whose test would only fill it further.
 wire::LinkSigns Shedding::signs_for(NodeId partner, Instant now) const {
   const auto in_us = [](Duration lag) { return std::uint32_t(std::min<Duration>(lag, 1h) / 1us); };
-  const NodeEntry& entry = memory_.entry(partner);
-  const Duration its_lag = entry.lag;
-  // Samples are a dozen round trips apart.
-  const bool is_recent = now - entry.lag_at.load() < 2 * lease() + 16 * std::min(its_lag, lease());
   const bool may_be_at_fault = test_.rate() > 0 ? 2 * job_rate_ >= test_.rate() : suspicion_ > 0;
-  return {is_busy_, in_us(lag_), is_lossy(), is_recent && !may_be_at_fault ? in_us(its_lag) : 0};
+  const Duration its_lag = may_be_at_fault ? Duration{} : lag_toward(partner, now).value_or(Duration{});
+  return {is_busy_, in_us(lag_but_for(partner, now)), is_lossy(), in_us(its_lag)};
+}
+
+std::optional<Duration> Shedding::lag_toward(NodeId mirror, Instant now) const {
+  const NodeEntry& entry = memory_.entry(mirror);
+  const Duration lag = entry.lag;
+  // Samples are a dozen round trips apart.
+  if (now - entry.lag_at.load() >= 2 * lease() + 16 * std::min(lag, lease())) return std::nullopt;
+  return lag;
+}
+
+// The partner measures itself against this. If it is slow, the lag that it causes here must not make it look usual.
+Duration Shedding::lag_but_for(NodeId partner, Instant now) const {
+  std::vector<Duration> lags;
+  for (const auto& [node, known] : partners_)
+    if (const auto lag = lag_toward(node, now); lag && node != partner) lags.push_back(*lag);
+  return lags.empty() ? lag_ : std::min(lag_, median(lags));
 }
 
 Duration Shedding::lag(Instant now) const {
@@ -98,12 +114,10 @@ bool Shedding::is_suspect(Instant now) const {
   if (now < usual_until_ && !is_far_slower(job_rate_) && !keeps_losing_packets()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
-  bool any_is_busy = is_busy_;
   for (const auto& [node, partner] : partners_) {
-    if (now >= partner.heard_at + 2 * lease() || !view_.are_apart(node, self_) || view_.is_vacating(node)) continue;
+    if (!can_be_compared(node, partner, now)) continue;
     lags.push_back(partner.signs.lag_us * 1us);
     lossy += partner.signs.is_lossy;
-    any_is_busy |= partner.signs.is_busy;
   }
   if (lags.empty() || shares_its_link()) return false;
   if (keeps_losing_packets() && 4 * lossy <= lags.size()) return true;
@@ -111,7 +125,26 @@ bool Shedding::is_suspect(Instant now) const {
   // here or on one partner, that count goes first.
   const bool is_counting_losses = header.link.lossy_readings > 0 && !keeps_losing_packets();
   if ((is_counting_losses && losses_.readings < kReadingsForLosses) || lossy == 1) return false;
-  return !any_is_busy && own_lag >= 2 * median(lags);
+  return !is_any_busy(now) && own_lag >= 2 * median(lags);
+}
+
+// Its own logs may be idle, or too stuck to give samples. Then its partners lag first, and test it as a reference.
+bool Shedding::was_outdone(Instant now) const {
+  const Instant lately = now - lease();
+  if (asker_.heard_at < lately || !test_.has_result_since(lately) || test_.was_busy()) return false;
+  if (memory_.header().keeps_roles || is_any_busy(now)) return false;
+  // A link that carried next to nothing is not slow but broken, and PathMonitor judges that.
+  return test_.rate() * kSlowBy < asker_.rate && test_.rate() * kBrokenBy > asker_.rate && !shares_its_link();
+}
+
+bool Shedding::can_be_compared(NodeId node, const Partner& partner, Instant now) const {
+  return now < partner.heard_at + 2 * lease() && view_.are_apart(node, self_) && !view_.is_vacating(node);
+}
+
+bool Shedding::is_any_busy(Instant now) const {
+  return is_busy_ || std::ranges::any_of(partners_, [&](const auto& entry) {
+           return entry.second.signs.is_busy && can_be_compared(entry.first, entry.second, now);
+         });
 }
 
 // Several lanes can report one burst of losses at once, so the spell must also have lasted.
@@ -131,6 +164,7 @@ void Shedding::begin_inquiry(Instant now) {
   if (keeps_losing_packets()) inquiry_->lossy_rate = losses_.sum_of_rates / losses_.readings;
   losses_.judged = keeps_losing_packets();
   for (NodeId node : references) outbox_.send(node, wire::AskSpeed{}, {});
+  listeners_.insert(references.begin(), references.end());
   begin_test(now);
 }
 
@@ -140,30 +174,27 @@ void Shedding::begin_test(Instant now) {
 }
 
 void Shedding::on_ask_speed(NodeId from, Instant now) {
-  askers_.insert(from);
+  listeners_.insert(from);
   if (!test_.is_running() && !test_.has_result_since(now - lease() / 2)) begin_test(now);
 }
 
-void Shedding::answer_askers(Instant now) {
-  const std::set<NodeId> askers = std::exchange(askers_, {});
+void Shedding::tell_result(Instant now) {
+  const std::set<NodeId> listeners = std::exchange(listeners_, {});
   if (!test_.has_result_since(now - lease())) return;
-  for (NodeId node : askers)
+  for (NodeId node : listeners)
     outbox_.send(node, wire::Speed{.rate = test_.rate(), .room = heap_.room().least(), .is_lossy = is_lossy()}, {});
 }
 
 void Shedding::on_speed(NodeId from, const wire::Speed& speed) {
-  if (inquiry_ && inquiry_->awaited.erase(from) != 0) inquiry_->references.push_back(speed);
+  if (inquiry_ && inquiry_->awaited.erase(from) != 0)
+    inquiry_->references.push_back(speed);
+  else
+    asker_ = {speed.rate, outbox_.now()};
 }
 
 void Shedding::end_inquiry(Instant now) {
   const Inquiry inquiry = *std::exchange(inquiry_, std::nullopt);
-  if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) {
-    // It says nothing against the link, and a rest would keep a mended node idle for twice as long.
-    if (!is_shed() || ++inquiries_in_vain_ > kMostInquiriesInVain) return rest(now);
-    next_inquiry_ = now + lease();
-    return;
-  }
-  inquiries_in_vain_ = 0;
+  if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) return pass_over(now);
   for (const wire::Speed& reference : inquiry.references) reference_rates_.push_back(reference.rate);
   usual_rate_ = median(reference_rates_);
   usual_until_ = now + 4 * rest_in_leases_ * lease();
@@ -173,8 +204,15 @@ void Shedding::end_inquiry(Instant now) {
     judge_at_work(inquiry, now);
 }
 
+// The inquiry says nothing either way. A rest would undo the verdicts so far, and put off the next ones.
+void Shedding::pass_over(Instant now) {
+  if ((!is_shed() && verdicts_in_a_row_ == 0) || ++inquiries_in_vain_ > kMostInquiriesInVain) return rest(now);
+  next_inquiry_ = is_shed() ? now + lease() : now;
+}
+
 void Shedding::forget_verdicts() {
   verdicts_in_a_row_ = 0;
+  own_rates_.clear();
   reference_rates_.clear();
 }
 
@@ -193,8 +231,12 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   const bool alone_is_lossy = loses_with_room && std::ranges::all_of(inquiry.references, is_clean);
   // The job's rate is older and burstier than the test's, so it clears a link only if it is close to the usual.
   const bool job_was_fast = inquiry.job_rate * kRecoveredWithin >= usual_rate_;
-  const bool is_slow = is_far_slower(test_.rate()) && !job_was_fast && !test_.was_busy();
-  if (!(is_slow || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
+  if (!test_.was_busy()) own_rates_.push_back(test_.rate());
+  const bool is_slow_overall =
+      std::reduce(own_rates_.begin(), own_rates_.end()) * kSlowBy < own_rates_.size() * usual_rate_;
+  if (!((is_slow_overall && !job_was_fast) || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
+  if (!alone_is_lossy && (test_.was_busy() || !is_far_slower(test_.rate()))) return pass_over(now);
+  inquiries_in_vain_ = 0;
   if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToShed) return;
   propose(EventKind::vacate);
   forget_verdicts();
@@ -203,6 +245,7 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
 }
 
 void Shedding::judge_while_shed(Instant now) {
+  inquiries_in_vain_ = 0;
   if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) return rest(now);
   next_inquiry_ = now + 2 * lease();
   if (++verdicts_in_a_row_ < kVerdictsToReturn) return;

@@ -8,12 +8,16 @@
 // inquiry measures what this link can carry, and what those of three other nodes can, its references. The same test
 // serves a node that has shed its load, which cannot look healthy by being idle.
 //
-// One test is a noisy sample. So each of four in a row must be far below the median of all that the references
-// measured meanwhile. And a node whose lanes are busy, as when they take gigabytes from the kernel, lags and tests
-// badly on any link. Neither counts against it, and its partners do not suspect their links meanwhile.
+// One test is a noisy sample. So four must be far below the median of all that the references measured meanwhile. A
+// better one among them clears the link only if it lifts their mean above that limit, since what TCP held back during
+// one test can all arrive during the next.
+//
+// A node whose lanes are busy, as when they take gigabytes from the kernel, lags and tests badly on any link. Neither
+// counts against it, and its partners do not suspect their links meanwhile.
 // Nor does a test count during which the agent was ailing: without descriptors, say, its probes go nowhere.
 //
-// A node that has no writes of its own to mirror goes by what its primaries say of its lag.
+// A node that has no writes of its own to mirror goes by what its primaries say of its lag. And references are told the
+// result of the node that asked them, so one that did far worse begins an inquiry of its own.
 //
 // Lost packets count if they go on, only here, and while the link is far from full.
 //
@@ -53,15 +57,21 @@ class Shedding : ConductorPart {
     std::vector<wire::Speed> references;
   };
 
-  void answer_askers(Instant now);
+  void tell_result(Instant now);
   void take_readings(Instant now);
   Duration lag(Instant now) const;
+  std::optional<Duration> lag_toward(NodeId mirror, Instant now) const;
+  Duration lag_but_for(NodeId partner, Instant now) const;
   bool is_suspect(Instant now) const;
+  bool was_outdone(Instant now) const;
+  bool can_be_compared(NodeId node, const Partner& partner, Instant now) const;
+  bool is_any_busy(Instant now) const;
   void begin_inquiry(Instant now);
   void begin_test(Instant now);
   void end_inquiry(Instant now);
   void judge_at_work(const Inquiry& inquiry, Instant now);
   void judge_while_shed(Instant now);
+  void pass_over(Instant now);
   void rest(Instant now);
   void forget_verdicts();
   bool is_far_slower(std::uint64_t rate) const;
@@ -91,17 +101,21 @@ class Shedding : ConductorPart {
   int suspicion_ = 0;
 
   SpeedTest test_{memory_.header()};
-  std::set<NodeId> askers_;  // Those to whom this node is a reference.
+  std::set<NodeId> listeners_;  // Those who will be told its result: it is their reference, or they are its.
+  struct {
+    std::uint64_t rate = 0;
+    Instant heard_at;
+  } asker_;  // The last that told its own.
 
   std::optional<Inquiry> inquiry_;
   Instant next_inquiry_;
   int rest_in_leases_ = 1;               // Doubles with each inquiry that changes nothing.
   std::uint32_t verdicts_in_a_row_ = 0;  // That speak for a change.
-  int inquiries_in_vain_ = 0;            // In a row, while shed. They measured nothing.
+  int inquiries_in_vain_ = 0;            // In a row. They gave no verdict.
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
   std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
-  std::vector<std::uint64_t> reference_rates_;  // From all the inquiries that gave those verdicts.
+  std::vector<std::uint64_t> own_rates_, reference_rates_;  // From all inquiries since the first of those verdicts.
 };
 
 }  // namespace ferry
