@@ -109,6 +109,18 @@ TEST_P(Half, BytesThatKeepComingOpenABlockedPath) {
   await([&] { return !is_blocked(); });
 }
 
+// On a slow link, a message takes over a lease to arrive and fail its checksum.
+TEST_P(Half, BytesThatArriveDamagedCountForNothing) {
+  start_ring();
+  let_bytes_trickle();
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.peer = n3});
+  issue(r3, get);
+  NodeEntry& entry = job->agent(n3).memory.entry(n0);
+  for (int lease = 0; lease < 11; ++lease) pass(kLease), entry.damaged += lease % 2;
+  pass(kLease);
+  EXPECT_TRUE(entry.blocked);
+}
+
 TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {
   start_ring();
   job->half_fail(n0, loses_large, Cluster::kForGood, {.out = false});

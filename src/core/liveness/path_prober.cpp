@@ -4,7 +4,7 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -87,7 +87,7 @@ void PathProber::on_reset(NodeId node) {
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
-    trial.counts_bytes_from = context_.round + kFirstBurst;
+    trial.counts_bytes_from = std::max(trial.counts_bytes_from, context_.round + kFirstBurst);
   }
   if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
@@ -98,10 +98,13 @@ void PathProber::open(NodeId node, std::size_t largest_request) {
   Trial& trial = open_[node];
   trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
   trial.moved_bytes = context_.outbox.bytes_moved(node);
+  trial.damaged = context_.memory.entry(node).damaged;
   send_probe(node, trial);
 }
 
 bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
+  const std::uint64_t damaged = context_.memory.entry(node).damaged;
+  if (std::exchange(trial.damaged, damaged) != damaged) trial.counts_bytes_from = context_.round + kAfterDamage;
   const std::uint64_t bytes = context_.outbox.bytes_moved(node);
   if (bytes < trial.moved_bytes + kLeastMovement) return false;
   trial.moved_bytes = bytes;

@@ -8,7 +8,7 @@
 //
 // Each new connection may carry some bytes and small messages, and yet never a large one. But a full link, too, makes
 // connections time out. The difference is that its bytes keep coming. So those of a new connection's first lease do not
-// count, and after many connections none do.
+// count, and after many connections none do. Nor do any for a while after a damaged message: no full link causes that.
 #pragma once
 
 #include <functional>
@@ -47,6 +47,7 @@ class PathProber {
     std::uint32_t resets_in_round = 0;
     std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
     std::uint64_t counts_bytes_from = 0;  // A round.
+    std::uint64_t damaged = 0;            // NodeEntry::damaged, in the last round.
     bool lost = false;
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
