@@ -18,3 +18,8 @@ than `FERRY_EXPEL`.
 
 **Cost.** A link that is both slow and damages every large message is taken for cut only after those twelve connections. Speed was not measured.
 Such jobs stay far slower than their links allow: a round of those accumulates took up to 100 s, with many timeouts.
+
+**Attack.** A reviewer who did not write it broke it with a real link that was slow and damaged large packets:
+[that is mended](slow_link_hides_damage.md), so the first cost above is gone. A hole for one machine's outgoing large packets was judged in under 9 s.
+The reproducers of expulsions and of links passed, and so did 2,000 fresh seeds in each mode. The row on slow links in docs/model.md had come to
+promise less of a connection that is reset often, though the code did not, and has its old promise back.

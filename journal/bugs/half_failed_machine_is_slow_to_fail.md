@@ -18,3 +18,7 @@ or Outcome is repeated while that stands still (`PathMonitor::jammed`). Four run
 **Test.** The simulator's `Half.NoSmallRequestSlipsPastTheProbeWhenResetsComeTogether` and `WholeMachines.AndLosesItsShardsInTimeDuringALargeCollective`.
 
 **Cost.** A collective whose message was lost waits for a lane's probe to pass. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran real machines that lost or damaged large packets one way, and found only
+[a fault of another fix](slow_link_hides_damage.md). The change to collectives was only read: a trial that stands still ends in an echo, which lets
+the repeats go on, or in an expulsion.

@@ -11,3 +11,6 @@ not been tried yet. That counted as a good one, so for half a lease or more the 
 **Test.** The simulator's `WholeMachines.AndTakesNoNewPartnerForASignOfHealth`.
 
 **Cost.** On a full link, a node that has suspected itself starts no failover until enough of its probes have passed. Not measured.
+
+**Attack.** A reviewer who did not write it ran the first case twice more, with an MTU of 1200 at the bridge. The longest round of writes, with the
+failover and the repair, took 12.5 to 14.1 s. By reading, the doubt cannot feed itself for ever: it needs an examination, which ends two leases after the last stall.

@@ -10,3 +10,6 @@ others counted as silent, and such members [may be removed](election_costs_a_mem
 **Test.** `StandIn.ASecondElectionVoidsTheRollCall`.
 
 **Cost.** One more try for each member that is really silent.
+
+**Attack.** A reviewer who did not write it only read the change. A dead member still counts as silent while the witness answers, and a void roll call
+removes nobody.
