@@ -119,6 +119,8 @@ module ferry_c_interface
     integer(c_int) function c_refuse_next_save() bind(c, name='ferry_refuse_next_save')
       import
     end function
+    subroutine c_excuse_timeout() bind(c, name='ferry_excuse_timeout')
+    end subroutine
     integer(c_int) function c_restore(path, segment) bind(c, name='ferry_restore')
       import
       character(kind=c_char), intent(in) :: path(*)

@@ -40,19 +40,26 @@ contains
     if (is_borne) call bear(wait, ferry_last_error())
   end function
 
-  ! One that has timed out is accepted, and only has to be waited for.
-  subroutine report_accumulate(status, stat) bind(c, name='ferry_fortran_report_accumulate')
-    integer(c_int), value :: status
-    integer(c_int), intent(out), optional :: stat
-    type(patience) :: wait
-    if (status == FERRY_ERR_TIMEOUT) then
-      wait = begin_wait()
-      do while (is_borne(status, stat, wait))
-        status = c_fence()
-      end do
+  ! One that has timed out is accepted, and only has to be waited for. One that was refused for now is issued again.
+  logical function must_accumulate_again(status, stat, wait)
+    integer(c_int), intent(inout) :: status
+    integer, optional :: stat
+    type(patience), intent(inout) :: wait
+    must_accumulate_again = status == FERRY_ERR_UNREACHABLE .and. in_pool .and. .not. present(stat)
+    if (must_accumulate_again) then
+      call c_excuse_timeout()
+      call bear(wait, ferry_last_error())
     end if
-    call report(status, stat)
-  end subroutine
+    do while (is_borne(status, stat, wait))
+      status = c_fence()
+    end do
+  end function
+
+  ! Only in a pool is the clock worth reading.
+  type(patience) function begin_task_wait()
+    begin_task_wait = patience(0, 0)
+    if (in_pool) begin_task_wait = begin_wait()
+  end function
 
   function from_c(text) result(string)
     type(c_ptr), intent(in) :: text
@@ -346,7 +353,7 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int) :: status
     type(patience) :: wait
-    if (in_pool) wait = begin_wait()
+    wait = begin_task_wait()
     do
       status = c_flush(rank)
       if (.not. is_borne(status, stat, wait)) exit
@@ -358,7 +365,7 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int) :: status
     type(patience) :: wait
-    if (in_pool) wait = begin_wait()
+    wait = begin_task_wait()
     do
       status = c_fence()
       if (.not. is_borne(status, stat, wait)) exit

@@ -10,9 +10,7 @@
 
 #include "ferry.h"
 
-// These are in core.f90.
-extern "C" void ferry_fortran_report(int status, int* stat);
-extern "C" void ferry_fortran_report_accumulate(int status, int* stat);
+extern "C" void ferry_fortran_report(int status, int* stat);  // core.f90
 
 namespace {
 
@@ -195,7 +193,7 @@ extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, Count elements, Request request,          \
                                                const void* scale, Array within, int* stat) noexcept {              \
-    ferry_fortran_report_accumulate(accumulate(*to, {*values, within, elements}, type, scale, request), stat);     \
+    ferry_fortran_report(accumulate(*to, {*values, within, elements}, type, scale, request), stat);                \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,       \
                                                Array values, Count elements, int* stat) noexcept {                 \

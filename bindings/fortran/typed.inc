@@ -1,6 +1,7 @@
 ! The calls on arrays of ELEMENT. Each inclusion adds one procedure to every generic name.
   use ferry_arrays
   use ferry_core
+  use ferry_patience, only: patience
   use ferry_saves, only: ferry_saved, handle_of
   implicit none
   private
@@ -134,7 +135,14 @@ contains
     ELEMENT, intent(in), optional :: scale
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_accumulate(to, values, count_of(values), c_null_ptr, scale, within, stat)
+    integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_task_wait()
+    do
+      call c_section_accumulate(to, values, count_of(values), c_null_ptr, scale, within, status)
+      if (.not. must_accumulate_again(status, stat, wait)) exit
+    end do
+    call report(status, stat)
   end subroutine
 
   ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.
@@ -163,7 +171,14 @@ contains
     ELEMENT, intent(in), optional :: scale
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_accumulate(to, values, count_of(values), request_for(values, request), scale, within, stat)
+    integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_task_wait()
+    do
+      call c_section_accumulate(to, values, count_of(values), request_for(values, request), scale, within, status)
+      if (.not. must_accumulate_again(status, stat, wait)) exit
+    end do
+    call report(status, stat)
   end subroutine
 
   ! None for what may be a packed copy. The call then finishes with that, and the request stays one that has completed.
@@ -213,8 +228,15 @@ contains
     ELEMENT, intent(in), target :: scale
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
-    call report_accumulate(c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, &
-      c_loc(scale), request), stat)
+    integer(c_int) :: status
+    type(patience) :: wait
+    wait = begin_task_wait()
+    do
+      status = c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, &
+        c_loc(scale), request)
+      if (.not. must_accumulate_again(status, stat, wait)) exit
+    end do
+    call report(status, stat)
   end subroutine
 
   subroutine typed_access_begin(at, count, access, values, stat)

@@ -12,3 +12,4 @@ landed in other memory, and `-fcheck=bounds` could not see it. A fill of 2⁶² 
 **Cost.** A second call for each pointer. Not measured.
 
 **Attack.** A reviewer who did not write it only read it, for counts that are negative, zero or huge, and for a pointer one byte too long. Nothing came of it.
+Another ran a pointer, a fill and an access of 16-byte elements with 10 counts at 5 offsets, and a buffer with each count. None out of range was accepted.

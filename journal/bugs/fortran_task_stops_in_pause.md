@@ -14,3 +14,6 @@ that has timed out is accepted, so it is fenced and not issued again. With `stat
 
 **Attack.** A reviewer who did not write it read it, and found nothing. Each section of an array is one call, so an accumulate that times out has
 been accepted whole.
+
+**Attack.** A reviewer who did not write it paused one node of two under 13 kinds of task: with requests, large and strided accumulates, gets, puts, fills,
+atomics and accesses. All were right. Pausing a rank with two threads on one node [still stopped the job](fortran_refused_accumulate_stops_task.md).

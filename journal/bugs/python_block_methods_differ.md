@@ -14,3 +14,5 @@ had caught up when the method was looked up. Its arguments had not. `ravel` and 
 `Bindings.Python`.
 
 **Cost.** `ravel` and `reshape` now get the elements again. Not measured.
+
+**Attack.** A reviewer who did not write it only read it, for methods that return the array itself, a view, a copy or their `out`. Nothing came of it.

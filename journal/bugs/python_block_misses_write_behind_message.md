@@ -31,11 +31,11 @@ message. These have no hook. Other ways were thought through, and not built:
 **Cost.** Each use is a get of the bytes that it spans, or of the whole view for a method or a list of indices. That is skipped for a mirrored part
 on the rank's node which nobody has written. `tile[1, 2] += 1` took 22 µs there on a crowded machine, so loops over single elements are about a hundred
 times slower. While the part is silent a use waits. One more function in `for_python.h`. Code that demands exactly an ndarray refuses a tile with a
-`TypeError`, as `Generator.permuted(out=tile)` does, and must be given `np.asarray(tile)`.
+`TypeError`, and must be given `np.asarray(tile)`. `Generator.permuted` did so, and [is mended](python_block_is_refused_by_permuted.md).
 
 **Attack.** A reviewer who did not write it ran about 160 uses of NumPy and SciPy on a block and on an ndarray, alone and after a write behind a
 message, and used a block in a forked child. That found [wrong methods](python_block_methods_differ.md), and reading found
 [a refusal in the middle of a statement](python_block_refuses_half_a_statement.md). Alone, only `permuted` and the identity of `np.divmod`'s
-outputs now differ. After the message, what is open here also shows wherever a plain view is made or compiled code is reached without a hook: in
+outputs differed then. After the message, what is open here also shows wherever a plain view is made or compiled code is reached without a hook: in
 `np.array(tile)`, `other[...] = tile`, `other.dot(b, out=tile)`, `np.nditer`, `np.asmatrix`, `RandomState.shuffle` and much of SciPy. Reads that go
 that way get the old values.

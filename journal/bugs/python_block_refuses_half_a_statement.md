@@ -12,3 +12,7 @@ the program had not made.
 demanded the refusal. Like that one, it fails if a store goes ahead on old values.
 
 **Cost.** Inside `access(write=True)`, a silent part is waited for until `FERRY_GIVE_UP`.
+
+**Attack.** A reviewer who did not write it took the wait out, and the new test still passed: the statement's next catching up made up for the
+one that was refused. The refusals now outlast them all, and it fails. By reading, only `GaveUp` and a signal can still cut a statement short, and neither
+says that it is safe to repeat.

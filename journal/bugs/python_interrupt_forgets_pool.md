@@ -14,3 +14,6 @@ raised by the next loop, fence or collective, and has the next save refused. A s
 `Bindings.Python`; `test_a_pool_whose_end_was_interrupted_in_a_silence_ends_later`, in `Bindings.PythonSilence`.
 
 **Cost.** One more local call at a pool's end.
+
+**Attack.** A reviewer who did not write it interrupted one rank and not all, and went on with several kinds of collective. Those of
+several steps were [cut in half](python_late_task_error_splits_collective.md).

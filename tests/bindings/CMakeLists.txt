@@ -32,7 +32,7 @@ if(TARGET ferry_fortran)
   set_tests_properties(Bindings.FortranGivesUp PROPERTIES PASS_REGULAR_EXPRESSION "still waits.*gave up" TIMEOUT 120)
   add_executable(fortran_pause_test fortran_pause_test.f90)
   target_link_libraries(fortran_pause_test PRIVATE ferry_fortran)
-  foreach(call accumulate vector flush fence next)
+  foreach(call accumulate vector flush fence next refused)
     add_test(NAME Bindings.FortranTaskInAPause.${call} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fortran_pause_test.sh
       ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry $<TARGET_FILE:fortran_pause_test> ${call})
     set_tests_properties(Bindings.FortranTaskInAPause.${call} PROPERTIES TIMEOUT 120)
@@ -50,6 +50,8 @@ add_example_crash_test(PythonSurvives "trace = 3003600" ${PYTHON} ${PROJECT_SOUR
 set_tests_properties(Example.PythonSurvives PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.Python COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Interface)
+add_test(NAME Bindings.PythonTraffic COMMAND env FERRY_LEASE=1h
+  ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Traffic)
 add_test(NAME Bindings.PythonValues COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_values_test.py)
 add_test(NAME Bindings.PythonSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 1
   --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Survival)
@@ -80,7 +82,7 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
   Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool
   Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill Bindings.PythonFailing Bindings.PythonSilence
-  Bindings.PythonInterruptedSurvival
+  Bindings.PythonInterruptedSurvival Bindings.PythonTraffic
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 

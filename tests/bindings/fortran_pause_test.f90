@@ -1,5 +1,6 @@
 ! A task without `stat` pauses the other of two nodes, and makes the call that the argument names until it must wait.
 ! With `next` the output is unmirrored, so that the pool's own call times out.
+! With `refused` the task adds to other memory, which is unmirrored, until an accumulate is not even accepted.
 program fortran_pause_test
   use, intrinsic :: iso_c_binding, only: c_int, c_loc
   use, intrinsic :: iso_fortran_env, only: error_unit, int64
@@ -15,7 +16,8 @@ program fortran_pause_test
   integer(int64) :: task, part, total
   integer :: groups(0:1), other, terms, stat, i
   character(16) :: name
-  type(ferry_segment) :: sums
+  type(ferry_segment) :: sums, output
+  type(ferry_request) :: request
   type(ferry_tasks) :: pool
   type(ferry_counters) :: counters
 
@@ -26,9 +28,11 @@ program fortran_pause_test
   groups = 0
   groups(ferry_rank()) = getpgrp()
   call ferry_allreduce(groups, FERRY_SUM)
-  call ferry_alloc(8_int64*size(ones), sums, mirrored=name /= 'next')
+  call ferry_alloc(8_int64*size(ones), sums, mirrored=name /= 'next' .and. name /= 'refused')
+  output = sums
+  if (name == 'refused') call ferry_alloc(8_int64, output)
 
-  call ferry_tasks_begin(1_int64, [sums], pool)
+  call ferry_tasks_begin(1_int64, [output], pool)
   do
     call ferry_tasks_next(pool, task)
     if (task < 0) exit
@@ -43,6 +47,9 @@ program fortran_pause_test
     do i = 1, terms
       if (name == 'vector') then
         call ferry_accumulate_vector(ferry_at(sums, other), [ferry_piece(c_loc(ones), 0, 8*size(ones))], 1_int64)
+      else if (name == 'refused') then
+        call ferry_start_accumulate(ferry_at(sums, other), ones, request)
+        call ferry_wait(request)
       else
         call ferry_accumulate(ferry_at(sums, other), ones(:merge(size(ones), 1, name == 'accumulate')))
       end if

@@ -83,16 +83,6 @@ class Interface(unittest.TestCase):
                     remote[index].fill(value)
                     model[index] = value
                     assert_array_equal(remote.get(), model)
-        with ferry.alloc(1_000_000) as segment:
-            sent = []
-            for value in 0.1, 0.2, 0.3:  # Now and then the counter also has a probe of the path and its echo, 128 KiB.
-                before = ferry.node_counters()["bytes_sent"]
-                segment[self.next].fill(value, wait=False).wait()
-                ferry.barrier()
-                sent.append(ferry.node_counters()["bytes_sent"] - before)
-                assert_array_equal(segment[self.me].get(), value)
-                ferry.barrier()
-            self.assertLess(sorted(sent)[1], 100_000)
 
     def test_scattered_elements(self):
         with ferry.alloc((3, 4)) as segment:
@@ -255,7 +245,9 @@ class Interface(unittest.TestCase):
                 "x.reshape(-1)[-1] = 0", "np.copyto(x, 0)", "np.add.at(x, (0, 0), 1)", "np.dot(np.eye(3), 0 * x, out=x)",
                 "x[0, 0] = np.concatenate([x[1], x[2]]).sum()", "x[0, 0] = int(x[1, 1, ...])", "x[0, 0] = sum(x[1])",
                 "x[0] = x.T.ravel()[-4:]", "x[0] = x[1:, :2].reshape(-1)", "x[0, 0] = x[0].dot(x[2])",
-                "x[0, 0] = np.block([[x[1]], [x[2]]]).sum()", "x.resize(2, 6); x[1] = 0; x.resize(3, 4)"]
+                "x[0, 0] = np.block([[x[1]], [x[2]]]).sum()", "x.resize(2, 6); x[1] = 0; x.resize(3, 4)",
+                "assert np.random.default_rng(1).permuted(x, axis=1, out=x) is x",
+                "x[0] = np.random.default_rng(1).permuted(x=x[2])"]
         for mirrored in True, False:
             for owner, written in (self.me, self.next), (self.next, (self.me + 2) % 4):
                 with ferry.alloc((3, 4), mirrored=mirrored) as segment:
@@ -291,8 +283,8 @@ class Interface(unittest.TestCase):
         message = ferry._c.lib["ferry_barrier"]
         with ferry.alloc(2) as segment:
             for status in ferry.errors.UNREACHABLE, ferry.errors.TIMEOUT, ferry.errors.NO_MEMORY:
-                for step in range(3):  # The statement catches up three times, and the sum is made after the first.
-                    statuses = itertools.chain([0] * step, [status], itertools.repeat(0))
+                for step in range(3):  # The statement catches up three times, and the sum is made before the last.
+                    statuses = itertools.chain([0] * step, [status] * 4, itertools.repeat(0))  # It outlasts all three.
                     with segment[self.next].access(write=True) as array:
                         message()
                         segment[self.me].put(step)
@@ -436,6 +428,20 @@ class Interface(unittest.TestCase):
             self.addCleanup(shutil.rmtree, "python-unfinished-save", ignore_errors=True)
             self.assertRaises(ferry.NotSaved, total.save, "python-unfinished-save")
 
+    def test_a_pools_failure_that_one_rank_hears_late_cuts_no_collective_in_half(self):
+        with ferry.zeros(1) as total:
+            for collective in lambda: total.fill(3), lambda: ferry.zeros(5).free(), lambda: list(ferry.tasks(2)):
+                for _ in (pool := ferry.tasks(50, outputs=[total])):
+                    break
+                if self.me == 0:
+                    self.assertRaises(ferry.ArgumentError, ferry.flush, 99)  # It replaces the last message.
+                    self.assertTrue(is_interrupted(pool.close, after_saying("FERRY_ERR_TASK", "ferry_tasks_end")))
+                self.assertRaises(ferry.TaskError, collective)
+                collective()
+            self.assertEqual(total[0], 3)
+            self.addCleanup(shutil.rmtree, "python-late-save", ignore_errors=True)
+            self.assertRaises(ferry.NotSaved, total.save, "python-late-save")
+
     def test_errors(self):
         with ferry.alloc(4, np.int64) as segment:
             self.assertRaisesRegex(ferry.ArgumentError, "99", lambda: segment[99])
@@ -466,6 +472,18 @@ class Interface(unittest.TestCase):
                 while flag[0].fetch_add(0) == 0:
                     pass
                 ferry.barrier()
+
+
+class Traffic(unittest.TestCase):
+    """With a lease so long that no path is probed, since probes count as bytes sent."""
+
+    def test_only_the_element_of_a_fill_travels(self):
+        with ferry.session(), ferry.alloc(1_000_000) as segment:
+            before = ferry.node_counters()["bytes_sent"]
+            segment[(ferry.rank() + 1) % 4].fill(0.1, wait=False).wait()
+            ferry.barrier()
+            self.assertLess(ferry.node_counters()["bytes_sent"] - before, 100_000)
+            assert_array_equal(segment[ferry.rank()].get(), 0.1)
 
 
 class Survival(unittest.TestCase):

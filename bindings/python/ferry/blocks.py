@@ -17,6 +17,7 @@ from .attempts import Attempts
 from .block_array import BlockArray, open_copies
 from .errors import TIMEOUT, UNREACHABLE, check, with_message
 from .patience import persist_even_without_memory
+from .permuted import admit_blocks
 from .read_only import read_only
 
 FLAG_BYTES = 4096  # A longer read is taken for data. To catch up after each would fetch a block once for every tile.
@@ -27,6 +28,8 @@ def block(address, shape, dtype, write, *, patient):
     """A `patient` block waits out a silent node, and leaves it to the next fence to confirm its stores."""
     array = np.empty(shape, dtype)  # A view of it may outlast the block, so NumPy must own the memory.
     shown = array.view(BlockArray)
+    if write:
+        admit_blocks()
     beginning = Attempts(lib.ferry_access_begin_copy, address, array.nbytes, array.itemsize or 1, bool(write),
                          array.ctypes.data)
     ending = Attempts(lib.ferry_access_end, array.ctypes.data)

@@ -75,6 +75,15 @@ def _reporting_postponed(call):
     return lambda *arguments: with_postponed(call(*arguments))
 
 
+def _after_unheard_failure(collective):
+    """TaskError from a collective says that it was not entered, as when it has ended the pool itself."""
+    def call(*arguments):
+        if failure := _postponed.pop(TaskError, None):
+            raise failure
+        return collective(*arguments)
+    return call
+
+
 def _finalize(call=lib.ferry_finalize):
     """There is no later call, so an inexact sum comes before failed ranks, as it does in C."""
     status = with_postponed(call(), (OK, UNPROTECTED, RANKS_FAILED))
@@ -86,4 +95,6 @@ def _finalize(call=lib.ferry_finalize):
 # After a save, Lost would say that nothing was saved.
 for _name in {*COLLECTIVES, "fence", "tasks_end"} - {"finalize", "save", "save_all", "tasks_begin"}:
     setattr(lib, "ferry_" + _name, _reporting_postponed(getattr(lib, "ferry_" + _name)))
+for _name in {*COLLECTIVES} - {"finalize"}:
+    setattr(lib, "ferry_" + _name, _after_unheard_failure(getattr(lib, "ferry_" + _name)))
 lib.ferry_finalize = _finalize

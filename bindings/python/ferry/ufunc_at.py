@@ -83,12 +83,14 @@ class _Checked:
         return repr(self.__wrapped__)
 
 
-def _add_check():
-    attributes, = gc.get_referents(np.ufunc.__dict__)  # A built-in type refuses setattr.
-    attributes["at"] = _Checked(np.ufunc.at)
-    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(np.ufunc)
+def replace_method(kind, name, method):
+    """A built-in type refuses setattr. Only CPython has a way around that."""
+    if sys.implementation.name == "cpython":
+        attributes, = gc.get_referents(kind.__dict__)
+        attributes[name] = method
+        ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 
 FLAG_IS_IGNORED = _flag_is_ignored()
-if FLAG_IS_IGNORED and sys.implementation.name == "cpython":
-    _add_check()
+if FLAG_IS_IGNORED:
+    replace_method(np.ufunc, "at", _Checked(np.ufunc.at))
