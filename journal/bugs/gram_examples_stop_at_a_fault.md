@@ -14,3 +14,5 @@
 **Cost.** `gram.f90` is longer. The guide's `tasks.c` is now the only program that shows a counter.
 
 **Attack.** A reviewer who did not write it read both examples, and found nothing.
+
+**Attack.** A reviewer who did not write it ran `gram.f90` 75 times on three nodes, with one killed in its first 25 ms. Each run printed the right trace.
