@@ -11,6 +11,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [A link that is up only for moments counts as cut throughout](flapping_link_counts_as_one_cut.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [A get waits behind a write that was under way at a pause](get_waits_behind_unconfirmed_write.md)
@@ -97,6 +98,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
+- [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
@@ -217,6 +219,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
+- [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
 - [Some methods of a Python block did nothing, or gave old values](python_block_methods_differ.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
@@ -232,6 +235,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An interrupted Python collective hid an inexact sum, a loss or a failed rank](python_interrupt_hides_warning.md)
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
+- [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
@@ -280,7 +284,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
+- [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
+- [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
