@@ -10,3 +10,7 @@ ended, and `mpirun` went on. Ten times `FERRY_EXPEL` later the agent ended, and 
 **Test.** `lifetimes.unlaunched_cuts.filtered` fails without the fix. Where the other stories end a stand-in for `mpirun`, that is now the rank's parent.
 
 **Cost.** An agent that cannot see that process, as in a container, [stays](rankless_agent_outlives_job.md) after a loss of power.
+
+**Attack.** A reviewer who did not write it ran such cuts under the real launchers, with a stand-in for `ssh`. Open MPI's lost nothing, but
+[MPICH's did](mpich_proxy_ends_agent_in_cut.md). After a loss of power and the end of either `mpirun`, the last agent ended as promised.
+The stories of `unlaunched_cuts` kept their limits and their checks when the stand-in became the rank's parent.

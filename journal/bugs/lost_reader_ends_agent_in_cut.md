@@ -12,3 +12,6 @@ be a filter, and `srun` leaves a machine with its last task there.
 
 **Cost.** Under `srun`, [an agent stays](rankless_agent_outlives_job.md) after a loss of power unless Slurm kills what a step leaves behind. No real
 Slurm was tried. A filter that ends within the long cut itself [needed a further fix](filter_ends_agent_in_cut.md).
+
+**Attack.** A reviewer who did not write it ended over 100 jobs under Open MPI and MPICH: well, without `ferry_finalize`, by `exit` or `MPI_Abort`, by killing
+ranks and agents, and by signals to `mpirun`. Some ranks were outside its process groups, or went on after errors. No agent stayed, and `mpirun` returned.

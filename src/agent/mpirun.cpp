@@ -7,10 +7,12 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <string>
 
 #include "base/config/other_launchers.h"
+#include "base/sys/files.h"
 #include "net/local.h"
 
 namespace ferry {
@@ -37,6 +39,15 @@ pid_t mpirun_above(pid_t rank) {
   return 0;
 }
 
+bool reads_our_errors(pid_t pid) {
+  const std::filesystem::path descriptors = "/proc/" + std::to_string(pid) + "/fd";
+  std::error_code ignored;
+  const std::filesystem::path ours = std::filesystem::read_symlink("/proc/self/fd/2", ignored);
+  for (const std::string& name : list_folder(descriptors))
+    if (!ours.empty() && std::filesystem::read_symlink(descriptors / name, ignored) == ours) return true;
+  return false;
+}
+
 }  // namespace
 
 Mpirun::Mpirun() {
@@ -44,6 +55,8 @@ Mpirun::Mpirun() {
   socklen_t size = sizeof rank;
   if (is_under_mpirun() && getsockopt(kLifelineFd, SOL_SOCKET, SO_PEERCRED, &rank, &size) == 0)
     pid_ = mpirun_above(rank.pid);
+  // MPICH's process leaves a machine once it has nothing left to read there, though the job may go on.
+  if (std::getenv(kVariableOfMpich) != nullptr && !reads_our_errors(pid_)) pid_ = 0;
 }
 
 bool Mpirun::has_gone() const {

@@ -28,7 +28,7 @@ foreach(story cut killed early power idle)
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/last_holders.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.last_holders.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
 endforeach()
-foreach(story cut deserted filtered unread host holders rankless)
+foreach(story cut deserted filtered proxied unread host holders rankless mpich)
   add_test(NAME lifetimes.unlaunched_cuts.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/unlaunched_cuts.sh $<TARGET_FILE:unlaunched_rank> ${story})
   set_tests_properties(lifetimes.unlaunched_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

@@ -3,10 +3,12 @@
 #   cut       Nothing gets through for over ten times FERRY_EXPEL. Nothing may be lost.
 #   deserted  The same, but two nodes' ranks are killed as the cut begins. One of those is under srun, whose step ends there.
 #   filtered  The same, but that node is under mpirun, and only a filter of its output ends with its rank.
+#   proxied   The same, but that is MPICH's, whose proxy then has nothing left to read, and leaves the machine.
 #   unread    The same, but that node has lost its rank and its mpirun before the cut.
 #   host      Node 0 loses power. The others say what to do, and end once mpirun has ended the job.
 #   holders   The other two lose power. Node 0 does the same.
 #   rankless  As host, but node 1's rank has died long before.
+#   mpich     As host, but under MPICH.
 set -eu
 if [ $# = 2 ]; then
   unshare --map-root-user --net nft add table ip cut || exit 77
@@ -23,7 +25,14 @@ for rank in 0 1 2; do
   mkfifo pipe-$rank
   sign=OMPI_COMM_WORLD_SIZE=3
   if [[ $2 = deserted && $rank = 1 ]]; then sign="SLURM_STEP_NUM_TASKS=3 PMI_SIZE=3"; fi
-  if [[ $2 = cut || $2 = filtered || ($2 =~ deserted|unread && $rank = 2) ]]; then # This script plays mpirun.
+  if [[ $2 =~ proxied|mpich ]]; then sign=MPI_LOCALNRANKS=1; fi
+  if [[ $2 = proxied && $rank = 1 ]]; then # The rank's parent ends with it.
+    cat pipe-$rank >output-$rank &
+    mpiruns[rank]=$!
+    mkfifo pid-$rank
+    (env $sign "$1" . $rank 3 &>pipe-$rank & echo $! >pid-$rank && wait) &
+    read -r "pids[rank]" <pid-$rank
+  elif [[ $2 =~ cut|filtered|proxied || ($2 =~ deserted|unread && $rank = 2) ]]; then # This script plays mpirun.
     cat pipe-$rank >output-$rank &
     mpiruns[rank]=$!
     env $sign "$1" . $rank 3 &>pipe-$rank &
@@ -56,7 +65,7 @@ case $2 in
     touch read-{0,1,2}
     for pid in "${pids[@]}"; do wait "$pid"; done
     ;;
-  deserted | filtered | unread)
+  deserted | filtered | proxied | unread)
     nft add rule ip cut input drop
     kill -9 "${pids[0]}"
     if [ "$2" != unread ]; then kill -9 "${pids[1]}" "${mpiruns[1]}"; fi
@@ -66,7 +75,7 @@ case $2 in
     touch read-2
     wait "${pids[2]}"
     ;;
-  host | rankless)
+  host | rankless | mpich)
     nft add rule ip cut input drop
     kill -9 "${pids[0]}" $(agent_at 7000)
     for rank in 1 2; do await $rank "if it has gone for good, end the job"; done

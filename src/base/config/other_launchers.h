@@ -7,7 +7,8 @@
 
 namespace ferry {
 
-inline constexpr const char* kVariablesOfMpirun[] = {"OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS"};  // Open MPI, MPICH.
+inline constexpr const char* kVariableOfMpich = "MPI_LOCALNRANKS";
+inline constexpr const char* kVariablesOfMpirun[] = {"OMPI_COMM_WORLD_SIZE", kVariableOfMpich};
 
 // Whether mpirun has started this process or an ancestor.
 bool is_under_mpirun();
