@@ -142,6 +142,8 @@ module ferry_c_interface
       import
       type(ferry_tasks), value :: pool
     end function
+    subroutine c_tasks_will_repeat() bind(c, name='ferry_tasks_will_repeat')  ! From src/lib/api/for_python.h.
+    end subroutine
     integer(c_int) function c_tasks_give_back(pool) bind(c, name='ferry_tasks_give_back')
       import
       type(ferry_tasks), value :: pool

@@ -210,6 +210,7 @@ contains
     type(patience) :: wait
     wait = begin_wait()
     do
+      if (.not. present(stat)) call c_tasks_will_repeat()
       status = c_tasks_begin(count, outputs, size(outputs), pool)
       if (.not. must_repeat(status, stat, wait)) exit
     end do
@@ -225,6 +226,7 @@ contains
     type(patience) :: wait
     wait = begin_wait()
     do
+      if (.not. present(stat)) call c_tasks_will_repeat()
       status = c_tasks_next(pool, task)
       if (.not. must_repeat(status, stat, wait)) exit
     end do
@@ -238,6 +240,7 @@ contains
     type(patience) :: wait
     wait = begin_wait()
     do
+      if (.not. present(stat)) call c_tasks_will_repeat()
       status = c_tasks_end(pool)
       if (.not. must_repeat(status, stat, wait)) exit
     end do

@@ -14,8 +14,8 @@ must make the call again, as `ferry.h` says.
 
 **Test.** `faults.BlackHole.BetweenAllNodesOnlyDelaysAPool`.
 
-**Cost.** With default settings such a call can take 40 s, not 10, before it gives an error. Python and Fortran say that they wait only then,
-and count it as one timeout towards `FERRY_GIVE_UP`. Speed was not measured.
+**Cost.** With default settings such a call can take 40 s, not 10, before it gives an error. Python and Fortran
+[no longer pay that](bound_pool_gives_up_late.md). Speed was not measured.
 
 **Attack.** A reviewer who did not write it timed the calls in such an outage, with a timeout of 1 s and `FERRY_EXPEL=4s`. `ferry_tasks_next` and
 `ferry_tasks_end` gave their errors after 5.1 s, and fences and a get between them after 1.1 s. So the error still comes in a set time, and other

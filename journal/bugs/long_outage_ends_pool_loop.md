@@ -13,5 +13,4 @@ limit was tried too, but then `FERRY_GIVE_UP` would never end a Python or Fortra
 **Test.** `faults.Pause.OfTheStoreForLongOnlyDelaysAPool`. Real machines were also run through outages of five times `FERRY_EXPEL`: of
 all links, of all but those to etcd, of large packets, and of etcd with a crash.
 
-**Cost.** A rank that is cut off for good gets its error that much later. Python and Fortran count such a call as one timeout, so with
-default settings their pools give up only after hours. Speed was not measured.
+**Cost.** A rank that is cut off for good gets its error that much later. Speed was not measured.

@@ -32,7 +32,7 @@ if(TARGET ferry_fortran)
   set_tests_properties(Bindings.FortranGivesUp PROPERTIES PASS_REGULAR_EXPRESSION "still waits.*gave up" TIMEOUT 120)
   add_executable(fortran_pause_test fortran_pause_test.f90)
   target_link_libraries(fortran_pause_test PRIVATE ferry_fortran)
-  foreach(call accumulate vector flush fence next refused)
+  foreach(call accumulate vector flush fence next refused outage)
     add_test(NAME Bindings.FortranTaskInAPause.${call} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fortran_pause_test.sh
       ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry $<TARGET_FILE:fortran_pause_test> ${call})
     set_tests_properties(Bindings.FortranTaskInAPause.${call} PROPERTIES TIMEOUT 120)
@@ -65,6 +65,8 @@ foreach(case LossWhileAPoolBegins LossBeforeAFill Failing InterruptedSurvival)
 endforeach()
 add_test(NAME Bindings.PythonSilence COMMAND env FERRY_TIMEOUT=300ms FERRY_EXPEL=5min
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Silence)
+add_test(NAME Bindings.PythonOutage COMMAND env FERRY_TIMEOUT=1s FERRY_EXPEL=6s
+  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Outage)
 add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
 add_test(NAME Bindings.PythonArrays COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LikeNumPy)
 add_test(NAME Bindings.PythonPools COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/pool_test.py)
@@ -82,7 +84,7 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
   Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool
   Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill Bindings.PythonFailing Bindings.PythonSilence
-  Bindings.PythonInterruptedSurvival Bindings.PythonTraffic
+  Bindings.PythonInterruptedSurvival Bindings.PythonTraffic Bindings.PythonOutage
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 

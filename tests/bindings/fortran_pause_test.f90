@@ -1,6 +1,7 @@
 ! A task without `stat` pauses the other of two nodes, and makes the call that the argument names until it must wait.
 ! With `next` the output is unmirrored, so that the pool's own call times out.
 ! With `refused` the task adds to other memory, which is unmirrored, until an accumulate is not even accepted.
+! With `outage` it pauses both agents instead, so that no memory moves.
 program fortran_pause_test
   use, intrinsic :: iso_c_binding, only: c_int, c_loc
   use, intrinsic :: iso_fortran_env, only: error_unit, int64
@@ -22,7 +23,7 @@ program fortran_pause_test
   type(ferry_counters) :: counters
 
   call get_command_argument(1, name)
-  terms = merge(1, 32, name == 'next')
+  terms = merge(1, 32, name == 'next' .or. name == 'outage')
   call ferry_init()
   other = 1 - ferry_rank()
   groups = 0
@@ -36,6 +37,15 @@ program fortran_pause_test
   do
     call ferry_tasks_next(pool, task)
     if (task < 0) exit
+    if (name == 'outage') then
+      call ferry_accumulate(ferry_at(sums, other), ones(:1))
+      call kill(groups(0), sigstop)
+      call kill(groups(1), sigstop)
+      write (error_unit, '(a, i0, a, i0)') 'pausing ', groups(0), ' ', groups(1)
+      flush (error_unit)
+      call sleep(1)  ! A signal stops a process only once one of its threads has run.
+      cycle
+    end if
     write (error_unit, '(a, i0)') 'pausing ', groups(other)
     flush (error_unit)
     call kill(-groups(other), sigstop)

@@ -641,8 +641,26 @@ class Silence(unittest.TestCase):
         self.assertEqual(total[0], 4)
 
 
-def stop_node(agent):
-    os.killpg(agent, signal.SIGSTOP)
+class Outage(unittest.TestCase):
+    def test_a_pool_says_that_it_waits_long_before_it_gives_up(self):
+        """Both agents are stopped, so no memory moves. A pool in C would wait for FERRY_GIVE_UP without a word."""
+        def resume(_):
+            for agent in agents:
+                os.kill(agent, signal.SIGCONT)
+
+        with ferry.session():
+            agents = survival.collective(ferry.allreduce, [os.getpgrp() * (ferry.rank() == i) for i in (0, 1)])
+            total = ferry.zeros(1)
+            for _ in ferry.tasks(1, outputs=[total]):
+                total.accumulate(0, 1)
+                logging.getLogger("ferry").filters = [resume]
+                for agent in agents:
+                    stop_node(agent, os.kill)
+            self.assertEqual(total[0], 1)
+
+
+def stop_node(agent, send=os.killpg):
+    send(agent, signal.SIGSTOP)
     for thread in pathlib.Path(f"/proc/{agent}/task").iterdir():
         while (thread / "stat").read_text().split()[2] != "T":
             pass

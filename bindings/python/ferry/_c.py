@@ -125,6 +125,7 @@ _PARAMETERS = {
     "tasks_stop": [Handle],
     "tasks_progress": [Handle, POINTER(TasksReport)],
     "tasks_end": [Handle],
+    "tasks_will_repeat": [],
     "seal": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],

@@ -35,14 +35,14 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     handle = _c.Handle()
     try:
-        survival.collective(
-            lambda: check(lib.ferry_tasks_begin(_c.integer(count, ctypes.c_int64), handles, len(handles), handle)))
+        survival.collective(lambda: check(
+            _briefly(lib.ferry_tasks_begin, _c.integer(count, ctypes.c_int64), handles, len(handles), handle)))
     except Inexact as warning:  # The pool's end raises it.
         postpone(warning)
     except Exception:
         if handle.id:  # It was only a warning, which every rank has got. But nobody will be given this pool.
             lib.ferry_tasks_stop(handle)
-            kind = class_of(persist(lib.ferry_tasks_end, handle))
+            kind = class_of(persist(_briefly, lib.ferry_tasks_end, handle))
             if kind is RanksFailed:
                 survival.pass_over()
             elif kind is Inexact:
@@ -52,6 +52,12 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     if progress is not None and job.rank() == survival.survivors()[0]:
         pool._bar = progress(total=count)
     return pool
+
+
+def _briefly(call, *arguments):
+    """Has a pool's call time out as others do, so that patience.py can say that it waits, and count the time."""
+    lib.ferry_tasks_will_repeat()
+    return call(*arguments)
 
 
 class Pool:
@@ -99,7 +105,7 @@ class Pool:
             self._asking.add(me)
         try:
             with contextlib.suppress(TaskError):  # It comes in place of -1, and again from the end.
-                check(persist(lib.ferry_tasks_next, self._handle, task))
+                check(persist(_briefly, lib.ferry_tasks_next, self._handle, task))
         finally:
             with self._lock:
                 self._stop_asking(me)
@@ -128,7 +134,7 @@ class Pool:
         self._holders.clear()
         try:
             try:
-                check(persist(lib.ferry_tasks_end, self._handle))
+                check(persist(_briefly, lib.ferry_tasks_end, self._handle))
             except RanksFailed:
                 survival.pass_over()
                 check(with_postponed(OK))

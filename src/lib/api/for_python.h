@@ -1,4 +1,4 @@
-// Calls that the Python package needs. They are no part of the public interface, and may change with that package.
+// Calls that the Python package needs, and in one case the Fortran module. They are no part of the public interface.
 #pragma once
 
 #include "ferry.h"
@@ -14,6 +14,10 @@ void ferry_fail();
 // The thread's last call was a transfer or a wait that timed out, and the program will see nothing of it until it has
 // been repeated with success. So it does not spoil the run of the thread's task.
 void ferry_excuse_timeout();
+
+// The thread's next ferry_tasks_begin, ferry_tasks_next or ferry_tasks_end will be repeated if it times out, by a
+// caller that says so and counts the time towards FERRY_GIVE_UP. So it does not wait that long itself.
+void ferry_tasks_will_repeat();
 
 // As ferry_access_begin, but the access is always a copy, in ordinary memory of the caller's that is aligned as by
 // malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. It puts back only the elements, of

@@ -1,10 +1,17 @@
 // The C interface: pools of tasks.
 #include "lib/api/collective.h"
+#include "lib/api/for_python.h"
 #include "lib/api/segments.h"
 #include "lib/collectives/allocation.h"
 
 namespace ferry {
 namespace {
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool will_be_repeated = false;
+
+void outlast_outages_unless_repeated() {
+  if (!std::exchange(will_be_repeated, false)) Silence::outlast_outages();
+}
 
 Status check_outputs(Client& client, const ferry_segment* handles, int count) {
   if (const Status status = require(count == 0 || (count > 0 && handles), "the list of outputs is null")) return status;
@@ -139,9 +146,11 @@ Status with_pool(const char* call, ferry_tasks handle, Body body) {
 
 using namespace ferry;
 
+void ferry_tasks_will_repeat() { will_be_repeated = true; }
+
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
   return in_job(__func__, [&](Client& client) {
-    Silence::outlast_outages();
+    outlast_outages_unless_repeated();
     Pool::Plan plan{.count = std::uint64_t(count)};
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
@@ -163,7 +172,7 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   if (task != nullptr) *task = -1;
   return with_pool(__func__, pool, [&](Client&, Pool& open) {
     const Patience patience;
-    Silence::outlast_outages();
+    outlast_outages_unless_repeated();
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
 }
@@ -193,7 +202,7 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) 
 ferry_status ferry_tasks_end(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client& client, Pool& open) {
     const Patience patience;
-    Silence::outlast_outages();
+    outlast_outages_unless_repeated();
     if (const Status status = open.leave()) return status;
     return collective(client, client.world, signature_of("end of tasks"),
                       [&](Rounds& rounds) { return end_pool(client, rounds); });
