@@ -154,6 +154,7 @@ WITH_LITTLE_MEMORY = {
 }
 # These take minutes, or need a job of their own.
 NEVER_DRAWN = [lasting.cut_off_both_holders, lasting.black_out_for_long, outages.trouble_with_slow_store]
+NEVER_DRAWN += [operators.give_up_live_ranks]  # It breaks a promise: see RESULTS.md.
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)

@@ -9,6 +9,8 @@ from .deaths import await_end_of
 from .machines import LONG, nodes_on, powered_off, with_ranks
 from .passing import any_length, any_node, pause_node, paused, send, with_launcher
 
+RESTORING = 3  # Seconds for which a machine waits for the others once it has seen a loss. The store is down meanwhile.
+
 
 def _neighbours(n: Nemesis) -> list[int]:
     """Two machines that hold both copies of some memory, if the job can do without them."""
@@ -33,11 +35,8 @@ def give_up_both_holders(n: Nemesis):
             _say_gone(n, nodes_on(n, pair))
 
 
-def give_up_paused_holders(n: Nemesis):
-    """The operator is wrong: their agents wake, with whole copies. Those must stay lost.
-
-    Their ranks are killed, since two such holders go on answering each other's ranks: see RESULTS.md.
-    """
+def give_up_paused_holders(n: Nemesis, ranks_wake: bool = False):
+    """The operator is wrong: their agents wake, with whole copies. Those must stay lost."""
     if not (pair := _neighbours(n)):
         return
     nodes, old = nodes_on(n, pair), [process for machine in pair for process in with_launcher(n, machine)]
@@ -50,9 +49,17 @@ def give_up_paused_holders(n: Nemesis):
         time.sleep(3 * n.shape.lease)
         _say_gone(n, nodes)
         n.await_rounds(f"the job to give up nodes {nodes}")
-    send([n.cluster.ranks[rank] for rank in n.cluster.ranks_on(nodes)], SIGKILL)
-    send(reversed(old), SIGCONT)
+    if not ranks_wake:
+        send([n.cluster.ranks[rank] for rank in n.cluster.ranks_on(nodes)], SIGKILL)
+    send(n.cluster.processes_on(nodes), SIGCONT)
+    time.sleep(n.shape.lease)  # The launchers bring the news.
+    send(old, SIGCONT)
     await_end_of(n, nodes, old, restarted=False)
+
+
+def give_up_live_ranks(n: Nemesis):
+    """A known issue: the two go on answering their own ranks."""
+    give_up_paused_holders(n, ranks_wake=True)
 
 
 def give_up_healthy_node(n: Nemesis):
@@ -73,6 +80,7 @@ def _lose_log(n: Nemesis, kind: str, lose) -> None:
         if n.random.random() < 0.5:
             pause_node(n)
         n.expect("the log to be put back", lambda: n.cluster.etcd.healthy() and n.cluster.etcd.keys())
+        time.sleep(RESTORING + n.shape.lease)
 
 
 def delete_log(n: Nemesis):
