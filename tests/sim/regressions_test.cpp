@@ -72,6 +72,26 @@ TEST_P(Regression, OutcomeOfANodeThatLeftTheTreeIsIgnored) {
   pass(kLease / 4);
 }
 
+// A closed series is forgotten, so the next has the same numbers. A reset keeps what was on its way only by chance.
+TEST_P(Regression, LateArrivalOfAClosedSeriesIsNotTakenForOneOfTheNext) {
+  start({.node_of = {0, 1, 2}, .closes_groups = true});
+  const Order meet{.what = allreduce, .team = set_of(r0) | set_of(r2)};
+  for (int i = 0; i < 8; ++i) {
+    job->network.slow_down(n2, n0, kLease / 2);
+    job->give_all(meet);
+    pass(kLease / 16);
+    job->network.slow_down(n2, n0, {});
+    job->network.reset(n2, n0, true);
+    await([&] { return is_idle(r0) && is_idle(r2); });
+    pass(kLease);  // What was left of the old connection arrives.
+    job->process(r0).give(meet);
+    pass(kLease / 4);
+    job->process(r2).give(meet);
+    await([&] { return is_idle(r0) && is_idle(r2); });
+    pass(kLease / 4);
+  }
+}
+
 TEST_P(Regression, RankThatDiesWithALockOnAnUnusedGateHoldsUpNoRepair) {
   start({.node_of = {0, 1, 2}});
   issue(r0, accumulate);
