@@ -13,3 +13,6 @@ other nodes of its machine to be like them.
 
 **Cost.** A word more in shared memory for each rank. A node that is busier than the others of its machine leaves too little for their buffers,
 and an idle one too much. A new segment needs the consent of both, and a repair only that of its node.
+
+**Attack.** A reviewer who did not write it read it and ran its test. The count cannot exceed a rank's buffers, whatever the rank writes there.
+It is a little early for gets, whose buffers count from when they are taken and get memory only with the answer. That was left as it is.

@@ -15,4 +15,4 @@ of the machine or group, so that a crowded one can still allocate. Beyond that, 
 
 **Attack.** A reviewer who did not write it found that [buffers in use were counted twice](bounce_buffers_counted_twice.md). Halcyon ran on 32 nodes of
 eight ranks through a drain, a pause and a crash, shown as much memory for each rank as 4,096 ranks have on a machine of 125 GiB. The full size was
-not run. There segments and repairs have to leave up to 45 GiB.
+not run. There segments have to leave up to 45 GiB. A second reviewer found that [repairs and pools had to as well](room_for_buffers_refuses_repairs.md).

@@ -18,3 +18,7 @@ Refusing writes was rejected. Every node is let in with one write whatever the q
 
 **Cost.** While a busy shard moves, its writers go at the pace of the new copy. If that node falls silent with a large backlog, they wait
 once for a quarter of a lease. A third copy may hold as much more as the log does. Not measured.
+
+**Attack.** A reviewer who did not write it followed held acknowledgements through swaps, handovers and a third copy that is given up, and found
+none that counts too soon or stays held. Halcyon ran 15 times with `FERRY_MEMORY=64MiB`, while a node was drained, one was paused and, in most runs,
+one was killed. Every drain ended, and every check passed.

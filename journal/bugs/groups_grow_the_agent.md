@@ -26,3 +26,6 @@ through its tree. Not measured.
 Dropping those that were overtaken is safe, since flow control does not reorder a conductor's messages. Jobs of ten nodes allocated, sealed, read and freed
 in hundreds of groups, while ranks and nodes were killed and paused. All members had the same ids and warnings, and no id came twice.
 The simulator's check believed any outcome that said that its series closes. It now allows that only where nodes remember fewer groups than usual.
+
+A second reviewer showed that overtaken messages must be dropped. Otherwise an arrival that is left on a connection that was reset counts for the
+next series. `Regression.LateArrivalOfAClosedSeriesIsNotTakenForOneOfTheNext` then fails under all its 20 seeds.

@@ -277,15 +277,18 @@ std::size_t kib_in_status(pid_t process, const std::string& field) {
   return kib;
 }
 
+// The test has made these files up.
+void pretend_group_uses(std::size_t bytes) {
+  for (const char* file : {"memory.current", "memory/memory.usage_in_bytes"})
+    REQUIRE(std::ofstream(std::string("/sys/fs/cgroup/") + file) << bytes);
+}
+
 // The mirror of rank 0 stands still, and the ranks of all other nodes write to it.
 void measure_agent_during_a_pause(bool fills_group) {
   join();
   ferry_segment segment;
   OK(ferry_alloc(MiB, nullptr, &segment));
-  if (fills_group && me == 0) {  // The test has made these files up.
-    for (const char* file : {"memory.current", "memory/memory.usage_in_bytes"})
-      REQUIRE(std::ofstream(std::string("/sys/fs/cgroup/") + file) << 4000 * MiB);
-  }
+  if (fills_group && me == 0) pretend_group_uses(4000 * MiB);
   std::int64_t mirror = me == 1 ? getpgrp() : 0;
   OK(ferry_allreduce(&mirror, 1, FERRY_INT64, FERRY_SUM));
   sleep(1);  // So that the mirror has left the collective.
@@ -324,6 +327,45 @@ void count_bounce_buffers_once() {
   }
   OK(ferry_barrier());
   OK(ferry_alloc(21 * MiB / 2, nullptr, &large));
+}
+
+// A group of 1 GiB is left with enough for new mirrors, but with less than bounce buffers may still take.
+ferry_segment leave_only_room_for_buffers() {
+  join();
+  ferry_segment segment;
+  OK(ferry_alloc(4 * MiB, nullptr, &segment));
+  if (me == 0) pretend_group_uses(830 * MiB);
+  OK(ferry_barrier());
+  return segment;
+}
+
+void crash_in_a_full_group() {
+  ferry_segment segment = leave_only_room_for_buffers(), refused;
+  if (me == ranks - 1) kill(0, SIGKILL);
+  REQUIRE(ferry_barrier() == FERRY_ERR_RANKS_FAILED);
+  for (int rank = 0; rank < ranks; ++rank) OK(ferry_put({segment, rank, me * sizeof me}, &me, sizeof me, nullptr));
+  OK(ferry_fence());  // So all has two copies.
+  for (const int outputs : {0, 1}) {
+    ferry_tasks pool;
+    OK(ferry_tasks_begin(ranks, &segment, outputs, &pool));
+    for (std::int64_t task = 0; task >= 0;) OK(ferry_tasks_next(pool, &task));
+    OK(ferry_tasks_end(pool));
+  }
+  REQUIRE(ferry_alloc(MiB, nullptr, &refused) == FERRY_ERR_NO_MEMORY);
+}
+
+// A get is answered only once its memory has a new mirror, or has found none.
+void pause_in_a_full_group() {
+  const ferry_segment segment = leave_only_room_for_buffers();
+  std::int64_t agent = me == ranks - 1 ? getpgrp() : 0, word;
+  OK(ferry_allreduce(&agent, 1, FERRY_INT64, FERRY_SUM));
+  if (me != 0) return;
+  const std::size_t before = node_memory();
+  kill(agent, SIGSTOP);
+  for (int rank = ranks - 1; rank >= 0; --rank) OK(ferry_get(&word, {segment, rank, 0}, sizeof word, nullptr));
+  const std::size_t during = node_memory();
+  kill(agent, SIGCONT);
+  REQUIRE(during < before + 8 * MiB);
 }
 
 // Rank 0 drains node 1, and then tells the others to stop writing.
@@ -402,6 +444,8 @@ const std::map<std::string, void (*)()> kScenes{
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
     {"bounce-buffers", leave_room_for_bounce_buffers},
     {"used-bounce-buffers", count_bounce_buffers_once},
+    {"crash-when-full", crash_in_a_full_group},
+    {"pause-when-full", pause_in_a_full_group},
     {"drain", drain_under_load},
     {"oom-scores", compare_oom_scores},
     {"status", look_from_outside}};

@@ -135,6 +135,15 @@ TEST_F(InAControlGroup, SegmentsLeaveRoomForBounceBuffers) {
   run(of(1024), "bounce-buffers", "--nodes 4 --ranks-per-node 8");
 }
 
+constexpr char kCrowded[] = "--nodes 3 --ranks-per-node 8 --survive";
+
+TEST_F(InAControlGroup, RepairsAndPoolsMayTakeTheRoomOfBounceBuffers) {
+  run(of(1024) + " env FERRY_LEASE=2s", "crash-when-full", kCrowded);
+}
+TEST_F(InAControlGroup, APauseLeavesBounceBuffersTheirRoom) {
+  run(of(1024) + " env FERRY_LEASE=2s FERRY_EXPEL=5min", "pause-when-full", kCrowded);
+}
+
 TEST(AnAgent, IsNotTheFirstToBeKilledForWantOfMemory) { run("", "oom-scores"); }
 
 TEST(AJob, ThatIsToSurviveIsRefusedUnderAHardLimitOnTime) {
