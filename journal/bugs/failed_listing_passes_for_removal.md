@@ -10,3 +10,5 @@ turned to the keeper, as if the folder had no log.
 **Test.** `store.FolderLog.ThatCannotBeListedIsNotTakenForRemoved`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read each use of the listing, and ran the test on two cores and under both sanitizers. Nothing broke.

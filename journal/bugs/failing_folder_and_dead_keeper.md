@@ -10,3 +10,6 @@ which was then killed. The folder had the whole log and took writes again, but t
 **Test.** `launcher.FolderWithEtcd.AMachineThatItHasFailedOutlivesTheKeeper`.
 
 **Cost.** If the folder never recovers, such a machine warns and waits until its launcher is ended.
+
+**Attack.** A reviewer who did not write it kept the folder read-only after the keeper's death. The job finished when it took writes again 30 s later, and
+the machine gave up when it was removed. Ctrl-C ended the wait, and a single SIGTERM did not.

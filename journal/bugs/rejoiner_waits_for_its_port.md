@@ -14,3 +14,5 @@ must wait for its ports says so.
 The test that showed it is unchanged.
 
 **Cost.** None. While a living process has one of the ports, the machine still runs no member, since the others call no new ports. `--port` avoids that.
+
+**Attack.** A reviewer who did not write it read the fix, and ran both tests 12 times on two cores. Nothing broke.

@@ -11,3 +11,5 @@ Every save then failed, for as long as the other machines remembered that: they 
 **Test.** `Saves.AreWrittenByAMachineThatHasMissedTheFolderBefore`.
 
 **Cost.** Each rank opens each folder on the path once for a save. Not measured.
+
+**Attack.** A reviewer who did not write it read the fix, and ran its test 12 times on two cores. Nothing broke.

@@ -10,3 +10,6 @@ then confirmed nothing until the next event. By reading, they asked etcd without
 **Test.** `EtcdLog.StillConfirmsIfAStrangerDeletesOrOverwritesItsHead`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it looked, by reading, for a way in which an etcd that has gone back could show the believed head, and found none that
+hides a batch which the machine has seen. The test passed on two cores and under both sanitizers.
