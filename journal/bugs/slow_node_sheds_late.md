@@ -1,7 +1,7 @@
 # A node on a slow link shed late, or not at all
 
 **How it showed.** `faults.shedding.slow_and_mended` failed once on two loaded cores: the node behind the slow link was not called slow in its 6 s.
-With two such jobs on two cores, it took longer than that in 4 of 20 runs. The code from before this round did so in 3 of 20.
+With two such jobs on two cores, it took longer than that in 4 of 20 runs. The code at `fb4f3ef` did so in 3 of 20.
 
 **Cause.** Traces of `Shedding` showed three.
 

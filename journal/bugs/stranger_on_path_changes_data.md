@@ -6,7 +6,7 @@ and a later get give `FERRY_OK`, with the stranger's bytes. It must be able to c
 **Cause.** Only the opening of a connection is signed (`net/handshake.h`). The checksums of what follows (`wire/frame.h`) have no key, and
 nothing is encrypted. The same goes for the log on its way between launchers.
 
-**Fix.** None, and none was tried: it is a new layer of the protocol, and this round added no features. It is possible, and needs all of this:
+**Fix.** None, and none was tried: it is a new layer of the protocol, and so a feature rather than a fix. It is possible, and needs all of this:
 
 - **A key for each connection and direction,** from the job's secret and the two nonces that the handshake has already.
 - **A cryptographic tag on each frame,** which also covers a count of the frames, so that none can be replayed, dropped or reordered. A seed
