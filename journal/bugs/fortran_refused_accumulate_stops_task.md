@@ -12,3 +12,6 @@ time out before it is accepted, behind another thread's or behind earlier reques
 **Test.** `Bindings.FortranTaskInAPause.refused`. The case with threads depends on where the pause falls, and was run by hand.
 
 **Cost.** In a pool each accumulate reads the clock. Not measured.
+
+**Attack.** A reviewer who did not write it had five kinds of accumulate refused three times in a row: plain, backwards, strided with a scale, a vector and an
+expression. Every sum was exact, and the task ran once. Threads were not tried again.

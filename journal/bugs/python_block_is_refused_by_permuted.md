@@ -10,3 +10,7 @@
 
 **Cost.** A second method of NumPy's is replaced for the whole process, in CPython only. A reference to it that was taken before the first block is
 still NumPy's own. Tried with NumPy 1 only.
+
+**Attack.** A reviewer who did not write it ran 38 uses of the method on ordinary arrays, before and after the wrapping: with subclasses, threads, pickles,
+a process pool and wrong arguments. [Deep copies drew other numbers](python_permuted_is_copied_with_its_generator.md), two messages differed, and an earlier
+reference was no longer equal. All 38 now agree, also if two threads have each wrapped it. A block, its rows and its transpose are shuffled as an ndarray's.

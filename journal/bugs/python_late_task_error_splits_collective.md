@@ -12,3 +12,6 @@ said that it ended a pool and was not entered. A program could not tell which wa
 **Test.** `test_a_pools_failure_that_one_rank_hears_late_cuts_no_collective_in_half`, in `Bindings.Python`.
 
 **Cost.** One more Python call in each collective. Not measured.
+
+**Attack.** A reviewer who did not write it hid the error from one, two or all of four ranks, in `close()` and in a barrier that ended the pool. Ten kinds of
+collective followed, among them a product, a save, a pool and a barrier in a block. In all 60 cases every rank got `TaskError`, and then the right result.

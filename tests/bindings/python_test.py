@@ -1,5 +1,6 @@
 """Every rank runs the same tests in the same order. Name one class on the command line."""
 import contextlib
+import copy
 import inspect
 import itertools
 import logging
@@ -275,6 +276,15 @@ class Interface(unittest.TestCase):
             self.assertRaises(ValueError, np.add.at, views[2], 0, 1)
             self.assertRaises(ValueError, views[3].fill, 1)
             self.assertEqual({(type(copy), copy.flags.writeable) for copy in copies}, {(np.ndarray, True)})
+
+    def test_a_block_changes_no_random_numbers(self):
+        def draws(method_of):
+            generator = np.random.default_rng(1)
+            return [copy.deepcopy(method_of(generator))(range(9)) for _ in range(2)]
+
+        with ferry.alloc(1) as segment, segment[self.me].access(write=True):
+            assert_array_equal(draws(lambda generator: generator.permuted),
+                               draws(np.random.Generator.permuted.__wrapped__.__get__))
 
     def test_a_store_waits_until_it_has_caught_up(self):
         def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh_part):
