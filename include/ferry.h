@@ -13,7 +13,7 @@
  *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
  *    waits as long for mirrored memory, but not in a flush, a fence or an accumulate into an output. If anything else
  *    holds up mirrored memory, a pool's own calls wait FERRY_GIVE_UP longer, and at least FERRY_EXPEL, unless
- *    FERRY_TIMEOUT is below FERRY_LEASE.
+ *    FERRY_LEASE is above both FERRY_GIVE_UP and FERRY_TIMEOUT.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and

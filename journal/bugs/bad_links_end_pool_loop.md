@@ -9,7 +9,7 @@ the view says nothing.
 **Fix.** The calls that begin a pool, give its tasks and end it wait `FERRY_EXPEL` beyond their timeout for any mirrored memory. So an outage
 that would not expel a node does not end the loop either. The README's loop now also keeps the status of the end.
 
-That bound has [since been raised](long_outage_ends_pool_loop.md). They still time out as before on unmirrored memory, in a job of one node, and if `FERRY_TIMEOUT` is below a lease. A program that meets those
+That bound has [since been raised](long_outage_ends_pool_loop.md). They still time out as before on unmirrored memory, in a job of one node, and [with a very long lease](short_timeout_ends_pool_loop.md). A program that meets those
 must make the call again, as `ferry.h` says.
 
 **Test.** `faults.BlackHole.BetweenAllNodesOnlyDelaysAPool`.

@@ -13,3 +13,7 @@ ended are still signalled with them.
 `AfterTheJob.ARankThatFailsLetsTheFiltersOfOtherMachinesFinish`, for a machine whose own ranks have succeeded.
 
 **Cost.** A failed job with such a filter ends up to 3 s later.
+
+**Attack.** A reviewer who did not write it tried a chain of filters, busy neighbours, two ranks that fail in turn, and `--survive`. No output
+was lost. The other ranks run on during the wait and get `FERRY_ERR_RANKS_FAILED`, as they already could for half a second. A first Ctrl-C within
+the wait does not shorten it.

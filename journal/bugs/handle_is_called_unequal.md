@@ -10,3 +10,7 @@ and `np.array_equiv`. This is [scipy_sparse_equals](scipy_sparse_equals.md) with
 **Test.** `test_numpy_does_not_call_a_handle_unequal` in `Bindings.PythonValues`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it passed six kinds of handle to 15 comparisons and functions, masked arrays and keywords included.
+Each gave the right answer or raised, but for the case named above: `np.array_equal([handle], [x])` is still `False`. NumPy asks no element of a
+list, and takes any exception for that answer.

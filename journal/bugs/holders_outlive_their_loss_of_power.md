@@ -10,3 +10,6 @@ If that takes a lease, the memory that they share can get a copy there, and righ
 **Test.** The same, also with that delay put in.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it compared the two versions, and ran the new one three times on two cores. Node 0 meets the same
+silence, and every limit and assertion is unchanged. The old order did not always set the scene that the test describes.

@@ -14,3 +14,8 @@ limit was tried too, but then `FERRY_GIVE_UP` would never end a Python or Fortra
 all links, of all but those to etcd, of large packets, and of etcd with a crash.
 
 **Cost.** A rank that is cut off for good gets its error that much later. Speed was not measured.
+
+**Attack.** A reviewer who did not write it stopped all agents, with a timeout of 1 s, `FERRY_EXPEL=3s` and `FERRY_GIVE_UP=8s`. `ferry_tasks_next`
+gave its error after 11.7 s, since the wait for a silent store comes first. Meanwhile another thread's get, atomic, lock, access, flush and fence
+each gave theirs after 1.1 s, as did fences before and after. Two bugs were found and fixed: [in the bindings](bound_pool_gives_up_late.md),
+and [with a short timeout](short_timeout_ends_pool_loop.md).

@@ -431,6 +431,24 @@ TEST(Pause, OfTheStoreForLongOnlyDelaysAPool) {
   job.finish(1);
 }
 
+// Rank 1's timeout runs out before anybody suspects node 0, which has the pool's counter.
+TEST(Pause, OnlyDelaysAPoolWhoseTimeoutIsBelowALease) {
+  Job job({3, 1, {"FERRY_LEASE=2s", "FERRY_TIMEOUT=200ms", "FERRY_EXPEL=10min"}});
+  static ferry_tasks pool;
+  static int64_t task;
+  job.on_all([] { ASSERT_OK(patiently([] { return ferry_tasks_begin(1, nullptr, 0, &pool); })); });
+  job.pause_node(0);
+  job.on(1, [] {
+    EXPECT_OK(ferry_tasks_next(pool, &task));
+    EXPECT_EQ(task, 0);
+  });
+  job.resume(0);
+  job.on_all([] {
+    while (ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0) continue;
+    EXPECT_OK(ferry_tasks_end(pool));
+  });
+}
+
 // The new mirror of rank 4 can only be on node 1, which is paused. One put is confirmed before the crash.
 TEST(Repair, NoFenceSucceedsOrWarnsWhileASecondCopyIsToCome) {
   Shape shape = ring(3, 2);

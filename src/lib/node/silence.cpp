@@ -17,11 +17,12 @@ bool store_may_be_paused(const Attachment& attachment) {
 }
 
 // Such an outage need not show in the view, nor end in an expulsion: nothing moves while the store is away, or while
-// all links are equally bad. But a timeout below a lease asks for an error even before anything could have moved.
+// all links are equally bad. But with a lease beyond both limits, nothing could have moved by the end of the wait.
 Duration longest_outage(const Attachment& attachment, ShardId shard) {
   const Settings& settings = attachment.settings();
   const bool has_two_copies = !is_unmirrored(shard) && attachment.memory().shape().nodes > 1;
-  return has_two_copies && settings.timeout >= settings.lease ? std::max(settings.expel, settings.give_up) : Duration{};
+  const bool may_move = settings.lease <= std::max(settings.timeout, settings.give_up);
+  return has_two_copies && may_move ? std::max(settings.expel, settings.give_up) : Duration{};
 }
 
 }  // namespace
