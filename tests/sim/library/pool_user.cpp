@@ -1,5 +1,7 @@
 #include "sim/library/pool_user.h"
 
+#include "lib/api/for_python.h"
+
 namespace ferry::sim {
 namespace {
 
@@ -27,8 +29,12 @@ template <class Call>
 ferry_status PoolUser::call(const char* name, Call body, Retry retry) {
   threads_.note_call(name);
   ferry_status status;
-  do status = body();
-  while (status == FERRY_ERR_UNREACHABLE || (status == FERRY_ERR_TIMEOUT && retry == Retry::after_any_timeout));
+  // Three ranks in four ask for timeouts from a pool's own calls, as the bindings do, so that those get repeated too.
+  const bool asks_for_timeouts = std::string_view(name).starts_with("ferry_tasks_") && int(rank_) % 4 != 3;
+  do {
+    if (asks_for_timeouts) ferry_tasks_will_repeat();
+    status = body();
+  } while (status == FERRY_ERR_UNREACHABLE || (status == FERRY_ERR_TIMEOUT && retry == Retry::after_any_timeout));
   if (status != FERRY_OK && !threads_.is_run_over()) world_.trace("rank {} gets {}", rank_, ferry_last_error());
   world_.require(is_out() || has_cause(status), "rank {} got {}", rank_, status == FERRY_OK ? "" : ferry_last_error());
   expelled_ |= status == FERRY_ERR_EXPELLED;
