@@ -6,7 +6,7 @@
 2. So it was if a task had made the put, and `ferry_tasks_next` came first.
 3. It went to unmirrored memory, whose node crashes. A flush of that very target gave `FERRY_OK`.
 4. It went to a partial sum, whose mirror falls silent. After a flush of the rank that hosts that sum, a fence gave `FERRY_OK`.
-5. In place of the put there is an atomic whose old value nobody wants. The fence gave `FERRY_OK` after both holders had crashed.
+5. In place of the put there is an atomic whose old value nobody wants, or whose request is abandoned or not waited for. The fence gave `FERRY_OK` after both holders had crashed.
 
 **Cause.** Collectives passed over every loss, and the fences of pools and between rounds had a flush of their own that looked at no copy.
 Yet each marked the writes as covered. Atomics and unmirrored shards had no mark, and a partial sum shared that of its host.
@@ -14,10 +14,11 @@ Yet each marked the writes as covered. Atomics and unmirrored shards had no mark
 **Fix.** There is one flush. It reports the loss of any put or accumulate that none has covered, whoever calls it. Unmirrored shards and
 partial sums have marks of their own (`lib/completion/written_shards.h`).
 
-An atomic leaves a mark too, unless it is asked for its old value. Then its own wait confirms it, as a flush does a put.
+An atomic leaves a mark too. If it is asked for its old value, its own wait confirms it, as a flush does a put. So its request keeps the mark
+until a flush comes, or until it is abandoned (`Requests::leave_atomic`).
 
 **Test.** In `Fence`: `SoDoesACollective`, `ThatOfATaskKeepsTheLossOfItsPutForTheEndOfThePool`, `ReportsTheLossOfAnUnmirroredWriteThatNoneHasCovered`,
-`WaitsForASilentHolderOfAPartialSum` and `ReportsTheLossOfAnAtomicThatGaveNoOldValue`.
+`WaitsForASilentHolderOfAPartialSum`, `ReportsTheLossOfAnAtomicThatGaveNoOldValue` and `ReportsTheLossOfAnAtomicWhoseOldValueWasNotTaken`.
 
 **Cost.** A collective gives `FERRY_ERR_LOST` for such a write, as it did if the write was still under way. `ferry_tasks_next` waits for a repair
 as a fence does. A byte for each rank in each process. Speed was not measured.

@@ -131,6 +131,28 @@ TEST(Fence, ReportsTheLossOfAnAtomicThatGaveNoOldValue) {
   job.on_all([] { EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 2 ? FERRY_ERR_LOST : FERRY_OK); });
 }
 
+// It is a write like any other until a wait has given that value. A flush that has covered it does as well.
+TEST(Fence, ReportsTheLossOfAnAtomicWhoseOldValueWasNotTaken) {
+  enum { abandons = 4, keeps, flushes_and_abandons, waits };
+  Job job(ring(4, 2));
+  const ferry_address word = {job.allocate(8), 0, 0};
+  for (const int rank : {abandons, keeps, flushes_and_abandons, waits})
+    job.on(rank, [=] {
+      static int64_t old;
+      ferry_request request;
+      ASSERT_OK(ferry_fetch_add(word, FERRY_INT64, 1, &old, &request));
+      EXPECT_EQ(get(word), uint64_t(rank - 3));
+      if (rank == flushes_and_abandons) flush(0);
+      if (rank == keeps) return;
+      EXPECT_OK(rank == waits ? patiently([&] { return ferry_wait(&request); }) : ferry_abandon(&request));
+    });
+  lose_rank_0(job, word);
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() <= keeps ? FERRY_ERR_LOST : FERRY_OK);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
 TEST(Fence, SoDoesACollective) {
   for (const bool is_flushed : {true, false}) {
     Job job(ring(4, 1));

@@ -190,10 +190,14 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   bypass.end();
   if (old != nullptr) Lapses::mine().must_not_fail(status);
   if (request) request->id = raw(id);
-  if (id == RequestId::none || (request && !has_only_copy_here(client, target))) return status;
-  if (status != FERRY_ERR_TIMEOUT) status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
-  if (request && status != FERRY_ERR_TIMEOUT) request->id = 0;
-  if (request || status != FERRY_ERR_TIMEOUT) return status;
+  if (id == RequestId::none) return status;
+  if (status != FERRY_ERR_TIMEOUT && (!request || has_only_copy_here(client, target))) {
+    status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
+    if (request && status != FERRY_ERR_TIMEOUT) request->id = 0;
+    if (status != FERRY_ERR_TIMEOUT) return status;
+  }
+  client.rma.requests.leave_atomic(id, target.shard);
+  if (request) return status;
   client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
   if (old != nullptr) Lapses::mine().note_late(client.rma.requests, id);
   return status;

@@ -68,7 +68,7 @@ struct PendingOp {
   // been deposed and may have held anything, and the op's own status is the true one.
   Status local_warning;
   bool is_range_checked;  // As in Write.
-  bool drops_old_value;   // An atomic that tells its caller nothing, and so needs a flush as a put does.
+  bool drops_old_value;   // An atomic that may tell its caller nothing, and so needs a flush as a put does.
 };
 
 }  // namespace ferry

@@ -1,6 +1,7 @@
 // The requests that are open. Each stands for any number of ops, and its id is the program's ferry_request.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/job/ids.h"
@@ -16,9 +17,10 @@ struct Request {
   std::uint32_t unfinished_ops = 0;
   Status status = FERRY_OK;  // The worst of its finished ops.
   bool open = false;
-  std::int64_t value = 0;       // The old value of an atomic.
-  std::int64_t* old = nullptr;  // Only a wait stores `value` there, so a caller that never waits may free it.
-  std::uint64_t mark = 0;       // See Requests::mark.
+  std::int64_t value = 0;            // The old value of an atomic.
+  std::int64_t* old = nullptr;       // Only a wait stores `value` there, so a caller that never waits may free it.
+  std::uint64_t mark = 0;            // See Requests::mark.
+  std::optional<ShardId> unflushed;  // See Requests::leave_atomic.
 };
 
 class RequestTable {
@@ -48,6 +50,10 @@ class RequestTable {
     return index < requests_.size() && requests_[index].open && requests_[index].generation == raw(id) >> 32;
   }
   Request& operator[](RequestId id) { return requests_[index_of(id)]; }
+  void for_each_open(auto visit) {
+    for (Request& request : requests_)
+      if (request.open) visit(request);
+  }
   RequestId find_marked(std::uint64_t mark) const {
     for (std::uint32_t index = 0; index < requests_.size(); ++index)
       if (requests_[index].open && requests_[index].mark == mark) return id_of(index);

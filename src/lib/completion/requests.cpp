@@ -49,6 +49,14 @@ RequestId Requests::find_marked(std::uint64_t mark) {
   return in_flight_.requests().find_marked(mark);
 }
 
+void Requests::leave_atomic(RequestId id, ShardId shard) {
+  const Lock lock = in_flight_.lock();
+  const auto ops = in_flight_.ops();
+  if (const auto op = std::ranges::find(ops.rbegin(), ops.rend(), id, &PendingOp::request); op != ops.rend())
+    (*op)->drops_old_value = true;
+  in_flight_.written().note_later(in_flight_.requests()[id], shard);
+}
+
 void Requests::abandon(RequestId id) {
   Lock lock = in_flight_.lock();
   if (in_flight_.requests().is_open(id)) abandon(lock, id);
@@ -56,6 +64,7 @@ void Requests::abandon(RequestId id) {
 
 // Pages that cannot be taken back from the agent are the caller's again only once their get has ended.
 void Requests::abandon(Lock& lock, RequestId id) {
+  in_flight_.written().note(in_flight_.requests()[id]);
   bool has_left_some = false;
   for (PendingOp* pending : in_flight_.ops()) {
     if (pending->request != id) continue;

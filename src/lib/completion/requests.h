@@ -23,6 +23,10 @@ class Requests {
   void mark(RequestId id, std::uint64_t mark);
   RequestId find_marked(std::uint64_t mark);
 
+  // The program has this request, of an atomic, and may never wait for it. So if a flush comes first, or the request is
+  // abandoned, the atomic counts as a write that needs a flush.
+  void leave_atomic(RequestId id, ShardId shard);
+
   // Closes the request if it is open. Its ops go on, but touch none of the caller's memory.
   void abandon(RequestId id);
   // Waits for the gets from that segment whose data somebody still wants. Their requests stay open.

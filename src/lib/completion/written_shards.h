@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <optional>
+#include <utility>
 
 #include "lib/completion/pending_op.h"
 
@@ -16,7 +17,7 @@ class WrittenShards {
   // What this rank has done to the shards of one owner.
   struct Marks {
     bool ever : 1;  // It has written the mirrored one.
-    // The others speak of writes that no flush has covered. An atomic that gives its old value needs none.
+    // The others speak of writes that no flush has covered. An atomic that has given its old value needs none.
     bool mirrored : 1, unmirrored : 1;
     bool diverted : 1;  // One for this owner went to a partial sum.
     bool hosted : 1;    // One went to a partial sum in this owner's shard. Only a fence covers all of those.
@@ -28,14 +29,24 @@ class WrittenShards {
     marks.ever |= !is_unmirrored(pending.slot.shard);
     const Verb verb = pending.op->action.verb;
     if (verb != Verb::put && verb != Verb::accumulate && !pending.drops_old_value) return;
-    if (pending.is_diverted())
-      marks.hosted = marks_[raw(owner_of(pending.destination))].diverted = true;
-    else if (is_unmirrored(pending.slot.shard))
-      marks.unmirrored = true;
-    else
-      marks.mirrored = true;
+    if (!pending.is_diverted()) return note(pending.slot.shard);
+    marks.hosted = marks_[raw(owner_of(pending.destination))].diverted = true;
     may_have_unflushed_.store(true, std::memory_order_release);
   }
+
+  // An atomic's request keeps its mark until one of the next two takes it, so that a wait can do away with it.
+  void note_later(Request& request, ShardId shard) {
+    request.unflushed = shard;
+    requests_may_have_marks_ = true;
+    may_have_unflushed_.store(true, std::memory_order_release);
+  }
+  void note(Request& request) {
+    if (const auto shard = std::exchange(request.unflushed, {})) note(*shard);
+  }
+  void note(RequestTable& requests) {
+    if (std::exchange(requests_may_have_marks_, false)) requests.for_each_open([this](Request& open) { note(open); });
+  }
+
   // Of one target, or of all. It has covered every write but those that are `in_flight`.
   void on_flush(std::optional<Rank> target, std::span<PendingOp* const> in_flight) {
     if (!may_have_unflushed()) return;
@@ -53,7 +64,17 @@ class WrittenShards {
   bool may_have_unflushed() const { return may_have_unflushed_.load(std::memory_order_acquire); }  // Needs no lock.
 
  private:
+  void note(ShardId shard) {
+    Marks& marks = marks_[raw(owner_of(shard))];
+    if (is_unmirrored(shard))
+      marks.unmirrored = true;
+    else
+      marks.mirrored = true;
+    may_have_unflushed_.store(true, std::memory_order_release);
+  }
+
   std::vector<Marks> marks_;
+  bool requests_may_have_marks_ = false;
   std::atomic<bool> may_have_unflushed_ = false;
 };
 

@@ -41,6 +41,7 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss) {
     // A copy may be lost during any wait, so the look at the copies comes last.
     for (bool has_asked = true; std::exchange(has_asked, false);) {
       if (const Status status = settle(lock, target)) return status;
+      in_flight_.written().note(in_flight_.requests());
       if (const Status status = check_copies(lock, target, reports_old_loss, has_asked)) return status;
     }
     in_flight_.written().on_flush(target, in_flight_.ops());
