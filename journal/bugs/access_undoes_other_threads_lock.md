@@ -11,3 +11,6 @@ Both gave `FERRY_OK`, but the word was as before: the mutex was free under its h
 
 **Cost.** A lock that is waiting is refused too, if the rank opens such an access meanwhile. An access on the word waits for an unlock's fence.
 Speed was not measured.
+
+**Attack.** A reviewer who did not write it read it for a deadlock between turns and the unlock's fence, for a lock that starves an access, and for an access that begins
+behind a swap that has timed out, and found nothing. Only the existing tests were run.

@@ -11,3 +11,5 @@ So did an atomic that the rank had made itself, and which therefore had no reque
 **Test.** `StoppedHolder.AnAtomicUnderAReadAccessThatTimesOutCanBeResumed`. It is a race, and failed in 7 runs of 12 without the fix.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read it for an atomic that has no request though it has not been applied, and found none. Only the existing tests were run.

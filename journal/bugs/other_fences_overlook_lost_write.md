@@ -22,3 +22,9 @@ until a flush comes, or until it is abandoned (`Requests::leave_atomic`).
 
 **Cost.** A collective gives `FERRY_ERR_LOST` for such a write, as it did if the write was still under way. `ferry_tasks_next` waits for a repair
 as a fence does. A byte for each rank in each process. Speed was not measured.
+
+**Attack.** A reviewer who did not write it lost an unflushed, unmirrored put before each of these: an allocation, also of a group, a free, a seal, an allreduce,
+a save, a restore, the end of a phase, the beginning and the end of a pool, and calls that differ. All survivors got the same status and failed ranks,
+each call was done as the header says, and the next barrier was in step. A flushed put gave no report. A save with open accesses ended after a crash.
+The atomic whose old value is never taken was still overlooked, and is covered now. Python fell out of step: [left_pool_skips_collective](left_pool_skips_collective.md).
+Fortran's calls were only read.

@@ -11,3 +11,5 @@ Both still do where a block's elements cut those of the sum in two, since the re
 **Test.** `OnEveryPath.ASumInAnOwnCopyIsWarnedOnlyOfTheBytesThatStay` and `OnEveryPath.AnExactSumIsNotWarnedOfWhatOnlyAReadAccessHolds`.
 
 **Cost.** An exact sum under a block is cut where its changed elements end. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read it for a sum whose result stays though neither side warns, and found none. Only the existing tests and the reproducers for sums and accesses were run.

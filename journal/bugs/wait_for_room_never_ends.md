@@ -14,3 +14,5 @@ without progress. The same holds for a thread that waits for another's deferred 
 **Test.** `PausedNodes.AWaitForTheirBuffersEndsThoughAnotherThreadGetsAnswers`.
 
 **Cost.** While a silent node holds buffers, a thread that loses every race for room for a whole timeout gets `FERRY_ERR_UNREACHABLE`.
+
+**Attack.** A reviewer who did not write it read it for a wait that times out among healthy nodes, and found none: the oldest op's shard must itself be silent. Only the existing tests were run.

@@ -730,6 +730,39 @@ class LossWhileAPoolBegins(unittest.TestCase):
             self.assertRaises(ferry.Inexact, ferry.fence)
 
 
+def leave_a_pool_with_a_loss():
+    segment = ferry.alloc(1, mirrored=False)
+    agent = ferry.allreduce(os.getpgrp() * (ferry.rank() == 1))
+    pool = ferry.tasks(3)
+    while ferry.rank() == 1:
+        signal.pause()
+    for _ in pool:
+        stop_node(agent)
+        segment[1].put(1)
+        os.killpg(agent, signal.SIGKILL)
+        break
+
+
+class LossInALeftPool(unittest.TestCase):
+    def test_stops_no_collective(self):
+        """Were that not carried out, this rank would fall behind those whose loops had run out."""
+        with ferry.session():
+            leave_a_pool_with_a_loss()
+            with self.assertRaises(ferry.Lost) as caught:
+                ferry.allreduce(7)
+            self.assertEqual(caught.exception.result, 7)
+            ferry.barrier()
+
+
+class LossInALeftPoolBeforeASave(unittest.TestCase):
+    def test_is_raised_before_anything_is_saved(self):
+        with ferry.session():
+            a = ferry.zeros(4)
+            leave_a_pool_with_a_loss()
+            for error in ferry.Lost, ferry.NotSaved:
+                self.assertRaises(error, ferry.save, "/dev/null/unused", a=a)
+
+
 class LossBeforeAFill(unittest.TestCase):
     def test_is_raised_after_it(self):
         with ferry.session():

@@ -84,6 +84,17 @@ def _after_unheard_failure(collective):
     return call
 
 
+def _reporting_loss_if_refused(save):
+    """As in the library, a loss comes before the refusal of a save, which then stays due."""
+    def call(*arguments):
+        status = save(*arguments)
+        if class_of(status) is not NotSaved or not (loss := _postponed.pop(Lost, None)):
+            return status
+        lib.ferry_refuse_next_save()
+        return with_message(status_of(loss), str(loss))
+    return call
+
+
 def _finalize(call=lib.ferry_finalize):
     """There is no later call, so an inexact sum comes before failed ranks, as it does in C."""
     status = with_postponed(call(), (OK, UNPROTECTED, RANKS_FAILED))
@@ -97,4 +108,6 @@ for _name in {*COLLECTIVES, "fence", "tasks_end"} - {"finalize", "save", "save_a
     setattr(lib, "ferry_" + _name, _reporting_postponed(getattr(lib, "ferry_" + _name)))
 for _name in {*COLLECTIVES} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _after_unheard_failure(getattr(lib, "ferry_" + _name)))
+for _name in "ferry_save", "ferry_save_all":
+    setattr(lib, _name, _reporting_loss_if_refused(getattr(lib, _name)))
 lib.ferry_finalize = _finalize

@@ -9,7 +9,7 @@ from typing import Callable, Iterator, Sequence
 
 from . import _c, job, survival
 from ._c import lib
-from .errors import OK, Error, Inexact, RanksFailed, StateError, TaskError, check, class_of
+from .errors import OK, Error, Inexact, Lost, RanksFailed, StateError, TaskError, check, class_of
 from .global_array import GlobalArray
 from .late_warnings import postpone, with_postponed
 from .patience import persist
@@ -158,7 +158,7 @@ class Pool:
         check(with_postponed(OK))
 
     def _close(self) -> None:
-        """Also on behalf of another collective, which is not done yet and so must not raise Inexact."""
+        """Also on behalf of another collective, which is not done yet and so must not raise Inexact or Lost."""
         with self._lock:
             if any(holder.is_alive() and holder is not threading.current_thread() for holder in self._holders):
                 raise StateError("another thread is still in a loop over the pool")
@@ -167,5 +167,8 @@ class Pool:
                 self._end()
             except Inexact as warning:
                 postpone(warning)
+            except Lost as warning:
+                postpone(warning)
+                survival.pass_over()  # The sums may be incomplete, so no save may come before the news of that.
         if unnoticed:  # Whatever it has added since was taken for a part of that task.
             raise StateError("a loop over the pool was neither finished nor closed, so the sums are not to be trusted")
