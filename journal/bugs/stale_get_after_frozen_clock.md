@@ -1,4 +1,4 @@
-# A node whose clock had stood still answered a get with old bytes (K20)
+# Open: a node whose clock had stood still answered a get with old bytes (K20)
 
 **How it showed.** A node was paused for 3 s together with its clock. Another rank put a word into its memory, and fenced. On
 waking, the node's own rank got the old word.
