@@ -7,17 +7,25 @@ class KeptMutexes:
     def __init__(self, history: History):
         self.history = history
         self.sections = group((s for s in history.of("section") if s.keep), lambda section: section.mutex)
-        self.brief = group((s for s in history.of("section") if not s.keep), lambda section: section.mutex)
+        self.all_sections = group(history.of("section"), lambda section: section.mutex)
         self.locks = group(history.of("lock"), lambda lock: (lock.target, lock.rank))
         self.holds = {mutex: list(self._recorded_holds(sections)) for mutex, sections in self.sections.items()}
 
     def explain(self, lock: Call) -> bool:
         """Whether one live rank may have held the mutex for a whole timeout of this lock."""
-        # Any section can last, since unlocking begins with a fence.
-        holds = [(section.start, section.end) for section in self.brief[lock.target] if section.status in DONE]
+        holds = list(self._slow_holds(lock))
         if lock.target in self.holds:
             holds += [*self.holds[lock.target], *self._unrecorded_holds(lock)]
         return any(min(end, lock.end) - max(start, lock.start) >= self.history.settings.timeout for start, end in holds)
+
+    def _slow_holds(self, lock):
+        """Any section can last, since unlocking begins with a fence. But its hold is over once the next has begun.
+        A lock that outlasts it has at most one more timeout, for a holder that locks again."""
+        settings, sections = self.history.settings, self.all_sections[lock.target]
+        for section, taken in zip(sections, [*(after.start for after in sections[1:]), NEVER]):
+            end = min(section.end, taken + settings.skew)
+            if not section.keep and section.status in DONE and lock.end <= end + settings.timeout + SLACK:
+                yield section.start, end
 
     def _recorded_holds(self, sections):
         """A hold begins within the holder's lock, once the holder before it has begun to unlock or has died."""

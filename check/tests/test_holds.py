@@ -33,6 +33,17 @@ class KeptMutex(Story):
         self.records[0][-1]["t"] = 15.1e9
         self.breaks()
 
+    def test_but_not_if_the_mutex_changed_hands_while_its_unlock_was_returning(self):
+        self.call(0, "section", 5, 15.1, mutex=1, left=5.1e9, locked="free", keep=0, steps=True)
+        self.call(2, "section", 6, 7, mutex=1, left=6.1e9, locked="free", keep=0, steps=True)
+        self.call(1, "lock", 4, 16, "UNREACHABLE", target=1)
+        self.breaks("needless-timeout")
+
+    def test_nor_if_the_lock_gave_up_long_after_that_hold(self):
+        self.call(0, "section", 5, 15.1, mutex=1, left=5.1e9, locked="free", keep=0, steps=True)
+        self.call(1, "lock", 4, 30, "UNREACHABLE", target=1)
+        self.breaks("needless-timeout")
+
     def test_a_hold_does_not_begin_before_its_lock(self):
         self.hold(0, 4.9, 5, 20)
         self.give_up(4)
