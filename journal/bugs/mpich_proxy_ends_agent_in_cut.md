@@ -12,3 +12,7 @@ once its ranks have ended and nothing can write to it, and behind a filter the a
 still end with an `mpirun` that reads their errors.
 
 **Cost.** Under MPICH and behind a filter, [an agent stays](rankless_agent_outlives_job.md) after a loss of power.
+
+**Attack.** A reviewer who did not write it ended a rank in a long cut under the real MPICH. The errors went to the proxy, to its pipe for output, to
+a file, to `/dev/null`, and to a filter that lived or had ended. No agent ended early, and no get failed. After a loss of power and the end of `mpirun`, the
+agents ended in every form tried but `/dev/null`, where by reading one stayed before the fix too.

@@ -20,3 +20,7 @@ A smaller `FERRY_STAGING` lowers that. With a machine for each node, the room is
 
 **Cost.** A flag in the protocol. Once a repair or a move has taken that room, a long pause can fill the machine. A node that has declined during a
 silence offers the room only after the expulsion, so writes may be `FERRY_ERR_UNPROTECTED` until that repair has ended.
+
+**Attack.** A reviewer who did not write it ran four nodes of eight ranks in such a group. Three crashes in turn, a crash after an expulsion, a crash
+during a pause and crashes after one lost nothing, and the sums of phases were right. But [a loss of power counts as a pause](silent_node_keeps_room_from_repairs.md),
+so a second failure before the expulsion can still lose memory. That is open.
