@@ -1,4 +1,4 @@
-"""When a live rank may have held a mutex too long, as the load does with one. Only that lets a lock give up unhindered."""
+"""When a live rank may have held a mutex too long. Only that lets a lock give up unhindered."""
 
 from .history import DONE, NEVER, SLACK, Call, History, group
 
