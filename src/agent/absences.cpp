@@ -32,7 +32,7 @@ void Absences::poll(Instant now) try {
       note(fmt::format("node {} does not answer, and collectives wait for it", raw(node)));
   for (const NodeId node : conductor_.awaited_holders(now))
     note(fmt::format("node {0} is silent, and is waited for since it has the last copy of some memory; if it has gone "
-                     "for good, say `ferry drain {1} {0} --gone`",
+                     "for good, switch it off and say `ferry drain {1} {0} --gone`",
                      raw(node), agent_.job.get()),
          1);
   if (agent_.ailment == Ailment::stuck_lane)

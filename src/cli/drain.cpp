@@ -103,7 +103,7 @@ Action define_drain(CLI::App& command) {
   command.add_flag("--undo", options->undo, "Let the node hold shards again, and take its own back");
   command.add_flag("--no-wait", options->no_wait, "Return once the job has taken the order");
   command.add_flag("--force", options->force, "Move what can be moved, even if that may not be all");
-  command.add_flag("--gone", options->gone, "The node is dead for good: give it up, even with the last copies")
+  command.add_flag("--gone", options->gone, "The node is switched off for good: give it up, even with the last copies")
       ->excludes("--undo");
   options->observer.define(command);
   options->observer.define_secret(command);
