@@ -13,3 +13,7 @@ Whichever way the damage goes, one end sees it. In five such runs a whole round 
 **Test.** The simulator's `Half.BytesThatArriveDamagedCountForNothing`.
 
 **Cost.** On a link so full that no whole message passes in 7 leases, one damaged message can make memory move. Speed was not measured.
+
+**Attack.** A reviewer who did not write it looked for damage on a sound link, and found none: not in the code that lends buffers, nor in real jobs
+on full links of 20 and 3 Mbit/s. In the simulator, one damaged message on a link that passed no whole one blocked the path for five or six leases.
+It then opened again, unless the twelve connections had been used up meanwhile. That is the cost above.

@@ -21,3 +21,7 @@ Of 40 runs under the same load, none then took over 5 s.
 `AReferenceThatDidFarWorseTestsItself`. The fault test is unchanged.
 
 **Cost.** Three small messages in each inquiry, and some more speed tests on a link near the limit. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran the three fault tests on a loaded machine, mostly two at a time on two cores. `half_as_fast`
+passed 89 times of 89, and its node never had more than two of the four verdicts. No node with a sound link had any. `lossy` passed 22 times of 22.
+`slow_and_mended` called the node slow in all 85 runs, but once did not call it well again: [that is mended](one_bad_test_delays_return.md).

@@ -78,6 +78,28 @@ TEST_P(Shedding, ATestThatMeasuredNothingDoesNotPutOffAReturn) {
   EXPECT_EQ(work_for(14), 1);
 }
 
+// Its probes compete with all the job's traffic, so now and then a mended link tests as badly as a slow one.
+TEST_P(Shedding, OneBadTestDoesNotPutOffAReturn) {
+  start_six();
+  set_delays(6 * kDelay);
+  ASSERT_EQ(work_for(6), 1);
+  const auto& test_end = job->agent(n1).memory.header().link.saturate_until;
+  const Instant last = test_end;
+  for (int step = 0; step < 16 * 16 && test_end.load() == last; ++step) pass(kLease / 16);
+  ASSERT_NE(test_end.load(), last);
+  pass(kLease);
+  set_delays(kDelay);
+  EXPECT_EQ(work_for(14), 1);
+}
+
+TEST_P(Shedding, ALinkThatStaysUnderHalfAsFastStaysShed) {
+  start_six();
+  set_delays(6 * kDelay);
+  ASSERT_EQ(work_for(6), 1);
+  set_delays(kDelay * 5 / 2);
+  EXPECT_EQ(work_for(50), 0);
+}
+
 TEST_P(Shedding, ASlowNodeThatOnlyMirrorsShedsToo) {
   start_six();
   writes = [&](Rank rank) { return job->view().layout().home(rank) != n1; };

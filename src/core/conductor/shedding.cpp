@@ -14,7 +14,7 @@ constexpr std::uint64_t kReadingsForLosses = 16;  // Four leases.
 // Healthy machines differ by a factor of two. The gap between these two keeps one near a limit from flapping.
 constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
 constexpr std::uint64_t kBrokenBy = 100;
-constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3;
+constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3, kBadResultsToRest = 3;
 constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16, kMostInquiriesInVain = 4;
 
 // Of an even number, the lower.
@@ -218,6 +218,7 @@ void Shedding::forget_verdicts() {
 
 void Shedding::rest(Instant now) {
   forget_verdicts();
+  bad_results_ = 0;
   rest_in_leases_ = std::min(2 * rest_in_leases_, kLongestRestInLeases);
   next_inquiry_ = now + (is_shed() ? rest_in_leases_ : std::min(rest_in_leases_, kLongestRestAtWork)) * lease();
 }
@@ -246,11 +247,18 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
 
 void Shedding::judge_while_shed(Instant now) {
   inquiries_in_vain_ = 0;
-  if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) return rest(now);
+  if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) {
+    if (++bad_results_ == kBadResultsToRest) return rest(now);
+    // One test is a noisy sample, and a rest would keep a mended node idle for twice as long.
+    forget_verdicts();
+    next_inquiry_ = now + lease();
+    return;
+  }
   next_inquiry_ = now + 2 * lease();
   if (++verdicts_in_a_row_ < kVerdictsToReturn) return;
   propose(EventKind::reoccupy);
   forget_verdicts();
+  bad_results_ = 0;
   rest_in_leases_ = 1;
 }
 

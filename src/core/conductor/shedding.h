@@ -112,6 +112,7 @@ class Shedding : ConductorPart {
   int rest_in_leases_ = 1;               // Doubles with each inquiry that changes nothing.
   std::uint32_t verdicts_in_a_row_ = 0;  // That speak for a change.
   int inquiries_in_vain_ = 0;            // In a row. They gave no verdict.
+  std::uint32_t bad_results_ = 0;        // While shed, since the last rest.
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
   std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
