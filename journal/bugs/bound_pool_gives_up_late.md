@@ -12,3 +12,8 @@ one thread, so C code in the same process, and Fortran with `stat`, still outlas
 **Test.** `Bindings.PythonOutage` and `Bindings.FortranTaskInAPause.outage`.
 
 **Cost.** The library exports one more function, which is not public.
+
+**Attack.** A reviewer who did not write it ran Python pools with two threads on each of three ranks, and a timeout of 200 or 300 ms. One agent, or all
+for twice `FERRY_EXPEL`, was stopped before the pool, in a task, in its last task, and at random moments of 30 pools. Every sum was exact. With
+`FERRY_GIVE_UP=3s` the loops raised `GaveUp` before an outage of 14 s was over. While the pool began, the ranks waited as in any collective, and
+Python said nothing. Fortran was only read.

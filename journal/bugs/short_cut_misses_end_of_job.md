@@ -10,3 +10,7 @@ later killed the rank, which was still writing its results.
 **Test.** None of its own. `AfterTheJob.TheLogStaysForAMachineThatHasYetToHearTheOthers` has a related case.
 
 **Cost.** None beyond that fix.
+
+**Attack.** A reviewer who did not write it cut off machine 0 instead, cut off all three, paused the machine, ran two machines, and left out `--survive`.
+Each time the rank wrote its results, and every launcher gave 0. After a cut of six times `FERRY_EXPEL` the rank still wrote them, though the
+other launchers had given it up, and said that it did not survive.

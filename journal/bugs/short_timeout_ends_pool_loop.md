@@ -11,3 +11,8 @@ the view said that the memory awaited a holder.
 **Test.** `faults.Pause.OnlyDelaysAPoolWhoseTimeoutIsBelowALease`.
 
 **Cost.** With such settings a pool's own calls give their error that much later. Transfers and fences are as before.
+
+**Attack.** A reviewer who did not write it ran a loop in C with a timeout of a tenth of the lease. The counter's agent, or its whole node, was paused
+for two leases before the pool, in a task, and before its end. No call of the pool gave an error, and every sum was exact.
+The fix would have taken a pool's timeouts out of the simulator, so three of its ranks in four now ask for them as the bindings do. The reviewer
+counted 518 such timeouts in 200 seeds with that change, and none without it.

@@ -18,6 +18,11 @@ add_test(NAME lifetimes.forged_resets
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> "reject with tcp reset")
 add_test(NAME lifetimes.blackout
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/blackout.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
+if(curl_FOUND AND crypto_FOUND AND ssl_FOUND)
+  add_test(NAME lifetimes.lost_etcd
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/lost_etcd.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
+  set_tests_properties(lifetimes.lost_etcd PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+endif()
 foreach(story in_turn after_the_repair beside_a_cut beside_resets only_resets crowded_resets)
   add_test(NAME lifetimes.power_cuts.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
