@@ -24,4 +24,4 @@ Of 40 runs under the same load, none then took over 5 s.
 
 **Attack.** A reviewer who did not write it ran the three fault tests on a loaded machine, mostly two at a time on two cores. `half_as_fast`
 passed 89 times of 89, and its node never had more than two of the four verdicts. No node with a sound link had any. `lossy` passed 22 times of 22.
-`slow_and_mended` called the node slow in all 85 runs, but once did not call it well again: [that is mended](one_bad_test_delays_return.md).
+`slow_and_mended` called the node slow in all 85 runs, but once did not call it well again: [that is mended only in part](one_bad_test_delays_return.md).
