@@ -5,7 +5,7 @@ and `np.array_equiv`. This is [scipy_sparse_equals](scipy_sparse_equals.md) with
 
 **Cause.** These handles refuse to become arrays, and those two functions answer `False` to any exception from that.
 
-**Fix.** The handles refuse NumPy's functions themselves, as a global array does. One that is inside a list is still not asked.
+**Fix.** The handles refuse NumPy's functions themselves, as a global array does. One that is inside a list [is still not asked](listed_handle_is_called_unequal.md).
 
 **Test.** `test_numpy_does_not_call_a_handle_unequal` in `Bindings.PythonValues`.
 

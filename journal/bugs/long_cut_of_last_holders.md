@@ -15,7 +15,7 @@ without limit for keepers that answer nothing.
 and `.power`, and `Expelling.BothHoldersGoOnTheOperatorsWordOrWhenReplaced`, show that a real double crash still ends. The simulator's
 random runs have an operator, who speaks only if a shard has no copy but on dead nodes. `check/` no longer excuses a long silence.
 
-**Cost.** Availability. If both holders of some memory lose power, or the machines that keep the log do, the job waits until somebody
+**Cost.** Availability. If both holders of some memory lose power, or the machines that keep the log do, [the job waits](last_holders_lose_power.md) until somebody
 acts; it used to go on or end after five minutes. Transfers time out meanwhile, and collectives wait. The same holds if both are killed
 with their launchers, and no node that watched them is left. Each agent has two more descriptors for each partner. Speed not measured.
 
