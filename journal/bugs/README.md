@@ -15,19 +15,27 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [A get waits behind a write that was under way at a pause](get_waits_behind_unconfirmed_write.md)
+- [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
+- [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
+- [NumPy calls an unfinished read in a list unequal to its own data](listed_handle_is_called_unequal.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [A silent node keeps the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
+- [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
+- [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
+- [On one node, a stopped rank gets a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
+- [Without a launcher, a hard limit on processor time kills both holders](time_limit_kills_unlaunched_agents.md)
 - [Two of three members die together](two_members_die_together.md)
 
 ## Mended, in whole or as far as the page says
@@ -51,6 +59,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
+- [Pools in Python and Fortran gave up after hours](bound_pool_gives_up_late.md)
 - [A busy node with little memory was never drained](busy_small_node_is_never_drained.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
@@ -147,6 +156,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
 - [A machine that left in good order killed the filters of its ranks' output](leaver_kills_filter_of_output.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
+- [A Python collective was skipped after a pool that was left](left_pool_skips_collective.md)
 - [A machine took a live keeper for dead](live_keeper_is_taken_for_dead.md)
 - [An atomic within the node returned unapplied](local_atomic_returns_unapplied.md)
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
@@ -179,6 +189,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Locking memory in a phase filled in its partial sums](mlockall_fills_partial_sums.md)
 - [A move that landed just after a death cost the healthy mirror](move_lands_just_after_death.md)
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
+- [Under MPICH, an agent took the end of its machine's proxy for the end of the job](mpich_proxy_ends_agent_in_cut.md)
 - [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
 - [A sum of NaNs had different bits on the two paths](nan_bits_differ_by_path.md)
 - [A neighbour's gets kept a stuck call from timing out](neighbours_gets_stop_the_clock.md)
@@ -194,6 +205,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
+- [One bad speed test kept a mended node idle for twice as long](one_bad_test_delays_return.md)
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
 - [One warning counted as two](one_warning_counts_twice.md)
@@ -237,6 +249,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
+- [After a block, deep copies of `generator.permuted` all drew the same numbers](python_permuted_is_copied_with_its_generator.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
 - [A segment had no parts after its job](python_segment_seems_empty_after_job.md)
@@ -267,6 +280,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A restore was refused for another thread's lost write](restore_takes_another_threads_loss.md)
 - [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
+- [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
@@ -282,8 +296,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
+- [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
-- [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
