@@ -14,3 +14,5 @@ Speed was not measured.
 
 **Attack.** A reviewer who did not write it read it for a deadlock between turns and the unlock's fence, for a lock that starves an access, and for an access that begins
 behind a swap that has timed out, and found nothing. Only the existing tests were run.
+Another had three threads count under a mutex while two kept opening it for reading and writing, through pauses and a crash of its node.
+Accesses were also tried behind a lock or unlock that had timed out. No count was lost, and the mutex ended free, also in its mirror.

@@ -13,3 +13,5 @@ So did an atomic that the rank had made itself, and which therefore had no reque
 **Cost.** None.
 
 **Attack.** A reviewer who did not write it read it for an atomic that has no request though it has not been applied, and found none. Only the existing tests were run.
+Another mixed atomics and sums under read accesses with large puts, on two ranks of a node whose agent was paused for a while. Each old value was right,
+each atomic that gave `FERRY_OK` showed in the access at once, and the totals were exact.

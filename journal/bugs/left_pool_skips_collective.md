@@ -11,3 +11,6 @@ its next allreduce was combined with the others' previous one, and the job ended
 **Test.** `Bindings.PythonLossInALeftPool`. `Bindings.PythonLossInALeftPoolBeforeASave` shows that the postponed loss lets no save through.
 
 **Cost.** One more save may be refused. If the next collective begins a pool, the loss is raised at the end of that.
+
+**Attack.** A reviewer who did not write it had one rank leave the pool and another run it out, with a lost put or a lost output. Each of 18 calls came next, among them
+allocations, fills, saves, loads, a second pool and `finalize`. Both ranks heard of the loss once and stayed in step, and no save got through before that.

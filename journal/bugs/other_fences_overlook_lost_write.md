@@ -28,3 +28,7 @@ a save, a restore, the end of a phase, the beginning and the end of a pool, and 
 each call was done as the header says, and the next barrier was in step. A flushed put gave no report. A save with open accesses ended after a crash.
 The atomic whose old value is never taken was still overlooked, and is covered now. Python fell out of step: [left_pool_skips_collective](left_pool_skips_collective.md).
 Fortran's calls were only read.
+
+Another reviewer attacked that last part with all three atomics, in mirrored and unmirrored memory: made by a thread that has ended, under a read access,
+before a flush of another target, and beside another open request. Each loss was reported, and so was that of a blocking atomic that had timed out.
+No fence reported one that had been fenced, tested to its end, waited for, or resumed and waited for.

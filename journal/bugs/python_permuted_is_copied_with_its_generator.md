@@ -10,4 +10,7 @@ one of a built-in method shares it.
 
 **Test.** `test_a_block_changes_no_random_numbers`, in `Bindings.Python`.
 
-**Cost.** Not measured. Tried with NumPy 1.24 only. Nobody else has attacked this fix.
+**Cost.** Not measured. Tried with NumPy 1.24 only.
+
+**Attack.** A reviewer who did not write it permuted blocks through the method bound, unbound, copied, deep-copied and pickled. The results, and the generator's next number,
+were NumPy's own. Code that calls the wrapper's `__get__` by name gets NumPy's method, which refuses a block as `out` with `TypeError`. That was left as it is.

@@ -13,3 +13,5 @@ Both still do where a block's elements cut those of the sum in two, since the re
 **Cost.** An exact sum under a block is cut where its changed elements end. Speed was not measured.
 
 **Attack.** A reviewer who did not write it read it for a sum whose result stays though neither side warns, and found none. Only the existing tests and the reproducers for sums and accesses were run.
+Another ran 2,500 random Python blocks of stores and sums against a model: real and complex, strided, local and remote, with and without a read block.
+Every value and every warning was right. An earlier build failed 12 of the first 500.

@@ -16,3 +16,4 @@ without progress. The same holds for a thread that waits for another's deferred 
 **Cost.** While a silent node holds buffers, a thread that loses every race for room for a whole timeout gets `FERRY_ERR_UNREACHABLE`.
 
 **Attack.** A reviewer who did not write it read it for a wait that times out among healthy nodes, and found none: the oldest op's shard must itself be silent. Only the existing tests were run.
+Another had eight threads crowd 1 MiB of buffers with puts and gets of up to 2 MiB, also beside stuck puts to a paused node. No call to a healthy node was refused.
