@@ -28,5 +28,17 @@ The first row is 6% lower, which is within the spread. Their larger price is in 
 [waits for a person](bugs/long_cut_of_last_holders.md), since that looks just like a cut. And where [the log is in the shared folder](bugs/two_machines_lose_their_keeper.md),
 a failover waits for that folder.
 
-Not measured: `libarmci`, real networks, jobs of Halcyon's full size, Python's blocks, which are now copies that catch up, exact sums in a
-phase without `FERRY_PHASE_EXACT`, and a get of a rank's own latest write, which now waits for the mirror.
+The fixes that fresh reviews led to were compared with `fb4f3ef` at `0906ff5`. The large job has Halcyon's 256 nodes of 16 ranks on the one
+machine, with 0.5 MiB a rank. One node is killed, and another is then paused for 5 s. Every run's answer was right.
+
+| | Before | After |
+|---|--:|--:|
+| Operations a second, 8 nodes with 32 MiB a rank | 481,000 (431,000) | 456,000 (403,000) |
+| Operations a second, the large job | 126,000 (107,000) | 127,000 (111,000) |
+| Its longest stall, in s | 5.5 (5.5) | 5.5 (5.7) |
+
+The first row was 5 to 7% lower in each of the three pairs of runs, so that loss is probably real. A loop over single elements of a Python
+block that writes is [about a hundred times slower](bugs/python_block_misses_write_behind_message.md).
+
+Not measured: `libarmci`, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`, and a get of a rank's own latest write, which
+now waits for the mirror.
