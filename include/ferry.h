@@ -9,11 +9,13 @@
  *  - A get shows a write, even the rank's own, only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
- *    A repair that advances is progress. Only collectives and ferry_tasks_next wait longer: for ranks that have not
- *    failed, and for mirrored memory until its silent node is back or expelled. A thread that has a task of a pool
- *    waits as long for mirrored memory, but not in a flush, a fence or an accumulate into an output. If anything else
- *    holds up mirrored memory, a pool's own calls wait FERRY_GIVE_UP longer, and at least FERRY_EXPEL, unless
- *    FERRY_LEASE is above both FERRY_GIVE_UP and FERRY_TIMEOUT.
+ *    A repair that advances is progress.
+ *
+ * Some calls wait longer. Collectives and ferry_tasks_next wait for ranks that have not failed, and for mirrored memory
+ * until its silent node is back or expelled. A thread that has a task of a pool waits as long for mirrored memory, but
+ * not in a flush, a fence or an accumulate into an output. If anything else holds up mirrored memory, a pool's own
+ * calls wait FERRY_GIVE_UP longer, and at least FERRY_EXPEL, unless FERRY_LEASE is above both FERRY_GIVE_UP and
+ * FERRY_TIMEOUT.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -37,9 +39,9 @@ typedef enum ferry_status {
   /* Refused: nothing was applied, and nothing ever will be. */
   FERRY_ERR_ARGUMENT, /* null, misaligned, unknown rank or type, freed segment, mistyped setting */
   FERRY_ERR_BOUNDS,   /* outside the target's part of the segment, or sizes that overflow */
-  FERRY_ERR_STATE,    /* not initialised, or barred by sealing or an accumulate-only phase */
+  FERRY_ERR_STATE,    /* not initialised, or barred by sealing, an accumulate-only phase, an access or a pool */
   FERRY_ERR_NO_MEMORY,
-  FERRY_ERR_UNREACHABLE, /* timed out before it was accepted, or a blocking get timed out: safe to issue again */
+  FERRY_ERR_UNREACHABLE, /* timed out before it was accepted, or a blocking get or lock did: safe to issue again */
   /* Accepted but not confirmed in time. The library still owns it and applies it at most once.
    * Do not issue it again: wait or flush again, and FERRY_OK then means exactly once. */
   FERRY_ERR_TIMEOUT,
@@ -268,13 +270,14 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  *     ferry_tasks_end(pool);
  *
  * A task is finished when its thread calls ferry_tasks_next again. One that is left unfinished, as by a rank that
- * fails, is run again on another rank. Each of its accumulates into the outputs counts once all the same, provided that
- * every run makes the same ones (segment, rank, type, offsets and shape) in the same order. A run that is seen to
+ * fails, is run again by one that lives. Each of its accumulates into the outputs counts once all the same, provided
+ * that every run makes the same ones (segment, rank, type, offsets and shape) in the same order. A run that is seen to
  * differ gets FERRY_ERR_TASK. Values are not compared: each element of an accumulate is that of one run or another.
  * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
  *
- * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write that was refused for
- * that reason, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so without outputs.
+ * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write that gave
+ * FERRY_ERR_UNREACHABLE, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so without
+ * outputs.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

@@ -1,7 +1,7 @@
 ! ferry for Fortran. ferry.h says what each call guarantees; this module differs from it only in form:
 !
 !  - Calls are subroutines with an optional last argument `stat`. Without it, an error stops the program with a message.
-!    Only ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
+!    But ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
 !    So do the calls of a pool of tasks, which also go on if ranks have failed. The next save then gives FERRY_ERR_NOT_SAVED,
 !    so a program that is to survive passes `stat` to its saves, and repeats them.
 !    While a pool is open, accumulates, flushes and fences wait through timeouts too.
