@@ -60,10 +60,14 @@ target_sources(sim_scenarios PRIVATE overload_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp)
-# In eight processes, since TSan makes them twenty times as slow.
-set(scenarios sh -c "seq 0 7 | xargs -P 8 -I % env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
-  $<TARGET_FILE:sim_scenarios>)
-add_test(NAME sim.scenarios COMMAND ${scenarios})
+# In six parts of four processes each, since TSan makes them twenty times as slow.
+foreach(part RANGE 5)
+  set(scenarios sh -c "seq ${part} 6 23 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
+    $<TARGET_FILE:sim_scenarios>)
+  add_test(NAME sim.scenarios.${part} COMMAND ${scenarios})
+  add_test(NAME sim.scenarios_with_packed_sums.${part} COMMAND ${scenarios})
+  set_tests_properties(sim.scenarios_with_packed_sums.${part} PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)
+endforeach()
 add_test(NAME sim.trusted_clock_stands_still
          COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
 set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
@@ -72,5 +76,4 @@ add_test(NAME sim.closed_groups COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 set_tests_properties(sim.closed_groups PROPERTIES ENVIRONMENT SIM_CLOSE_GROUPS=1)
 
 add_test(NAME sim.seeds_with_packed_sums COMMAND ferry-sim --seeds ${seeds} -j 4)
-add_test(NAME sim.scenarios_with_packed_sums COMMAND ${scenarios})
-set_tests_properties(sim.seeds_with_packed_sums sim.scenarios_with_packed_sums PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)
+set_tests_properties(sim.seeds_with_packed_sums PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)
