@@ -92,6 +92,53 @@ TEST_P(Shedding, OneBadTestDoesNotPutOffAReturn) {
   EXPECT_EQ(work_for(14), 1);
 }
 
+// Its references do not probe it. If they filled their links meanwhile, it would measure only its share of those.
+TEST_P(Shedding, AShedNodeIsTestedWhileItsReferencesHaveRoom) {
+  start_six();
+  set_delays(6 * kDelay);
+  ASSERT_EQ(work_for(6), 1);
+  set_delays(kDelay);
+  const auto test_ends = [&] {
+    std::vector<Instant> ends;
+    for (std::uint32_t node = 0; node < kNodes; ++node)
+      ends.push_back(job->agent(NodeId{node}).memory.header().link.saturate_until);
+    return ends;
+  };
+  std::vector<Instant> expected = test_ends();
+  for (int step = 0; step < 16 * 16 && test_ends()[1] == expected[1]; ++step) {
+    expected = test_ends();
+    pass(kLease / 16);
+  }
+  ASSERT_NE(test_ends()[1], expected[1]);
+  expected[1] = test_ends()[1];
+  pass(kLease / 2);
+  EXPECT_EQ(test_ends(), expected);
+  EXPECT_EQ(work_for(10), 1);
+}
+
+// Its link dropped packets while it was full, and it has sent too few since then for another reading.
+TEST_P(Shedding, OneOldReadingOfLossesDoesNotPutOffAReturn) {
+  start_six();
+  set_delays(6 * kDelay);
+  ASSERT_EQ(work_for(6), 1);
+  LinkGauge& gauge = job->agent(n1).memory.header().link;
+  gauge.lossy = true;
+  gauge.lossy_readings = 1;
+  set_delays(kDelay);
+  EXPECT_EQ(work_for(20), 1);
+}
+
+TEST_P(Shedding, ALinkThatHasBegunToKeepLosingPacketsStaysShed) {
+  start_six();
+  set_delays(6 * kDelay);
+  ASSERT_EQ(work_for(6), 1);
+  LinkGauge& gauge = job->agent(n1).memory.header().link;
+  gauge.lossy = true;
+  gauge.lossy_readings = 3;
+  set_delays(kDelay);
+  EXPECT_EQ(work_for(20), 0);
+}
+
 TEST_P(Shedding, ALinkThatStaysUnderHalfAsFastStaysShed) {
   start_six();
   set_delays(6 * kDelay);

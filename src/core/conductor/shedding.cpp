@@ -30,6 +30,7 @@ void Shedding::poll(Instant now) {
   if (watchdog_.is_ailing()) test_.discard();
   test_.poll(now);
   if (test_.is_running()) return;
+  if (inquiry_ && !inquiry_->has_asked) ask_references();
   tell_result(now);
   if (inquiry_ && (inquiry_->awaited.empty() || now >= inquiry_->began + 4 * lease())) end_inquiry(now);
   if (now < traffic_.at + lease() / 4) return;
@@ -163,9 +164,15 @@ void Shedding::begin_inquiry(Instant now) {
   inquiry_ = Inquiry{now, job_rate_, std::nullopt, {references.begin(), references.end()}};
   if (keeps_losing_packets()) inquiry_->lossy_rate = losses_.sum_of_rates / losses_.readings;
   losses_.judged = keeps_losing_packets();
-  for (NodeId node : references) outbox_.send(node, wire::AskSpeed{}, {});
-  listeners_.insert(references.begin(), references.end());
+  // Nobody probes a node that has shed. Testing along with its references, it would get only a share of their links.
+  if (!is_shed()) ask_references();
   begin_test(now);
+}
+
+void Shedding::ask_references() {
+  inquiry_->has_asked = true;
+  for (NodeId node : inquiry_->awaited) outbox_.send(node, wire::AskSpeed{}, {});
+  listeners_.insert(inquiry_->awaited.begin(), inquiry_->awaited.end());
 }
 
 void Shedding::begin_test(Instant now) {
@@ -199,7 +206,7 @@ void Shedding::end_inquiry(Instant now) {
   usual_rate_ = median(reference_rates_);
   usual_until_ = now + 4 * rest_in_leases_ * lease();
   if (is_shed())
-    judge_while_shed(now);
+    judge_while_shed(inquiry, now);
   else
     judge_at_work(inquiry, now);
 }
@@ -240,21 +247,24 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   inquiries_in_vain_ = 0;
   if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToShed) return;
   propose(EventKind::vacate);
+  shed_for_losses_ = alone_is_lossy;
   forget_verdicts();
   rest_in_leases_ = kLeastLeasesShed;
   next_inquiry_ = now + (kLeastLeasesShed << std::min(times_shed_++, 8)) * lease();
 }
 
-void Shedding::judge_while_shed(Instant now) {
+void Shedding::judge_while_shed(const Inquiry& inquiry, Instant now) {
   inquiries_in_vain_ = 0;
-  if (test_.rate() * kRecoveredWithin < usual_rate_ || is_lossy()) {
+  // The last reading can be as old as the time when the link was slow, and dropped packets because it was full.
+  const bool loses_packets = shed_for_losses_ ? is_lossy() : keeps_losing_packets();
+  if (test_.rate() * kRecoveredWithin < usual_rate_ || loses_packets) {
     if (++bad_results_ == kBadResultsToRest) return rest(now);
     // One test is a noisy sample, and a rest would keep a mended node idle for twice as long.
     forget_verdicts();
-    next_inquiry_ = now + lease();
+    next_inquiry_ = inquiry.began + 2 * lease();
     return;
   }
-  next_inquiry_ = now + 2 * lease();
+  next_inquiry_ = inquiry.began + 3 * lease();
   if (++verdicts_in_a_row_ < kVerdictsToReturn) return;
   propose(EventKind::reoccupy);
   forget_verdicts();

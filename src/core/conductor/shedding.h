@@ -55,6 +55,7 @@ class Shedding : ConductorPart {
     std::optional<std::uint64_t> lossy_rate;  // The same, over the time for which it kept losing packets.
     std::set<NodeId> awaited;
     std::vector<wire::Speed> references;
+    bool has_asked = false;
   };
 
   void tell_result(Instant now);
@@ -67,10 +68,11 @@ class Shedding : ConductorPart {
   bool can_be_compared(NodeId node, const Partner& partner, Instant now) const;
   bool is_any_busy(Instant now) const;
   void begin_inquiry(Instant now);
+  void ask_references();
   void begin_test(Instant now);
   void end_inquiry(Instant now);
   void judge_at_work(const Inquiry& inquiry, Instant now);
-  void judge_while_shed(Instant now);
+  void judge_while_shed(const Inquiry& inquiry, Instant now);
   void pass_over(Instant now);
   void rest(Instant now);
   void forget_verdicts();
@@ -114,6 +116,7 @@ class Shedding : ConductorPart {
   int inquiries_in_vain_ = 0;            // In a row. They gave no verdict.
   std::uint32_t bad_results_ = 0;        // While shed, since the last rest.
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
+  bool shed_for_losses_ = false;         // The last time.
   std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
   std::vector<std::uint64_t> own_rates_, reference_rates_;  // From all inquiries since the first of those verdicts.
