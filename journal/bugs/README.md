@@ -183,6 +183,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Many readers never finished](many_readers_never_finish.md)
 - [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
+- [A mended node was judged by an old reading, and by its references' full links](mended_node_tests_badly.md)
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
 - [Both copies stayed on one machine](mirror_stays_on_own_machine.md)
@@ -285,6 +286,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
 - [Saves failed on machines that had looked for their folder too early](saves_miss_their_new_folder.md)
+- [The simulator's scenarios outlasted their time under ThreadSanitizer](scenarios_outlast_their_time.md)
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
