@@ -139,6 +139,29 @@ TEST_P(Shedding, ALinkThatHasBegunToKeepLosingPacketsStaysShed) {
   EXPECT_EQ(work_for(20), 0);
 }
 
+// The view says that it has shed, but only the agent that died knew why.
+TEST_P(Shedding, ALossyLinkStaysShedWhenItsAgentIsRestarted) {
+  const auto lose_packets = [&](std::uint32_t readings) {
+    LinkGauge& gauge = job->agent(n1).memory.header().link;
+    gauge.lossy = readings > 0;
+    gauge.lossy_readings = readings;
+  };
+  start_six();
+  set_delays(kDelay * 5 / 2);
+  lose_packets(3);
+  ASSERT_EQ(work_for(8), 1);
+  set_delays(kDelay);
+  job->crash(n1, true);
+  pass(4 * kLease);
+  job->restart(n1);
+  pass(kLease);
+  ASSERT_TRUE(job->view().is_live(n1));
+  lose_packets(1);
+  EXPECT_EQ(work_for(20), 0);
+  lose_packets(0);
+  EXPECT_EQ(work_for(40), 1);
+}
+
 TEST_P(Shedding, ALinkThatStaysUnderHalfAsFastStaysShed) {
   start_six();
   set_delays(6 * kDelay);

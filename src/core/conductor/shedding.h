@@ -116,7 +116,7 @@ class Shedding : ConductorPart {
   int inquiries_in_vain_ = 0;            // In a row. They gave no verdict.
   std::uint32_t bad_results_ = 0;        // While shed, since the last rest.
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
-  bool shed_for_losses_ = false;         // The last time.
+  bool shed_for_losses_ = true;          // The last time. A restarted agent cannot know, and assumes so.
   std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
   std::vector<std::uint64_t> own_rates_, reference_rates_;  // From all inquiries since the first of those verdicts.
