@@ -8,6 +8,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the README's [known issues](../../README.md#known-issues).
 
 - [Armci has one copy](armci_has_one_copy.md)
+- [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
@@ -21,6 +22,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
+- [A pause can have a task run again](pause_repeats_task.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)

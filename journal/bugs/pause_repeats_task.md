@@ -1,0 +1,12 @@
+# Open: a pause can have a task run again
+
+**How it showed.** A task reads unmirrored memory of a node that is paused for four timeouts. It is run three times. The sum is right, but at
+`fb4f3ef` the documents said that a pause costs no run.
+
+**Cause.** It is meant to. A loop need not look at statuses, so a run whose get has timed out
+[may have used bytes that never came](task_uses_bytes_that_never_came.md). Such a run is spoilt, and repeated.
+
+**Fix.** None keeps both promises. The get can give its error in time, and then the run cannot count. Or it can wait, as
+[a get of mirrored memory does](task_get_waits_without_timeout.md), and then it breaks its timeout.
+
+**Test.** [`open.pause_repeats_task`](../../tests/open/pause_repeats_task.sh), which is expected to fail.
